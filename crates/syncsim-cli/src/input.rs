@@ -97,7 +97,8 @@ pub fn check_directory_is_empty(path: &Path) -> CliResult<()> {
 
 /// Returns the failure files of `directory` and its subdirectories, and warns of other files.
 pub fn list_saved_failures(directory: &Path) -> CliResult<Vec<PathBuf>> {
-    let listing = FailureDirectory::read(directory).map_err(CliError::from_io("read", directory))?;
+    let listing =
+        FailureDirectory::read(directory).map_err(CliError::from_io("read", directory))?;
     for path in listing.ignored_paths {
         print_warning(format_args!(
             "{} is not read as a failure file, because its name does not end with .json",
@@ -112,7 +113,9 @@ pub fn list_saved_failures(directory: &Path) -> CliResult<Vec<PathBuf>> {
 pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
     let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
     let is_output_directory = failures_directory.is_dir()
-        && CAMPAIGN_FILE_NAMES.iter().any(|name| directory.join(name).exists());
+        && CAMPAIGN_FILE_NAMES
+            .iter()
+            .any(|name| directory.join(name).exists());
     let mut paths = list_saved_failures(match is_output_directory {
         true => &failures_directory,
         false => directory,

@@ -1,13 +1,16 @@
 //! Detects that a file which executions read was deleted, replaced, changed or added.
 //!
 //! The files' metadata decides. Reading it for thousands of files would cost more than a short
-//! execution, so inotify, where it is available, says when that is necessary.
+//! execution, so inotify, where it is available, says when that is necessary. It reports no write
+//! through another hard link, so the few files that have one are always compared.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use syncsim_blob::{BlobId, map_in_parallel};
 
 use self::notification::DirectoryWatch;
 
@@ -15,7 +18,7 @@ use self::notification::DirectoryWatch;
 const MIN_WATCHED_ENTRY_COUNT: usize = 16;
 
 /// The metadata that every change of a file or directory alters. No program can set `ctime`.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct FileVersion {
     inode: u64,
     mode: u32,
@@ -50,7 +53,39 @@ fn find_changed_entry(entries: &[Entry]) -> Option<PathBuf> {
     entries.iter().find(is_changed).map(|entry| entry.0.clone())
 }
 
+/// A file whose `ctime` also changes when another build links to it, or no longer does.
+struct LinkedFile {
+    entry: Entry,
+    content: BlobId,
+}
+
+impl LinkedFile {
+    fn has_recorded_version(&self) -> bool {
+        find_changed_entry(std::slice::from_ref(&self.entry)).is_none()
+    }
+
+    /// Records the current version if only `ctime` is new. Returns false if more has changed.
+    fn update_version(&mut self) -> bool {
+        let (path, recorded) = &mut self.entry;
+        let Ok(current) = path.metadata().map(FileVersion::from) else {
+            return false;
+        };
+        recorded.changed_at = current.changed_at;
+        current == *recorded && self.content.matches_file(path)
+    }
+}
+
+fn find_changed_link(files: &mut [LinkedFile]) -> Option<PathBuf> {
+    let updated_files = files.iter_mut().filter(|file| !file.has_recorded_version());
+    let check = |file: &mut LinkedFile| (!file.update_version()).then(|| file.entry.0.clone());
+    map_in_parallel(updated_files, check)
+        .into_iter()
+        .flatten()
+        .next()
+}
+
 pub struct ChangeDetector {
+    linked_files: Vec<LinkedFile>,
     /// The runtime's files, and the root, which may move with a directory that is not watched.
     unwatched_entries: Vec<Entry>,
     /// Each directory follows its content, so that the first changed entry is the most specific.
@@ -61,7 +96,13 @@ pub struct ChangeDetector {
 
 impl ChangeDetector {
     /// Records the current state of the tree at `root` and of `runtime_files`.
-    pub fn new(root: &Path, runtime_files: Vec<PathBuf>) -> io::Result<Self> {
+    ///
+    /// `linked_files` are the files of the tree that may have further hard links, with their content.
+    pub fn new(
+        root: &Path,
+        runtime_files: Vec<PathBuf>,
+        linked_files: BTreeMap<PathBuf, BlobId>,
+    ) -> io::Result<Self> {
         let walk = walkdir::WalkDir::new(root)
             .min_depth(1)
             .contents_first(true);
@@ -74,7 +115,15 @@ impl ChangeDetector {
             .flatten();
         let unwatched_paths = runtime_files.into_iter().chain([root.to_owned()]);
         let paths = tree.into_iter().map(walkdir::DirEntry::into_path);
+        let paths = paths.filter(|path| !linked_files.contains_key(path));
+        let read_link = |(path, &content): (&PathBuf, _)| {
+            read_entry(path.clone()).map(|entry| LinkedFile { entry, content })
+        };
         Ok(Self {
+            linked_files: linked_files
+                .iter()
+                .map(read_link)
+                .collect::<Result<_, _>>()?,
             unwatched_entries: unwatched_paths.map(read_entry).collect::<Result<_, _>>()?,
             entries: paths.map(read_entry).collect::<Result<_, _>>()?,
             watch,
@@ -93,6 +142,7 @@ impl ChangeDetector {
             .then(|| DirectoryWatch::start(directories.into_iter()))
             .flatten();
         Self {
+            linked_files: Vec::new(),
             unwatched_entries: unwatched_files.into_iter().flat_map(read_entry).collect(),
             entries: files.into_iter().flat_map(read_entry).collect(),
             watch,
@@ -116,13 +166,17 @@ impl ChangeDetector {
         entries.find(is_damaged).map(|(path, _)| path.as_path())
     }
 
+    /// Returns the number of files and directories that the tree had.
+    pub fn count_entries(&self) -> usize {
+        self.entries.len() + self.linked_files.len()
+    }
+
     /// Returns a path that has changed at any time since the detector was created.
     pub fn find_changed_path(&mut self) -> Option<&Path> {
         if self.changed_path.is_none() {
             let may_have_changed = self.watch.as_ref().is_none_or(DirectoryWatch::take_events);
-            self.changed_path = may_have_changed
-                .then(|| find_changed_entry(&self.entries))
-                .flatten()
+            self.changed_path = find_changed_link(&mut self.linked_files)
+                .or_else(|| may_have_changed.then(|| find_changed_entry(&self.entries))?)
                 .or_else(|| find_changed_entry(&self.unwatched_entries));
         }
         self.changed_path.as_deref()

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::contract::MAX_PREVIOUS_VERSION_COUNT;
+use syncsim_core::engine::EngineOptions;
 use syncsim_runner::composition::{
     COMPOSITION_KEY, Composition, MAX_PART_COUNT, PREVIOUS_PREFIX, Part, VersionParts,
     get_part_directory, get_part_runner_path,
 };
+use syncsim_runner::protocol::EngineConfiguration;
 
 use crate::ExecutorError::{self, InvalidInput};
-use crate::file_aliases::replace_repeated_files;
-use crate::{Build, BuildContent, read_bundled_runner};
+use crate::build::{BuildLayout, FileContent};
+use crate::{Build, read_bundled_runner};
 
 /// Every part has this file, so that its directory exists.
 const MARKER_FILE_NAME: &str = ".syncsim-part";
@@ -18,7 +20,8 @@ const MARKER_FILE_NAME: &str = ".syncsim-part";
 #[derive(Default)]
 struct Composer {
     composition: Composition,
-    content: BuildContent,
+    options: EngineOptions,
+    files: BTreeMap<String, FileContent>,
 }
 
 /// Returns the composition of `build`, or `None` if it has one engine.
@@ -74,7 +77,7 @@ impl Composer {
             let directory = get_part_directory(index) + "/";
             let files = build.list_files();
             let files =
-                files.filter_map(|(path, bytes)| Some((path.strip_prefix(&directory)?, bytes)));
+                files.filter_map(|(path, file)| Some((path.strip_prefix(&directory)?, file)));
             self.insert_part(
                 part.metadata,
                 build.find_file(&get_part_runner_path(index)),
@@ -92,7 +95,7 @@ impl Composer {
     fn add_options(&mut self, build: &Build, prefix: &str) {
         let options = build.get_options().iter();
         let options = options.map(|(key, value)| (format!("{prefix}{key}"), value.clone()));
-        self.content.options.extend(options);
+        self.options.extend(options);
     }
 
     fn add_part(&mut self, build: &Build) -> Result<(), ExecutorError> {
@@ -118,23 +121,22 @@ impl Composer {
     fn insert_part<'a>(
         &mut self,
         metadata: BTreeMap<String, String>,
-        part_runner: Option<&[u8]>,
-        files: impl Iterator<Item = (&'a str, &'a [u8])>,
+        part_runner: Option<&FileContent>,
+        files: impl Iterator<Item = (&'a str, &'a FileContent)>,
     ) {
         let index = self.composition.parts.len();
         let directory = get_part_directory(index);
-        let files = files.chain([(MARKER_FILE_NAME, &[][..])]);
-        let files = files.map(|(path, bytes)| (format!("{directory}/{path}"), bytes.to_vec()));
-        self.content.files.extend(files);
-        (self.content.files)
-            .extend(part_runner.map(|bytes| (get_part_runner_path(index), bytes.to_vec())));
+        let files = files.map(|(path, file)| (path, file.clone()));
+        let files = files.chain([(MARKER_FILE_NAME, Vec::new().into())]);
+        (self.files).extend(files.map(|(path, file)| (format!("{directory}/{path}"), file)));
+        (self.files).extend(part_runner.map(|file| (get_part_runner_path(index), file.clone())));
         self.composition.parts.push(Part {
             metadata,
             is_linked: part_runner.is_some(),
         });
     }
 
-    fn finish(mut self) -> Result<Build, ExecutorError> {
+    fn finish(self) -> Result<Build, ExecutorError> {
         for (noun, count, limit) in [
             ("engines", self.composition.parts.len(), MAX_PART_COUNT),
             (
@@ -150,9 +152,13 @@ impl Composer {
             }
         }
         let composition = serde_json::json!(self.composition).to_string();
-        self.content.metadata = [(COMPOSITION_KEY.into(), composition)].into();
-        replace_repeated_files(&mut self.content.files, &mut self.content.metadata);
-        self.content.runner = read_bundled_runner("syncsim-stdio-runner")?;
-        Build::new(self.content)
+        Build::from_layout(BuildLayout {
+            configuration: EngineConfiguration {
+                options: self.options,
+                metadata: [(COMPOSITION_KEY.into(), composition)].into(),
+            },
+            runner: read_bundled_runner("syncsim-stdio-runner")?.into(),
+            files: self.files,
+        })
     }
 }

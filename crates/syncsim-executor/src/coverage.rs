@@ -11,6 +11,7 @@ use syncsim_runner::script_coverage::{COVERAGE_FILE_NAME, encode_line_key, parse
 use syncsim_runner::source_path::{SourceFrame, shorten_locations};
 use syncsim_runner::{Attempt, ContainmentLevel, EngineDescription, ExecutionLimits};
 
+use crate::build::FileContent;
 use crate::executor::create_settings;
 use crate::symbols::{Origin, Tables};
 use crate::{Build, Executor, ExecutorError, PlanSource};
@@ -55,6 +56,7 @@ impl CoverageMap {
             && !(description.unknown_members).contains("TaskRequest", "breakpoints")
     }
 
+    /// The map is empty if the build has become unreadable, which also ends its executions.
     pub fn load(build: &Build, description: &EngineDescription) -> Self {
         match Self::supports_breakpoints(description) {
             true => Self::from_line_tables(build),
@@ -64,8 +66,9 @@ impl CoverageMap {
 
     fn from_coverage_files(build: &Build) -> Self {
         let mut lines_by_key = BTreeMap::new();
-        for (part_index, bytes) in list_coverage_files(build) {
-            for (line, index) in parse_coverage_lines(bytes).into_iter().zip(0..) {
+        for (part_index, file) in list_coverage_files(build) {
+            let bytes = file.read_bytes().unwrap_or_default();
+            for (line, index) in parse_coverage_lines(&bytes).into_iter().zip(0..) {
                 lines_by_key.insert(encode_line_key(part_index, index).into(), line);
             }
         }
@@ -76,7 +79,7 @@ impl CoverageMap {
     }
 
     fn from_line_tables(build: &Build) -> Self {
-        let tables = Tables::load(build.get_runner());
+        let tables = Tables::load(&build.get_runner().read_bytes().unwrap_or_default());
         let is_engine_frame = |origin, frame: &SourceFrame| {
             let is_dependency =
                 |path: &str| DEPENDENCY_PATTERNS.iter().any(|part| path.contains(part));
@@ -156,7 +159,7 @@ impl CoverageMap {
 }
 
 /// Returns the coverage file of a JavaScript build, or those of the newest version's parts, by part index.
-fn list_coverage_files(build: &Build) -> impl Iterator<Item = (usize, &[u8])> {
+fn list_coverage_files(build: &Build) -> impl Iterator<Item = (usize, &FileContent)> {
     let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
     let paths = match composition.as_ref().and_then(|it| it.versions.first()) {
         Some(version) => Vec::from_iter(version.list_parts().map(|index| {

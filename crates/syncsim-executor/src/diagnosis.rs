@@ -12,7 +12,7 @@ use syncsim_runner::{Attempt, ContainmentLevel, Divergence, ExecutionLimits, Has
 use syncsim_sandbox::DEBUG_ARGUMENT;
 
 use crate::executor::create_settings;
-use crate::extraction::{RUNNER_FILE_NAME, write_build};
+use crate::extraction::{FILES_DIRECTORY_NAME, FileTree, RUNNER_FILE_NAME};
 use crate::{Build, Executor, ExecutorError, PlanSource};
 
 const OTHER_HASH_SEED_COUNT: u32 = 8;
@@ -168,19 +168,18 @@ impl Executor {
         };
         let runner_path = directory.join(RUNNER_FILE_NAME);
         // The runner finds the build's files beside its input.
-        let files_directory = directory.join("files");
+        let files_directory = directory.join(FILES_DIRECTORY_NAME);
         let task_path = files_directory.join(".syncsim-task");
         let request = self.session.encode_request(source, settings)?;
-        write_build(
-            &self.build,
-            self.build.get_runner(),
-            &runner_path,
-            &files_directory,
-        )
-        .and_then(|_| std::fs::write(&task_path, request))
-        .map_err(|error| {
-            ExecutorError::InvalidInput(format!("cannot write to {}: {error}", directory.display()))
-        })?;
+        FileTree::new(&self.build, self.build.get_runner(), directory)
+            .write_files()
+            .and_then(|()| std::fs::write(&task_path, request))
+            .map_err(|error| {
+                ExecutorError::InvalidInput(format!(
+                    "cannot write to {}: {error}",
+                    directory.display()
+                ))
+            })?;
         Ok(vec![
             runner_path.into(),
             DEBUG_ARGUMENT.into(),

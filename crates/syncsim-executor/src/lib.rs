@@ -8,7 +8,6 @@ mod coverage;
 mod diagnosis;
 mod executor;
 mod extraction;
-mod file_aliases;
 mod fixed_address;
 mod hang_shrink;
 mod monitor;
@@ -28,7 +27,7 @@ pub use syncsim_confinement::{UnsupportedHost, protect_path};
 pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 
-pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
+pub use self::build::{Build, BuildContent, read_bundled_runner};
 pub use self::composition::combine_versions;
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};

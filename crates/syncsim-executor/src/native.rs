@@ -52,9 +52,9 @@ fn start_process(
     build: &Build,
     level: Option<ContainmentLevel>,
 ) -> Result<(StartedRunner, ContainmentReport), ExecutorError> {
-    let file_lengths = build.list_files().map(|(_, bytes)| bytes.len());
-    let largest_file_bytes = file_lengths.fold(build.get_runner().len(), usize::max);
-    check_runner_limits(largest_file_bytes as u64, has_child_processes(build))?;
+    let file_lengths = build.list_files().map(|(_, file)| file.get_size());
+    let largest_file_bytes = file_lengths.fold(build.get_runner().get_size(), u64::max);
+    check_runner_limits(largest_file_bytes, has_child_processes(build))?;
     let files = RunnerFiles {
         runtimes: (list_runtime_files(build).iter())
             .map(|program| RuntimeFiles::get_or_create(program))
@@ -145,7 +145,7 @@ impl TaskRunner for NativeRunner {
             }
             Ok(termination)
         })?;
-        self.symbolizer.attribute_crash(&mut termination);
+        self.symbolizer.attribute_crash(&mut termination)?;
         Ok(termination)
     }
 

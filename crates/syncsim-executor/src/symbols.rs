@@ -12,8 +12,9 @@ use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
-use crate::Build;
+use crate::build::FileContent;
 use crate::runner_file::RunnerFile;
+use crate::{Build, ExecutorError};
 
 const MAX_FRAME_COUNT: usize = 24;
 /// Parts of the paths and names of functions that are syncsim's, or switch to its stack.
@@ -70,33 +71,39 @@ impl Symbolizer {
     }
 
     /// Returns the tables of the runner in which `termination` happened.
-    fn get_tables(&mut self, termination: &Termination) -> &Tables {
+    fn load_tables(&mut self, termination: &Termination) -> Result<&Tables, ExecutorError> {
         let remote_address =
             (termination.backtrace.first()).and_then(|&it| split_remote_address(it));
         let part_index = remote_address.map(|(part_index, _)| part_index);
-        self.tables.entry(part_index).or_insert_with(|| {
+        if !self.tables.contains_key(&part_index) {
             let part_runner =
                 part_index.and_then(|index| self.build.find_file(&get_part_runner_path(index)));
-            let part_runner = part_runner.filter(|bytes| RunnerFile::inspect(bytes).is_ok());
-            Tables::load(part_runner.unwrap_or(self.build.get_runner()))
-        })
+            let runner = match part_runner.map(FileContent::read_bytes).transpose()? {
+                Some(bytes) if RunnerFile::inspect(&bytes).is_ok() => bytes,
+                _ => self.build.get_runner().read_bytes()?,
+            };
+            self.tables.insert(part_index, Tables::load(&runner));
+        }
+        Ok(&self.tables[&part_index])
     }
 
     /// Makes a crash the harness's if it happened in a call from the engine into the simulator.
     ///
-    /// A failure that was saved with a runner of version 1 must keep its outcome.
-    pub fn attribute_crash(&mut self, termination: &mut Termination) {
+    /// A failure that was saved with a runner of version 1 must keep its outcome. It fails if the
+    /// tables for the backtrace cannot be read, so that no result depends on that.
+    pub fn attribute_crash(&mut self, termination: &mut Termination) -> Result<(), ExecutorError> {
         use TerminationCause::{Crash, Panic};
-        if !matches!(termination.cause, Crash(_) | Panic { .. })
-            || self.build.get_runner_file().protocol_version == 1
-        {
-            return;
+        if termination.backtrace.is_empty() {
+            return Ok(());
         }
-        let tables = self.get_tables(termination);
+        let is_attributed = matches!(termination.cause, Crash(_) | Panic { .. })
+            && self.build.get_runner_file().protocol_version != 1;
+        let tables = self.load_tables(termination)?;
         let frames = (termination.backtrace.iter()).flat_map(|&it| tables.resolve_address(it));
-        if is_in_simulator_call(frames.map(|(origin, _)| origin)) {
+        if is_attributed && is_in_simulator_call(frames.map(|(origin, _)| origin)) {
             termination.cause = termination.cause.clone().attribute_crash(true);
         }
+        Ok(())
     }
 
     /// Returns the frames of the engine and its dependencies, innermost first.
@@ -104,7 +111,10 @@ impl Symbolizer {
         if termination.backtrace.is_empty() {
             return Vec::new();
         }
-        let tables = self.get_tables(termination);
+        // `attribute_crash` has loaded them.
+        let Ok(tables) = self.load_tables(termination) else {
+            return Vec::new();
+        };
         let mut frames = match termination.cause {
             TerminationCause::HandlerTimeout(_) => {
                 let samples = termination

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+pub use syncsim_blob::MAX_BUILD_BYTES;
+
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
-pub const MAX_BUILD_BYTES: u64 = 256 << 20;
-/// The uncompressed size of every chunk of a build but the last.
+/// The largest build that is one blob, as those of format version 1 are.
+pub const MAX_SINGLE_BLOB_BUILD_BYTES: u64 = 256 << 20;
+/// The uncompressed size of every chunk of a blob but the last.
 pub const BUILD_CHUNK_BYTES: usize = 512 << 10;
 pub const MAX_SEED_COUNT: u64 = 10_000_000;
 /// The largest scenario or engine description, as JSON, which is longer than a scenario's TOML.

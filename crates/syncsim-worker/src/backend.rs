@@ -18,6 +18,11 @@ pub trait Backend: Send + Sync {
     /// it does not.
     fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>>;
 
+    /// Returns the size of a ready build with all its blobs, if the backend knows more than its offer.
+    fn count_build_bytes(&self, _key: &BuildKey) -> Option<u64> {
+        None
+    }
+
     /// Frees what [`Self::prepare_build`] holds.
     fn release_build(&self, key: &BuildKey);
 

@@ -18,13 +18,15 @@ pub enum BuildError {
     PeerTimeout(Duration),
     #[error("the answer is not a chunk")]
     UnexpectedAnswer,
-    #[error("cannot download build {build}: {error}")]
+    #[error("cannot download blob {build}: {error}")]
     Download {
         build: BuildDigest,
         error: ClientError,
     },
-    #[error("the chunks of build {0} have another digest")]
+    #[error("the chunks of blob {0} have another digest")]
     DigestMismatch(BuildDigest),
+    #[error("cannot use the worker's cache_directory: {0}")]
+    Cache(std::io::Error),
     #[error(transparent)]
     Executor(#[from] ExecutorError),
     #[error("the campaign needs {expected:?}, but this host gives {actual:?}")]

@@ -10,5 +10,5 @@ mod logic;
 
 pub use self::backend::{Backend, ExchangeEvent, Job, JobOutput, TaskOutcome};
 pub use self::build_error::BuildError;
-pub use self::host::{BuildCache, WorkerError, keep_connected, protect_farm_files, run_worker};
+pub use self::host::{WorkerError, keep_connected, protect_farm_files, run_worker};
 pub use self::logic::{WorkerOptions, run_worker_logic};

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import stat
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,7 +33,9 @@ class Disk:
     def corrupt_files(self, generator: random.Random) -> None:
         """Damages one or more of the log, the state and all builds."""
         patterns = generator.choice((["log.redb"], ["state.redb"], [], ["*.redb"]))
-        if not patterns or generator.random() < 0.25 or self.directory.name == "cache":
+        if self.directory.name == "cache":
+            patterns = ["*.build", "blobs/*", "lists/*"]
+        elif not patterns or generator.random() < 0.25:
             patterns = [*patterns, "*build*"]
         for path in sorted(path for pattern in patterns for path in self.directory.glob(pattern)):
             # A running node may delete the file.
@@ -47,7 +50,10 @@ def corrupt_file(
 ) -> None:
     """Truncates the file, or flips a bit in or zeroes up to 64 of the pages that are in use."""
     kind = generator.choice(kinds)
+    mode = path.stat().st_mode
+    path.chmod(mode | stat.S_IWUSR)
     with path.open("r+b", buffering=0) as file:
+        os.fchmod(file.fileno(), mode)
         size = os.fstat(file.fileno()).st_size
         if kind == "truncate":
             file.truncate(generator.randrange(size + 1) // 2)

@@ -86,6 +86,8 @@ class RequestProber:
             "get_farm_status": None,
             "put_build_chunk": {"build": UNKNOWN_DIGEST, "index": 0, "chunk": [0]},
             "commit_build": manifest,
+            "save_blob": manifest,
+            "commit_blob_list": [{"digest": UNKNOWN_DIGEST, "size_bytes": 1}],
         }
         for client in self._nodes:
             for method, arguments in client_requests.items():
@@ -113,6 +115,8 @@ class RequestProber:
         submission = self._create_submission(build=UNKNOWN_DIGEST, scenario=largest_document)
         yield "limits", self._owner, "submit_campaign", submission, ["not_found"]
         yield "limits", self._owner, "commit_build", manifest, ["upload_incomplete"]
+        oversized_list = [{"digest": UNKNOWN_DIGEST, "size_bytes": (2 << 30) + 1}]
+        yield "limits", self._owner, "commit_blob_list", oversized_list, ["invalid_request"]
         manifest |= {"size_bytes": (256 << 20) + 1, "chunk_digests": [UNKNOWN_DIGEST] * 513}
         yield "limits", self._owner, "commit_build", manifest, ["invalid_request"]
 

@@ -59,7 +59,12 @@ def _probe_altered_failure(directory: Path) -> Iterator[Probe]:
     path.write_text(json.dumps(json.loads(original_text) | {"trace_hash": "0" * 32}))
     yield _probe_status("replay with an altered trace hash", [3], *arguments)
     path.write_text(original_text)
-    corrupt_file(min(directory.glob("builds/*")), random.Random(0))
+    build_file = min(directory.glob("builds/*"))
+    # Other output directories share the file, so only this one's copy is damaged.
+    content = build_file.read_bytes()
+    build_file.unlink()
+    build_file.write_bytes(content)
+    corrupt_file(build_file, random.Random(0))
     yield _probe_status("replay with an altered build", [3], *arguments)
 
 

@@ -191,7 +191,10 @@ fn shrink_seed(seed: Seed) -> ShrinkResult {
 impl Backend for SimulatedBackend {
     fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         let download = async move {
-            let result = self.client.download_chunk(&offer.manifest, 0, &mut 1).await;
+            let result = self
+                .client
+                .download_chunk(offer.manifest.get_id(), 0, &mut 1)
+                .await;
             result.map(drop).map_err(|error| BuildError::Download {
                 build: offer.manifest.digest,
                 error,

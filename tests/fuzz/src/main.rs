@@ -12,12 +12,9 @@ mod store_node;
 mod targets;
 
 // These modules are private to their crates, and syncsim-executor would also compile wasmtime.
-#[path = "../../../crates/syncsim-executor/src/build.rs"]
-#[allow(dead_code)]
+#[path = "../../../crates/syncsim-executor/src/build/mod.rs"]
+#[allow(dead_code, unused_imports)]
 mod build;
-#[path = "../../../crates/syncsim-executor/src/file_aliases.rs"]
-#[allow(dead_code)]
-mod file_aliases;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
 #[path = "../../../hosts/stdio/src/protocol/mod.rs"]

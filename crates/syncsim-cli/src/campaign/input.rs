@@ -84,7 +84,7 @@ impl CampaignInput {
 
     pub async fn download(client: &FarmClient, spec: CampaignSpec) -> CliResult<Self> {
         Ok(Self {
-            build: Build::from_bytes(client.download_build(spec.build).await?)?,
+            build: Build::from_blobs(client.download_blobs(spec.build).await?, None)?,
             scenario: parse_document(&spec.scenario, "scenario")?,
             description: parse_document(&spec.engine, "engine description")?,
             spec,
@@ -121,7 +121,7 @@ impl CampaignInput {
         client: &FarmClient,
         idempotency_key: &str,
     ) -> CliResult<CampaignStatus> {
-        client.upload_build(self.build.get_bytes()).await?;
+        client.upload_blobs(self.build.list_blobs()).await?;
         Ok(client.submit_campaign(idempotency_key, &self.spec).await?)
     }
 }

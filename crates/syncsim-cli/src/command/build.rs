@@ -23,14 +23,14 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     let engine = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
     let build = &engine.build;
     let description = &engine.description;
-    file.write_bytes(build.get_bytes())?;
+    file.write_with(|writer| build.write_to(writer))?;
     file.commit()?;
     print_line(format_args!(
         "Wrote {}: engine {}, {}, {:.1} MiB, build {}",
         arguments.output.display(),
         escape_control_characters(&description.engine_name),
         escape_control_characters(&description.platform),
-        build.get_bytes().len() as f64 / f64::from(1 << 20),
+        build.count_bytes() as f64 / f64::from(1 << 20),
         build.get_digest(),
     ))?;
     Ok(ExitStatus::Success)

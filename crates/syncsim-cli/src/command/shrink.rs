@@ -12,7 +12,7 @@ use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path, write_file_atomically};
+use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path};
 use crate::replay::{
     Replay, ReplaySubject, ShrinkProgress, SubjectLoader, find_saved_build, format_replay,
 };
@@ -160,10 +160,5 @@ fn save_build(failure_path: &Path, build: &Build) -> CliResult<()> {
     if find_saved_build(failure_path, build.get_digest()).is_some() {
         return Ok(());
     }
-    let directory = failure_path.with_file_name(BUILDS_DIRECTORY_NAME);
-    std::fs::create_dir_all(&directory).map_err(CliError::from_io("create", &directory))?;
-    write_file_atomically(
-        &directory.join(build.get_digest().to_string()),
-        build.get_bytes(),
-    )
+    crate::output::save_build(&failure_path.with_file_name(BUILDS_DIRECTORY_NAME), build)
 }

@@ -45,4 +45,3 @@ pub fn load_known_failures(directory: &Path) -> CliResult<Vec<SavedFailure>> {
     };
     paths.iter().map(load_file).collect()
 }
-

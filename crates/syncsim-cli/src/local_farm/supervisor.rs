@@ -12,7 +12,6 @@ use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
 use syncsim_farm::identity::TeamName;
-use syncsim_worker::BuildCache;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -97,8 +96,9 @@ impl LocalFarm {
             workers: NodeGroup::start(workers),
         };
         // While the nodes start, this saves each worker the download from the store.
-        let cache_directory = WorkerConfig::load(&farm.get_worker_config_path())?.cache_directory;
-        BuildCache::new(cache_directory).save_build(build.get_digest(), build.get_bytes());
+        // After an error they download it.
+        let cache = WorkerConfig::load(&farm.get_worker_config_path())?.create_cache();
+        _ = cache.add_build(build.list_blobs());
         Ok(local_farm)
     }
 

@@ -26,6 +26,7 @@ use super::paths::{
     get_relative_failure_path,
 };
 use super::record::CampaignRecord;
+use super::saved_build::save_build;
 use crate::error::{CliError, CliResult};
 
 pub const DEFAULT_PARENT_DIRECTORY: &str = "syncsim-output";
@@ -114,7 +115,7 @@ impl OutputDirectory {
 
     /// Saves what replaying a seed needs.
     pub fn save_inputs(&self, build: &Build, scenario: &Scenario) -> CliResult<()> {
-        write_file_atomically(&self.get_build_path(build.get_digest()), build.get_bytes())?;
+        save_build(&self.path.join(BUILDS_DIRECTORY_NAME), build)?;
         write_file_atomically(
             &self.path.join(SCENARIO_FILE_NAME),
             scenario.to_toml().as_bytes(),

@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use syncsim_farm::id::Digest;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
+use syncsim_runner::BuildDigest;
 
 use super::paths::*;
 use super::record::CampaignRecord;
+use super::saved_build::open_saved_build;
 use super::saved_verdict::SavedVerdict;
 use crate::error::ExitStatus;
 use crate::input::load_failure;
@@ -104,7 +106,13 @@ impl<'a> SavedResults<'a> {
             self.check_digest(name)?;
         }
         let build_path = (self.directory.join(BUILDS_DIRECTORY_NAME)).join(&self.summary.build);
-        check_file_digest(&build_path, &self.summary.build)?;
+        (self
+            .summary
+            .build
+            .parse::<BuildDigest>()
+            .map_err(|error| error.to_string()))
+        .and_then(|digest| open_saved_build(&build_path, digest))
+        .map_err(|cause| IntegrityError::from_cause(&build_path, cause))?;
         (self.failing_verdicts.par_iter()).try_for_each(|verdict| self.check_failure_file(verdict))
     }
 

@@ -8,7 +8,6 @@ use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Violation;
 use syncsim_executor::{Build, PlanSource};
-use syncsim_farm::id::Digest;
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::join_items;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
@@ -266,14 +265,10 @@ fn open_saved_build(failure_path: &Path, digest: BuildDigest) -> CliResult<Build
             CliError::InvalidInput(message)
         });
     };
-    let bytes = std::fs::read(&path).map_err(CliError::from_io("read", &path))?;
-    let actual_digest = Digest::from_content(&bytes);
-    if actual_digest.0 != digest.0 {
-        let message = format!(
-            "build {} was altered or damaged: its digest is {actual_digest}",
+    crate::output::open_saved_build(&path, digest).map_err(|cause| {
+        CliError::Harness(format!(
+            "build {} was altered or damaged: {cause}",
             path.display()
-        );
-        return Err(CliError::Harness(message));
-    }
-    Ok(Build::from_bytes(bytes)?)
+        ))
+    })
 }

@@ -17,7 +17,7 @@ fn remote_engine_has_the_trace_hash_of_the_linked_engine() {
     let linked_build = Build::open_reference().unwrap();
     let remote_build = combine_versions(&linked_build, &linked_build).unwrap();
     let extra_version = combine_versions(&remote_build, &linked_build).unwrap();
-    let added_bytes = extra_version.get_bytes().len() - remote_build.get_bytes().len();
+    let added_bytes = extra_version.count_bytes() - remote_build.count_bytes();
     assert!(added_bytes < 1_000, "an equal runner is stored once");
     let mut executors = [linked_build, remote_build].map(|it| Executor::start(&it, None).unwrap());
     let scenario = Scenario::get_preset("quick").unwrap();

@@ -56,10 +56,13 @@ fn worker_replaces_deleted_build_files_and_leaves_none_after_sigterm() {
     let run = format!("run {PYTHON_CAMPAIGN} --farm farm --output-directory");
     workspace.run_command(&format!("{run} first"), 0);
 
-    let extraction = format!("tmp/{}", workspace.list_directory("tmp")[0]);
-    fs::remove_file(workspace.get_path(&format!("{extraction}/files/engine.py"))).unwrap();
+    let extraction = workspace.list_directory("worker/extracted").remove(0);
+    let engine_path = format!("worker/extracted/{extraction}/files/engine.py");
+    fs::remove_file(workspace.get_path(&engine_path)).unwrap();
     workspace.run_command(&format!("{run} second"), 0);
-    fs::remove_dir_all(workspace.get_path("tmp")).unwrap();
+    for directory in ["tmp", "worker"] {
+        fs::remove_dir_all(workspace.get_path(directory)).unwrap();
+    }
     workspace.run_command(&format!("{run} third"), 0);
     assert_eq!(
         workspace.read_verdicts("third"),
@@ -67,6 +70,7 @@ fn worker_replaces_deleted_build_files_and_leaves_none_after_sigterm() {
     );
 
     send_signal(worker.get_process_id(), Signal::TERM);
-    worker.wait_for_exit(Some(0));
-    assert_eq!(workspace.list_directory("tmp"), [""; 0]);
+    let log = worker.wait_for_exit(Some(0));
+    assert!(!log.contains("cannot run the build"), "{log}");
+    assert_eq!(workspace.list_directory("worker/extracted"), [""; 0]);
 }

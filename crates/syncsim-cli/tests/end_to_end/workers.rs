@@ -76,13 +76,18 @@ fn corrupt_cached_build_is_downloaded_again() {
     wait_until(|| (read_confirmed_executions(&workspace, "worker").len() == 10).then_some(()));
     drop(worker);
 
-    let path = workspace
-        .get_path("worker")
-        .join(&workspace.list_directory("worker")[0]);
+    let names = workspace.list_directory("worker/blobs").into_iter();
+    let paths = names.map(|name| workspace.get_path(&format!("worker/blobs/{name}")));
+    let path = paths
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
     let content = std::fs::read(&path).unwrap();
+    let permissions = path.metadata().unwrap().permissions();
     let mut corrupt_content = content.clone();
     corrupt_content[content.len() / 2] ^= 1;
+    std::fs::remove_file(&path).unwrap();
     std::fs::write(&path, corrupt_content).unwrap();
+    std::fs::set_permissions(&path, permissions).unwrap();
 
     let mut worker = start_worker(&workspace, "worker");
     workspace.run_command(&format!("{run} second"), 0);

@@ -134,6 +134,8 @@ impl Workspace {
 
     pub fn write_file(&self, path: &str, content: impl AsRef<[u8]>) {
         fs::create_dir_all(self.get_path(path).parent().unwrap()).unwrap();
+        // A saved build is read-only, and other tests' output directories may share it.
+        _ = fs::remove_file(self.get_path(path));
         fs::write(self.get_path(path), content).unwrap();
     }
 

@@ -1,14 +1,16 @@
 //! Packages an engine that speaks the stdio protocol, as its `syncsim.toml` describes it.
 
 use std::collections::BTreeMap;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use serde::Deserialize;
+use syncsim_blob::map_in_parallel;
 
 use super::manifest::{UnsupportedVersion, check_version, read_manifest};
 use crate::ExecutorError::{self, InvalidInput};
-use crate::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
+use crate::build::SizeBudget;
+use crate::{Build, BuildContent, read_bundled_runner};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,30 +61,32 @@ pub fn create_stdio_build(
     directory: &Path,
     paths: &[String],
 ) -> Result<Build, ExecutorError> {
-    let mut files = BTreeMap::new();
-    let mut total_bytes = 0;
-    let roots = paths.iter().map(|path| directory.join(path));
-    for entry in roots.flat_map(|root| walkdir::WalkDir::new(root).follow_links(true)) {
-        let entry = entry.map_err(|error| InvalidInput(error.to_string()))?;
-        let path = entry.path();
-        if !entry.file_type().is_file() {
-            continue;
+    let mut file_paths = BTreeMap::new();
+    let mut budget = SizeBudget::default();
+    for root in paths.iter().map(|path| directory.join(path)) {
+        for entry in walkdir::WalkDir::new(root).follow_links(true) {
+            let entry = entry.map_err(|error| InvalidInput(error.to_string()))?;
+            let path = entry.path();
+            let components = path.strip_prefix(directory).unwrap_or(path).iter();
+            let names: Vec<_> = components.map(|name| name.to_string_lossy()).collect();
+            if entry.file_type().is_file() {
+                file_paths.insert(names.join("/"), path.to_owned());
+            }
         }
-        let report = |cause| InvalidInput(format!("cannot add {}: {cause}", path.display()));
-        total_bytes += path.metadata().map_or(0, |metadata| metadata.len());
-        if total_bytes > MAX_BUILD_BYTES as u64 {
-            return Err(report(format!(
-                "a build has at most {MAX_BUILD_BYTES} bytes"
-            )));
-        }
-        let components = path.strip_prefix(directory).unwrap_or(path).iter();
-        let names: Vec<_> = components.map(|name| name.to_string_lossy()).collect();
-        let bytes = std::fs::read(path).map_err(|error| report(error.to_string()))?;
-        files.insert(names.join("/"), bytes);
     }
+    file_paths.values().for_each(|path| budget.add_file(path));
+    budget.check_limit()?;
+    let read_file = |(name, path): (String, PathBuf)| match std::fs::read(&path) {
+        Ok(bytes) => Ok((name, bytes)),
+        Err(error) => Err(InvalidInput(format!(
+            "cannot add {}: {error}",
+            path.display()
+        ))),
+    };
+    let files = map_in_parallel(file_paths, read_file).into_iter();
     Build::new(BuildContent {
         runner: read_bundled_runner("syncsim-stdio-runner")?,
-        files,
+        files: files.collect::<Result<_, _>>()?,
         metadata: [("command".to_owned(), serde_json::json!(command).to_string())].into(),
         ..BuildContent::default()
     })

@@ -45,7 +45,7 @@ impl WasmRunner {
         let mut runner = Self {
             codec: Codec::default(),
             module: load_module(
-                build.get_runner(),
+                &build.get_runner().read_bytes()?,
                 build.get_runner_file().protocol_version == 1,
             )?,
             abort_handle: abort_handle.clone(),
@@ -162,7 +162,7 @@ impl TaskRunner for WasmRunner {
         let mut termination =
             self.run_request(request, plan, limits, |chunk| stream.push_chunk(chunk))?;
         termination.cpu_micros += generator_micros;
-        self.symbolizer.attribute_crash(&mut termination);
+        self.symbolizer.attribute_crash(&mut termination)?;
         Ok(termination)
     }
 

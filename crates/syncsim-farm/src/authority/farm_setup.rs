@@ -77,6 +77,7 @@ impl FarmDirectory {
             version: CONFIG_VERSION,
             job_count: None,
             cache_directory: "cache".into(),
+            max_cache_bytes: None,
             listen_address: Some(format!("{host}:{port}")),
             advertised_host: None,
             machine_name: None,

@@ -1,17 +1,28 @@
 //! Upload and download of builds.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
+use syncsim_blob::{Blob, BlobId, BlobList};
 use syncsim_runner::BuildDigest;
 use tokio::time::{Instant, sleep};
 
 use super::{ClientError, FarmClient, compute_retry_delay, create_mismatch_error};
 use crate::id::{Digest, StoreId};
-use crate::limits::BUILD_CHUNK_BYTES;
-use crate::message::{BuildChunk, BuildManifest, FarmError, Request, Response};
+use crate::message::{
+    BuildChunk, BuildManifest, FarmError, Request, Response, count_chunks, get_chunk_range,
+};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// The fsyncs of several blobs overlap.
+const CONCURRENT_BLOB_COUNT: usize = 8;
 /// Each leader change during an upload costs one round.
 const MAX_UPLOAD_ROUND_COUNT: usize = 10;
+/// A long upload repeats its commit this often, because the leader keeps an uncommitted blob for
+/// 10 minutes after the last one.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
 
 impl FarmClient {
     /// Returns the manifest if the build is saved on a majority.
@@ -25,82 +36,153 @@ impl FarmClient {
         }
     }
 
-    /// Returns once the build is saved on a majority. It sends nothing if it already is.
+    /// Uploads a build that is one blob. See [`Self::upload_blobs`].
     pub async fn upload_build(&self, content: &[u8]) -> Result<BuildDigest, ClientError> {
-        let manifest = BuildManifest::from_content(content);
-        manifest.validate()?;
-        let build = manifest.digest;
-        for _ in 0..MAX_UPLOAD_ROUND_COUNT {
-            if self.get_build(build).await?.is_some() {
-                return Ok(build);
-            }
-            let put_chunk = |index: usize| async move {
-                let content = content
-                    .chunks(BUILD_CHUNK_BYTES)
-                    .nth(index)
-                    .unwrap_or_default();
-                let index = index as u32;
-                let chunk = BuildChunk::compress(content);
-                self.call_leader(&Request::PutBuildChunk {
-                    build,
-                    index,
-                    chunk,
-                })
-                .await
-                .map(drop)
-            };
-            let puts = stream::iter(0..manifest.chunk_digests.len()).map(put_chunk);
-            puts.buffered(CONCURRENT_CHUNK_COUNT)
-                .try_collect::<()>()
-                .await?;
-            match self
-                .call_leader(&Request::CommitBuild(manifest.clone()))
-                .await
-            {
-                Err(ClientError::Farm(FarmError::UploadIncomplete)) => {}
-                result => return result.map(|_| build),
-            }
-        }
-        Err(ClientError::Unreachable(
-            FarmError::UploadIncomplete.to_string(),
-        ))
+        (self.upload_blobs(&[Blob::from_content(content.to_vec())])).await
     }
 
-    /// Returns the verified content of a build.
-    pub async fn download_build(&self, build: BuildDigest) -> Result<Vec<u8>, ClientError> {
-        let manifest = self.get_build(build).await?;
-        let manifest = manifest.ok_or_else(|| FarmError::NotFound(format!("build {build}")))?;
-        manifest.validate()?;
-        let mut content = Vec::with_capacity(manifest.size_bytes as usize);
-        let mut store = 1;
-        for index in 0..manifest.chunk_digests.len() as u32 {
-            content.extend(self.download_chunk(&manifest, index, &mut store).await?.1);
+    /// Returns once the build is saved on a majority. `blobs` are its root and the blobs that this
+    /// lists. Only those that no retained build of the team has are sent.
+    pub async fn upload_blobs(&self, blobs: &[Blob]) -> Result<BuildDigest, ClientError> {
+        let root = &blobs[0];
+        let build = root.get_id().digest;
+        if blobs.len() > 1 {
+            return self.upload_blob_list(blobs).await.map(|()| build);
         }
-        if Digest::from_content(&content).0 != build.0 {
-            return Err(ClientError::InvalidResponse(format!(
-                "build {build} has another digest"
-            )));
+        for _ in 0..MAX_UPLOAD_ROUND_COUNT {
+            if self.get_build(build).await?.is_some()
+                || self.upload_blob(root, Request::CommitBuild).await?
+            {
+                return Ok(build);
+            }
+        }
+        Err(create_incomplete_error())
+    }
+
+    async fn upload_blob_list(&self, blobs: &[Blob]) -> Result<(), ClientError> {
+        let list = BlobList(blobs[1..].iter().map(Blob::get_id).collect());
+        let commit = Request::CommitBlobList(list);
+        let mut previous_missing_count = usize::MAX;
+        let mut repeated_round_count = 0;
+        while repeated_round_count < MAX_UPLOAD_ROUND_COUNT {
+            let Response::MissingBlobs(digests) = self.call_leader(&commit).await? else {
+                return Err(create_mismatch_error());
+            };
+            if digests.is_empty() {
+                return Ok(());
+            }
+            repeated_round_count += usize::from(digests.len() >= previous_missing_count);
+            previous_missing_count = digests.len();
+            let digests = BTreeSet::from_iter(digests);
+            let is_missing = |index: &usize| digests.contains(&blobs[*index].get_id().digest);
+            let deadline = Instant::now() + COMMIT_INTERVAL;
+            let indexes = Vec::from_iter((0..blobs.len()).filter(is_missing));
+            (stream::iter(indexes).take_while(|_| std::future::ready(Instant::now() < deadline)))
+                .map(|index| self.upload_blob(&blobs[index], Request::SaveBlob))
+                .buffer_unordered(CONCURRENT_BLOB_COUNT)
+                .try_for_each(|_| std::future::ready(Ok(())))
+                .await?;
+        }
+        Err(create_incomplete_error())
+    }
+
+    /// Sends the chunks and then the request that `create_request` makes. Returns false if the
+    /// leader lacks a chunk, as a new one does.
+    async fn upload_blob(
+        &self,
+        blob: &Blob,
+        create_request: fn(BuildManifest) -> Request,
+    ) -> Result<bool, ClientError> {
+        let id = blob.get_id();
+        let report = |error| FarmError::InvalidRequest(format!("cannot read the build: {error}"));
+        let put_chunk = |index| async move {
+            let content = blob.read_range(get_chunk_range(id.size_bytes, index));
+            let content = content.map_err(report)?;
+            let digest = Digest::from_content(&content);
+            let request = Request::PutBuildChunk {
+                build: id.digest,
+                index,
+                chunk: BuildChunk::compress(&content),
+            };
+            self.call_leader(&request).await.map(|_| digest)
+        };
+        let puts = stream::iter(0..count_chunks(id)).map(put_chunk);
+        let manifest = BuildManifest {
+            digest: id.digest,
+            size_bytes: id.size_bytes,
+            chunk_digests: puts.buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?,
+        };
+        match self.call_leader(&create_request(manifest)).await {
+            Err(ClientError::Farm(FarmError::UploadIncomplete)) => {
+                blob.verify_content().map_err(report)?;
+                Ok(false)
+            }
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Returns the verified content of a build's file.
+    pub async fn download_build(&self, build: BuildDigest) -> Result<Vec<u8>, ClientError> {
+        let mut content = Vec::new();
+        for blob in self.download_blobs(build).await? {
+            blob.copy_to(&mut content).expect("the blob is in memory");
         }
         Ok(content)
     }
 
-    /// Returns a verified chunk and its content. It asks `store` first, and moves `store` on to the
-    /// next node for as long as one fails.
+    /// Returns the root of a build and the blobs that it lists, all verified.
+    pub async fn download_blobs(&self, build: BuildDigest) -> Result<Vec<Blob>, ClientError> {
+        let manifest = self.get_build(build).await?;
+        let manifest = manifest.ok_or_else(|| FarmError::NotFound(format!("build {build}")))?;
+        manifest.validate()?;
+        let root = self.download_blob(manifest.get_id()).await?;
+        let content = root.read_content().expect("the blob is in memory");
+        let list = BlobList::decode(&content[..])
+            .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+        let ids = list.map_or(Vec::new(), |list| list.0);
+        let downloads = stream::iter(ids).map(|id| self.download_blob(id));
+        let blobs: Vec<Blob> = downloads
+            .buffered(CONCURRENT_BLOB_COUNT)
+            .try_collect()
+            .await?;
+        Ok([root].into_iter().chain(blobs).collect())
+    }
+
+    /// After a blob with another digest, it starts again at the next node.
+    async fn download_blob(&self, id: BlobId) -> Result<Blob, ClientError> {
+        let mut store = self.shared.presumed_leader.load(Ordering::Relaxed);
+        for _ in 0..self.get_store_count() {
+            let mut content = Vec::with_capacity(id.size_bytes as usize);
+            for index in 0..count_chunks(id) {
+                content.extend(self.download_chunk(id, index, &mut store).await?.1);
+            }
+            let blob = Blob::from_content(content);
+            if blob.get_id() == id {
+                return Ok(blob);
+            }
+            store = store % self.get_store_count() + 1;
+        }
+        let message = format!("blob {} has another digest", id.digest);
+        Err(ClientError::InvalidResponse(message))
+    }
+
+    /// Returns a chunk and its content, which the caller verifies with the rest of `blob`. It asks
+    /// `store` first, and moves `store` on to the next node for as long as one fails.
     pub async fn download_chunk(
         &self,
-        manifest: &BuildManifest,
+        blob: BlobId,
         index: u32,
         store: &mut StoreId,
     ) -> Result<(BuildChunk, Vec<u8>), ClientError> {
         let request = Request::GetBuildChunk {
-            build: manifest.digest,
+            build: blob.digest,
             index,
         };
         let start = Instant::now();
         let mut retry_count = 0;
         loop {
             let error = match self.call_store(*store, &request).await {
-                Ok(Response::BuildChunk(chunk)) => match manifest.verify_chunk(index, &chunk) {
+                Ok(Response::BuildChunk(chunk)) => match chunk.decompress_part(blob, index) {
                     Ok(content) => return Ok((chunk, content)),
                     Err(error) => error.into(),
                 },
@@ -116,4 +198,8 @@ impl FarmClient {
             sleep(compute_retry_delay(retry_count)).await;
         }
     }
+}
+
+fn create_incomplete_error() -> ClientError {
+    ClientError::Unreachable(FarmError::UploadIncomplete.to_string())
 }

@@ -33,7 +33,7 @@ const PROBE_DELAY: Duration = Duration::from_millis(750);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How late a reply may be before the request is sent again.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
-/// The leader copies the build to a majority before it answers `CommitBuild`.
+/// The leader copies the build to a majority before it answers a commit.
 const BUILD_COMMIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Sends one request to one store node.
@@ -212,7 +212,9 @@ impl FarmClient {
             return Err(FarmError::NotFound(format!("store node {store}")).into());
         }
         let reply_timeout = match request {
-            Request::CommitBuild(_) => BUILD_COMMIT_TIMEOUT,
+            Request::CommitBuild(_) | Request::SaveBlob(_) | Request::CommitBlobList(_) => {
+                BUILD_COMMIT_TIMEOUT
+            }
             _ => request.get_wait() + REPLY_TIMEOUT.min(self.retry_timeout),
         };
         // Replies to concurrent requests may overtake each other, so only earlier ones are compared.

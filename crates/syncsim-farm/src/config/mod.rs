@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
+use syncsim_blob::BlobCache;
 use syncsim_core::time::VirtualDuration;
 
 pub use self::file::{ConfigError, ConfigFile};
@@ -151,8 +152,10 @@ pub struct WorkerConfig {
     pub version: u32,
     /// The number of concurrent executions. The default is the number of available cores.
     pub job_count: Option<u32>,
-    /// Where downloaded builds are kept. Workers may share it, and it may be deleted at any time.
+    /// Where builds are kept and extracted. Workers may share it, and it may be deleted at any time.
     pub cache_directory: PathBuf,
+    /// Beyond this size, the cache drops builds that no worker holds. The default is 8 GiB.
+    pub max_cache_bytes: Option<u64>,
     /// Where the worker serves build chunks and metrics; port 0 picks a free port. Without it, the
     /// worker serves neither.
     pub listen_address: Option<String>,
@@ -227,6 +230,13 @@ impl ConfigFile for StoreConfig {
     fn resolve_paths(&mut self, directory: &Path) {
         self.farm.resolve_paths(directory);
         self.data_directory = directory.join(&self.data_directory);
+    }
+}
+
+impl WorkerConfig {
+    pub fn create_cache(&self) -> BlobCache {
+        let max_bytes = self.max_cache_bytes.unwrap_or(BlobCache::DEFAULT_MAX_BYTES);
+        BlobCache::new(self.cache_directory.clone(), max_bytes)
     }
 }
 

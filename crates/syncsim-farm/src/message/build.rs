@@ -1,7 +1,8 @@
-//! Builds travel as compressed chunks, each verified against the build's manifest.
+//! The blobs of builds travel as compressed chunks. A build's digest is that of its root blob.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use syncsim_blob::BlobId;
 use syncsim_runner::BuildDigest;
 
 use super::FarmError;
@@ -11,9 +12,10 @@ use crate::limits::{BUILD_CHUNK_BYTES, MAX_BUILD_BYTES};
 /// Level 1 compresses faster than a 1 Gbit/s link carries the result.
 const COMPRESSION_LEVEL: i32 = 1;
 
+/// Describes one blob.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildManifest {
-    /// The digest of the whole file.
+    /// The digest of the whole blob.
     pub digest: BuildDigest,
     pub size_bytes: u64,
     /// The digest of each uncompressed chunk.
@@ -29,6 +31,13 @@ impl BuildManifest {
                 .chunks(BUILD_CHUNK_BYTES)
                 .map(Digest::from_content)
                 .collect(),
+        }
+    }
+
+    pub fn get_id(&self) -> BlobId {
+        BlobId {
+            digest: self.digest,
+            size_bytes: self.size_bytes,
         }
     }
 
@@ -62,6 +71,16 @@ impl BuildManifest {
     }
 }
 
+/// Returns the bytes of a blob of `size_bytes` that the chunk at `index` holds.
+pub fn get_chunk_range(size_bytes: u64, index: u32) -> std::ops::Range<u64> {
+    let get_offset = |index: u64| (index * BUILD_CHUNK_BYTES as u64).min(size_bytes);
+    get_offset(index.into())..get_offset(u64::from(index) + 1)
+}
+
+pub fn count_chunks(blob: BlobId) -> u32 {
+    blob.size_bytes.div_ceil(BUILD_CHUNK_BYTES as u64) as u32
+}
+
 /// One zstd frame that holds up to [`BUILD_CHUNK_BYTES`] of a build.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -71,6 +90,20 @@ impl BuildChunk {
     pub fn compress(content: &[u8]) -> Self {
         let frame = zstd::bulk::compress(content, COMPRESSION_LEVEL);
         Self(frame.expect("zstd compresses any input").into())
+    }
+
+    /// Returns the content if it has the size of the chunk at `index` of `blob`.
+    pub fn decompress_part(&self, blob: BlobId, index: u32) -> Result<Vec<u8>, FarmError> {
+        let content = self.decompress()?;
+        let range = get_chunk_range(blob.size_bytes, index);
+        if content.len() as u64 != range.end - range.start {
+            return Err(FarmError::InvalidRequest(format!(
+                "chunk {index} of blob {} has {} bytes, expected those of {range:?}",
+                blob.digest,
+                content.len()
+            )));
+        }
+        Ok(content)
     }
 
     pub fn decompress(&self) -> Result<Vec<u8>, FarmError> {

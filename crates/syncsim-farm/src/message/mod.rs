@@ -14,6 +14,7 @@ mod task;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use syncsim_blob::BlobList;
 use syncsim_core::id::Seed;
 use syncsim_runner::BuildDigest;
 
@@ -41,18 +42,19 @@ pub fn format_rpc_path(version: ProtocolVersion) -> String {
 pub enum Request {
     /// Saves the records, then renews and takes leases. Answer: `Exchange`.
     Exchange(Box<ExchangeRequest>),
-    /// Answer: `Build`, which is `None` unless the manifest is committed.
+    /// Answer: `Build`, which is `None` unless the build is committed and, for a client, its team's.
     GetBuild { build: BuildDigest },
-    /// Stages one chunk of an upload on the leader. Answer: `Done`.
+    /// Stages one chunk of the blob `build` on the leader. Answer: `Done`.
     PutBuildChunk {
         build: BuildDigest,
         index: u32,
         chunk: BuildChunk,
     },
-    /// Verifies the staged chunks, saves the file on a majority and commits the manifest.
+    /// Verifies the staged chunks of a build that is one blob, saves it on a majority and commits it.
     /// Answer: `Done`, or the error `UploadIncomplete`, upon which the client uploads again.
     CommitBuild(BuildManifest),
-    /// Any store node or worker that has the chunk answers. Answer: `BuildChunk`.
+    /// Any store node or worker that has the chunk of the blob `build` answers; a client gets only
+    /// its team's. Answer: `BuildChunk`.
     GetBuildChunk { build: BuildDigest, index: u32 },
     /// A team that repeats an `idempotency_key` gets the existing campaign, or `InvalidRequest` if
     /// the specification differs. Answer: `Campaign`.
@@ -100,6 +102,13 @@ pub enum Request {
     },
     /// Adds and removes tasks of a queue, and waits for outputs. Answer: `Tasks`.
     ExchangeTasks(Box<TaskRequest>),
+    /// Verifies the staged chunks of a blob, and keeps it on the leader for a `CommitBlobList` of
+    /// the team. Answer: `Done`, or the error `UploadIncomplete`.
+    SaveBlob(BuildManifest),
+    /// Saves the build with this root on a majority and commits it, unless the team has yet to
+    /// upload some of its blobs or the root itself. Answer: `MissingBlobs`, which is empty if it is
+    /// committed.
+    CommitBlobList(BlobList),
 }
 
 impl Request {
@@ -108,6 +117,8 @@ impl Request {
         match self {
             Self::SubmitCampaign { spec, .. } => spec.protocol_version,
             Self::ListMachines { .. }
+            | Self::SaveBlob(_)
+            | Self::CommitBlobList(_)
             | Self::ListRevisions { .. }
             | Self::ExchangeTasks(_)
             | Self::DiscardResults { .. } => ProtocolVersion(3),
@@ -127,14 +138,19 @@ impl Request {
     }
 
     /// Returns whether the role of `identity` may send this request. The store also checks that a
-    /// campaign belongs to the client's team.
+    /// campaign or build belongs to the client's team.
     pub fn is_permitted(&self, identity: &Identity) -> bool {
         match self {
             Self::Exchange(_) => matches!(identity, Identity::Worker),
             Self::DiscardResults { .. } => matches!(identity, Identity::Operator),
-            Self::GetBuild { .. } | Self::GetBuildChunk { .. } | Self::GetNodeStatus => true,
+            Self::GetNodeStatus => true,
+            Self::GetBuild { .. } | Self::GetBuildChunk { .. } => {
+                !matches!(identity, Identity::Operator)
+            }
             Self::PutBuildChunk { .. }
             | Self::CommitBuild(_)
+            | Self::SaveBlob(_)
+            | Self::CommitBlobList(_)
             | Self::SubmitCampaign { .. }
             | Self::GetCampaign { .. }
             | Self::ListCampaigns { .. }
@@ -167,6 +183,7 @@ pub enum Response {
     Revisions(Page<RevisionEntry>),
     Discards(Vec<DiscardProgress>),
     Tasks(TaskResponse),
+    MissingBlobs(Vec<BuildDigest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Builds: content-addressed files beside the database. Only their manifests go through Raft.
+//! The blobs of builds: content-addressed files beside the database. Only their manifests go through Raft.
 
 pub(crate) mod downloads;
 pub(crate) mod file;
@@ -37,6 +37,11 @@ pub(crate) struct UploadId {
 }
 
 impl UploadId {
+    pub fn from_team(team: &TeamName, build: BuildDigest) -> Self {
+        let team = Some(team.clone());
+        Self { team, build }
+    }
+
     fn get_file_name(&self) -> String {
         let team = self.team.as_ref().map_or("", TeamName::as_str);
         format!("{UPLOAD_PREFIX}{}-{team}", self.build)
@@ -63,9 +68,16 @@ struct Inventory {
     verified: BTreeMap<BuildDigest, BuildManifest>,
     uploads: BTreeMap<UploadId, Upload>,
     retentions: BTreeMap<BuildDigest, Retention>,
+    /// The blobs that a team has uploaded to this node, and until when it may commit them.
+    finished_uploads: BTreeMap<UploadId, Instant>,
 }
 
 impl Inventory {
+    fn find_uploaded_blob(&self, upload: &UploadId) -> Option<&BuildManifest> {
+        let is_uploaded = upload.team.is_none() || self.finished_uploads.contains_key(upload);
+        self.verified.get(&upload.build).filter(|_| is_uploaded)
+    }
+
     fn remove_build(&mut self, disk: &dyn Disk, build: BuildDigest) -> Result<(), StoreError> {
         self.saved.remove(&build);
         self.verified.remove(&build);
@@ -108,6 +120,22 @@ impl BuildFiles {
         self.inventory.lock().unwrap().saved.contains(&build)
     }
 
+    pub fn is_verified(&self, manifest: &BuildManifest) -> bool {
+        self.inventory
+            .lock()
+            .unwrap()
+            .verified
+            .get(&manifest.digest)
+            == Some(manifest)
+    }
+
+    /// Returns the manifest of a blob that the team has uploaded recently, and keeps it for longer.
+    pub fn renew_upload(&self, upload: &UploadId) -> Option<BuildManifest> {
+        let mut inventory = self.inventory.lock().unwrap();
+        *inventory.finished_uploads.get_mut(upload)? = Instant::now() + UNCOMMITTED_RETENTION;
+        inventory.find_uploaded_blob(upload).cloned()
+    }
+
     /// Returns how many uploads the team has in progress besides `upload`.
     pub fn count_other_uploads(&self, upload: &UploadId) -> usize {
         let inventory = self.inventory.lock().unwrap();
@@ -124,6 +152,15 @@ impl BuildFiles {
             (retention.until_applied_index).max(committed_index.unwrap_or(0));
         retention.until_time =
             (committed_index.is_none()).then(|| Instant::now() + UNCOMMITTED_RETENTION);
+    }
+
+    /// Forgets that the team has uploaded blobs, once the state lists them as the team's.
+    pub fn end_uploads(&self, team: &TeamName, manifests: &[BuildManifest]) {
+        let mut inventory = self.inventory.lock().unwrap();
+        for manifest in manifests {
+            let upload = UploadId::from_team(team, manifest.digest);
+            inventory.finished_uploads.remove(&upload);
+        }
     }
 
     fn use_upload(&self, id: &UploadId) -> Arc<Mutex<()>> {
@@ -168,13 +205,17 @@ impl BuildFiles {
         let upload = upload.clone();
         let inventory = self.inventory.clone();
         let manifest = manifest.clone();
+        let expiry_time = Instant::now() + UNCOMMITTED_RETENTION;
         let finish = move |disk: &dyn Disk| {
             let _guard = file_lock.lock().unwrap();
             let name = upload.get_file_name();
             let build = manifest.digest;
             let file = match disk.open_file(&name)? {
                 Some(file) if file::verify_file(&*file, &manifest)? => file,
-                _ => return Ok(inventory.lock().unwrap().verified.get(&build) == Some(&manifest)),
+                _ => {
+                    let inventory = inventory.lock().unwrap();
+                    return Ok(inventory.find_uploaded_blob(&upload) == Some(&manifest));
+                }
             };
             file::remove_extra_slots(&*file, &manifest)?;
             file.sync()?;
@@ -183,6 +224,11 @@ impl BuildFiles {
             let mut inventory = inventory.lock().unwrap();
             inventory.saved.insert(build);
             inventory.verified.insert(build, manifest);
+            if upload.team.is_some() {
+                inventory
+                    .finished_uploads
+                    .insert(upload.clone(), expiry_time);
+            }
             // Another operation that waits for the lock needs the entry to stay.
             if Arc::strong_count(&file_lock) <= 2 {
                 inventory.uploads.remove(&upload);
@@ -269,7 +315,11 @@ impl BuildFiles {
             inventory.retentions.retain(|_, retention| {
                 retention.until_time > Some(now) || retention.until_applied_index > applied_index
             });
+            (inventory.finished_uploads).retain(|_, expiry_time| *expiry_time > now);
+            let uploaded =
+                BTreeSet::from_iter(inventory.finished_uploads.keys().map(|it| it.build));
             let unused: Vec<BuildDigest> = (inventory.saved.difference(&listed_builds))
+                .filter(|build| !uploaded.contains(build))
                 .filter(|build| !inventory.retentions.contains_key(build))
                 .copied()
                 .collect();

@@ -1,4 +1,4 @@
-//! Copies builds between store nodes. A node that lacks a build downloads it from any peer.
+//! Copies blobs between store nodes. A node that lacks a blob downloads it from any peer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use crate::peer::{PeerChannel, PeerError};
 use crate::state::command::Command;
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
-const CONCURRENT_BUILD_COUNT: usize = 4;
+const CONCURRENT_BLOB_COUNT: usize = 8;
 /// How long one `SaveBuild` request waits for the download. The leader then repeats it.
 const SAVE_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
@@ -114,34 +114,49 @@ async fn copy_build(
         .ok_or(PeerError::BuildUnavailable(build))
 }
 
-/// Answers `SaveBuild`: returns whether the build is saved here, or still being downloaded.
-pub(crate) async fn save_build(
+/// Answers `SaveBuild` and `SaveBlobs`: returns whether the blobs are saved here, or still being
+/// downloaded.
+pub(crate) async fn save_blobs(
     node: &Arc<Node>,
-    manifest: BuildManifest,
+    manifests: &[BuildManifest],
     committed_index: Option<u64>,
 ) -> Result<bool, PeerError> {
-    node.builds.retain_build(manifest.digest, committed_index);
-    match timeout(SAVE_POLL_TIMEOUT, ensure_build(node, &manifest)).await {
-        Ok(DownloadOutcome::Saved) => Ok(true),
-        Ok(_) => Err(PeerError::BuildUnavailable(manifest.digest)),
+    for manifest in manifests {
+        node.builds.retain_build(manifest.digest, committed_index);
+    }
+    let save_blob = |index: usize| async move {
+        match ensure_build(node, &manifests[index]).await {
+            DownloadOutcome::Saved => Ok(()),
+            _ => Err(PeerError::BuildUnavailable(manifests[index].digest)),
+        }
+    };
+    let indexes = stream::iter(0..manifests.len()).map(Ok);
+    let saves = indexes.try_for_each_concurrent(CONCURRENT_BLOB_COUNT, save_blob);
+    match timeout(SAVE_POLL_TIMEOUT, saves).await {
+        Ok(result) => result.map(|()| true),
         Err(_) => Ok(false),
     }
 }
 
-/// Returns whether a majority of the nodes has saved the build.
+/// Returns whether a majority of the nodes has saved all blobs of a build.
 pub(crate) async fn save_on_majority(
     node: &Arc<Node>,
-    manifest: &BuildManifest,
+    manifests: &[BuildManifest],
     committed_index: Option<u64>,
 ) -> bool {
     let request_save = async |target| {
-        let manifest = manifest.clone();
         if target == node.peers.node_id {
-            return save_build(node, manifest, committed_index).await;
+            return save_blobs(node, manifests, committed_index).await;
         }
-        let request = PeerRequest::SaveBuild {
-            manifest,
-            committed_index,
+        let request = match manifests {
+            [manifest] => PeerRequest::SaveBuild {
+                manifest: manifest.clone(),
+                committed_index,
+            },
+            _ => PeerRequest::SaveBlobs {
+                manifests: manifests.to_vec(),
+                committed_index,
+            },
         };
         match node
             .peers
@@ -176,7 +191,7 @@ pub(crate) async fn fetch_recovered_builds(node: &Arc<Node>) -> Result<(), PeerE
         index = last.log_id.index + 1;
         for entry in &entries {
             if let EntryPayload::Normal(command) = &entry.payload {
-                manifests.extend(Command::decode_build_manifest(command)?);
+                manifests.extend(Command::decode_build_manifests(command)?);
             }
         }
     }
@@ -187,7 +202,7 @@ pub(crate) async fn fetch_recovered_builds(node: &Arc<Node>) -> Result<(), PeerE
         }
     };
     (stream::iter(manifests).map(Ok))
-        .try_for_each_concurrent(CONCURRENT_BUILD_COUNT, recover_build)
+        .try_for_each_concurrent(CONCURRENT_BLOB_COUNT, recover_build)
         .await
 }
 
@@ -212,16 +227,17 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
         if is_complete && repaired_digests.as_ref() == Some(&digests) {
             continue;
         }
-        let mut absent_builds = BTreeSet::new();
-        for manifest in node.state.list_build_manifests().await?.1 {
-            if ensure_build(node, &manifest).await == DownloadOutcome::Absent {
-                absent_builds.insert(manifest.digest);
-            }
-        }
+        let find_absent_blob = |manifest: BuildManifest| async move {
+            let outcome = ensure_build(node, &manifest).await;
+            (outcome == DownloadOutcome::Absent).then_some(manifest.digest)
+        };
+        let manifests = stream::iter(node.state.list_build_manifests().await?.1);
+        let outcomes = (manifests.map(find_absent_blob)).buffer_unordered(CONCURRENT_BLOB_COUNT);
+        let absent_builds: BTreeSet<_> = outcomes.filter_map(std::future::ready).collect().await;
         for build in absent_builds.difference(&reported_builds) {
             tracing::error!(
-                "no store node has a valid copy of build {build}, so its campaigns cannot run or \
-                 be exported; submit any campaign with that build to upload it again"
+                "no store node has a valid copy of blob {build}, so the campaigns whose build has \
+                 it cannot run or be exported; submit any campaign with that build to upload it again"
             );
         }
         reported_builds = absent_builds;
@@ -232,6 +248,9 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
 /// Returns once this node has a verified copy of the build, or cannot get one.
 pub(super) async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> DownloadOutcome {
     let build = manifest.digest;
+    if node.builds.is_verified(manifest) {
+        return DownloadOutcome::Saved;
+    }
     let start_download = || {
         let node_handle = node.clone();
         let manifest = manifest.clone();

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::PeerError;
 use super::message::{LogSlice, PeerRequest, PeerResponse, PeerStatus};
 use super::validation::{Validator, validate_leader_completeness};
-use crate::builds::replication::save_build;
+use crate::builds::replication::save_blobs;
 use crate::node::Node;
 use crate::raft::state_machine::Raft;
 use crate::raft::state_machine::{Snapshot, SnapshotData};
@@ -93,7 +93,11 @@ impl Node {
             PeerRequest::SaveBuild {
                 manifest,
                 committed_index,
-            } => PeerResponse::BuildSaved(save_build(self, manifest, committed_index).await?),
+            } => PeerResponse::BuildSaved(save_blobs(self, &[manifest], committed_index).await?),
+            PeerRequest::SaveBlobs {
+                manifests,
+                committed_index,
+            } => PeerResponse::BuildSaved(save_blobs(self, &manifests, committed_index).await?),
             PeerRequest::ReadBuildChunk { build, index } => PeerResponse::BuildChunk {
                 is_running: self.get_raft().is_some(),
                 chunk: self.builds.read_chunk(build, index).await?,

@@ -62,6 +62,11 @@ pub(crate) enum PeerRequest {
         build: BuildDigest,
         index: u32,
     },
+    /// Like `SaveBuild`, for all blobs of a build. It needs protocol version 3.
+    SaveBlobs {
+        manifests: Vec<BuildManifest>,
+        committed_index: Option<u64>,
+    },
 }
 
 impl PeerRequest {

@@ -88,6 +88,8 @@ impl Validator {
             PeerRequest::SaveBuild { manifest, .. } => {
                 manifest.validate().map_err(InvalidMessage::Manifest)
             }
+            PeerRequest::SaveBlobs { manifests, .. } => (manifests.iter())
+                .try_for_each(|manifest| manifest.validate().map_err(InvalidMessage::Manifest)),
             PeerRequest::GetStatus
             | PeerRequest::CommitBlankEntry
             | PeerRequest::OpenSnapshot

@@ -7,7 +7,7 @@ use syncsim_farm::id::{MachineId, WorkerId};
 use syncsim_farm::message::{BuildState, SchedulingStatus, WorkerState};
 use tokio::time::Instant;
 
-/// How many workers download from the store nodes when the tree is on.
+/// How many machines download from the store nodes when the tree is on.
 const ROOT_COUNT: usize = 3;
 /// How long a worker that has started a build may take to finish its earlier leases.
 pub(super) const SETTLING_TIME: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ pub(super) struct BuildHolders {
     /// The chunk tree in breadth-first order, which is the order of the offers. A parent is thus
     /// never behind its child by more than a network delay, and there is no cycle.
     tree: Vec<(WorkerId, String)>,
+    /// The index in `tree` of each machine. Its workers share a cache, so one of them downloads.
+    tree_indexes: BTreeMap<MachineId, usize>,
     first_offered_at: Option<Instant>,
     last_ready_at: Option<Instant>,
     /// The job slots of the workers that became ready since the holders were last settled.
@@ -118,19 +120,21 @@ impl BuildHolders {
         self.first_offered_at.get_or_insert(now);
         self.set_state(worker, BuildState::Preparing, now);
         let get_parent = |index: &usize| index.checked_sub(ROOT_COUNT)?.checked_div(fanout);
-        let known_index = self.tree.iter().position(|(id, _)| *id == worker.id);
+        let known_index = self.tree_indexes.get(&worker.machine).copied();
         let index = known_index.unwrap_or(self.tree.len());
-        if let (None, Some(address)) = (known_index, &worker.peer_address) {
-            self.tree.push((worker.id, address.clone()));
+        match (known_index, &worker.peer_address) {
+            (None, Some(address)) => {
+                self.tree_indexes.insert(worker.machine, index);
+                self.tree.push((worker.id, address.clone()));
+            }
+            (Some(_), Some(address)) if !self.is_serving(self.tree[index].0) => {
+                self.tree[index] = (worker.id, address.clone());
+            }
+            _ => {}
         }
         std::iter::successors(get_parent(&index), get_parent)
             .map(|index| &self.tree[index])
-            .filter(|(id, _)| {
-                matches!(
-                    self.get_state(*id),
-                    Some(BuildState::Preparing | BuildState::Ready)
-                )
-            })
+            .filter(|(id, _)| self.is_serving(*id))
             .map(|(_, address)| address.clone())
             .collect()
     }
@@ -154,6 +158,13 @@ impl BuildHolders {
         status.build_distribution_seconds =
             interval.map(|(start, end)| (end - start).as_secs_f64());
         status
+    }
+
+    fn is_serving(&self, worker: WorkerId) -> bool {
+        matches!(
+            self.get_state(worker),
+            Some(BuildState::Preparing | BuildState::Ready)
+        )
     }
 
     fn is_settled(&self, now: Instant) -> bool {

@@ -67,6 +67,7 @@ impl RequestContext<'_> {
         enable_common_version(self.node, self.leadership).await;
         let spec = self.adopt_saved_spec(&idempotency_key, spec).await?;
         (self.leadership.scheduler).check_confinement(self.get_team()?, &spec)?;
+        let manifests = self.require_team_build(build).await?;
         let submission = Submission {
             team: self.get_team()?,
             idempotency_key,
@@ -78,9 +79,7 @@ impl RequestContext<'_> {
         let (_, id) = self
             .propose(Operation::SubmitCampaign(Box::new(submission)))
             .await?;
-        if let Some(manifest) = self.read(move |rows| Ok(rows.get_manifest(build)?)).await? {
-            self.confirm_build(&manifest).await?;
-        }
+        self.confirm_build(&manifests).await?;
         self.get_campaign(id.expect("a submission yields a campaign"))
             .await
     }

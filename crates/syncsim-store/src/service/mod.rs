@@ -74,12 +74,7 @@ impl Node {
         match request {
             Request::GetNodeStatus => Ok(Response::Node(self.get_node_status())),
             Request::GetBuildChunk { build, index } => {
-                match self.builds.read_chunk(build, index).await? {
-                    Some(chunk) => Ok(Response::BuildChunk(chunk)),
-                    None => Err(FarmError::NotFound(format!(
-                        "chunk {index} of build {build} on this node"
-                    ))),
-                }
+                self.get_build_chunk(identity, build, index).await
             }
             request => {
                 let leadership = self.get_leadership().await?;
@@ -139,6 +134,8 @@ impl RequestContext<'_> {
                 chunk,
             } => self.put_build_chunk(build, index, chunk).await,
             Request::CommitBuild(manifest) => self.commit_build(manifest).await,
+            Request::SaveBlob(manifest) => self.save_blob(&manifest).await,
+            Request::CommitBlobList(list) => self.commit_blob_list(list).await,
             Request::SubmitCampaign {
                 idempotency_key,
                 spec,

@@ -83,11 +83,7 @@ impl RequestContext<'_> {
         let team = self.get_team()?;
         let spec = CampaignSpec::for_queue(build);
         (self.leadership.scheduler).check_confinement(team.clone(), &spec)?;
-        let digest = spec.build;
-        let manifest = (self
-            .read(move |rows| Ok(rows.get_manifest(digest)?))
-            .await?)
-            .ok_or_else(|| FarmError::NotFound(format!("build {digest}; upload it first")))?;
+        let manifest = self.require_team_build(spec.build).await?.remove(0);
         let definition = CampaignDefinition {
             team,
             spec,

@@ -5,6 +5,7 @@ use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignSpec, FarmError};
 
+use super::build::report_missing_build;
 use super::campaign::{Campaign, Totals};
 use super::key::{self, CampaignData};
 use super::rows::Rows;
@@ -92,10 +93,9 @@ impl Transaction<'_> {
             ))
             .into());
         }
-        let manifest = self
-            .rows
-            .get_manifest(spec.build)?
-            .ok_or_else(|| FarmError::NotFound(format!("build {}; upload it first", spec.build)))?;
+        let is_foreign = self.rows.is_foreign_build(team, spec.build)?;
+        let manifest = (self.rows.get_manifest(spec.build)?.filter(|_| !is_foreign))
+            .ok_or_else(|| report_missing_build(spec.build))?;
         let mut totals = self.rows.get_totals()?;
         let active_prefix = key::encode_active_campaigns(team);
         check_admission(&submission, &totals, &self.rows.list(&active_prefix)?)?;

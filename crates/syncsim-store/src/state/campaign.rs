@@ -231,7 +231,7 @@ impl Transaction<'_> {
             let message = format!("campaign {id} has not ended; cancel it before deleting it");
             return Err(FarmError::InvalidRequest(message).into());
         }
-        self.change_reference_count(campaign.build, -1)?;
+        self.change_reference_count(team, campaign.build, -1)?;
         let rows = &mut *self.rows;
         rows.remove(key::encode_campaign(id));
         rows.remove(key::append_number(key::encode_team_campaigns(team), id.0));

@@ -43,6 +43,11 @@ pub(crate) enum Operation {
     },
     /// Discards results from a bounded number of blocks.
     ContinueDiscard,
+    /// Adds a build of several blobs. The first manifest is that of its root.
+    AddBlobList {
+        team: TeamName,
+        manifests: Vec<BuildManifest>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,17 +73,19 @@ impl Command {
             .map_err(|error| StoreError::Corrupt(format!("a log entry cannot be decoded: {error}")))
     }
 
-    /// Returns the manifest of an `AddBuild` command, without decoding any other.
-    pub fn decode_build_manifest(
+    /// Returns the manifests of the blobs that a command adds. It decodes no records, which are
+    /// nearly all of the log.
+    pub fn decode_build_manifests(
         command: &EncodedCommand,
-    ) -> Result<Option<BuildManifest>, StoreError> {
-        const ADD_BUILD_VARIANT_INDEX: u8 = 0;
-        if split_version(command).1.first() != Some(&ADD_BUILD_VARIANT_INDEX) {
-            return Ok(None);
+    ) -> Result<Vec<BuildManifest>, StoreError> {
+        const SAVE_RECORDS_VARIANT_INDEX: u8 = 1;
+        if split_version(command).1.first() == Some(&SAVE_RECORDS_VARIANT_INDEX) {
+            return Ok(Vec::new());
         }
         Ok(match Self::decode(command)?.operation {
-            Operation::AddBuild { manifest, .. } => Some(manifest),
-            _ => None,
+            Operation::AddBuild { manifest, .. } => vec![manifest],
+            Operation::AddBlobList { manifests, .. } => manifests,
+            _ => Vec::new(),
         })
     }
 }
@@ -101,7 +108,8 @@ impl Transaction<'_> {
         operation: Operation,
     ) -> Result<Option<CampaignId>, RequestError> {
         match operation {
-            Operation::AddBuild { team, manifest } => self.add_build(&team, manifest)?,
+            Operation::AddBuild { team, manifest } => self.add_build(&team, vec![manifest])?,
+            Operation::AddBlobList { team, manifests } => self.add_build(&team, manifests)?,
             Operation::SaveRecords(batches) => {
                 for batch in batches {
                     self.save_records(batch)?;

@@ -23,6 +23,11 @@ pub const MACHINE_NAMES: &[u8] = &[13];
 pub const DISCARDS: &[u8] = &[14];
 /// For each unfinished discard, the key from which it continues to scan blocks.
 pub const DISCARD_CURSORS: &[u8] = &[15];
+const TEAM_BUILDS: &[u8] = &[24];
+/// For each team and blob, the number of the team's builds that have it among several.
+const TEAM_BLOBS: &[u8] = &[25];
+/// For each build of several blobs, the number of teams that have it.
+const LIST_TEAM_COUNTS: &[u8] = &[26];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]
@@ -71,6 +76,18 @@ pub fn encode_build(build: BuildDigest) -> Vec<u8> {
 
 pub fn decode_build(key: &[u8]) -> BuildDigest {
     BuildDigest(*key.last_chunk().expect("the key ends with a digest"))
+}
+
+pub fn encode_team_build(team: &TeamName, build: BuildDigest) -> Vec<u8> {
+    [&encode_team(TEAM_BUILDS, team)[..], &build.0].concat()
+}
+
+pub fn encode_team_blob(team: &TeamName, blob: BuildDigest) -> Vec<u8> {
+    [&encode_team(TEAM_BLOBS, team)[..], &blob.0].concat()
+}
+
+pub fn encode_list_team_count(build: BuildDigest) -> Vec<u8> {
+    [LIST_TEAM_COUNTS, &build.0].concat()
 }
 
 pub fn encode_unused_builds(team: &TeamName) -> Vec<u8> {

@@ -4,7 +4,7 @@
 
 pub(crate) mod admission;
 mod block;
-mod build;
+pub(crate) mod build;
 pub(crate) mod campaign;
 pub(crate) mod checkpoint;
 pub(crate) mod command;

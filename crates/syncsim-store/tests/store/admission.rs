@@ -21,6 +21,7 @@ async fn a_full_queue_refuses_only_its_own_team() {
     assert_eq!(farm.submit_campaign("1", 0, 1).await, first);
 
     let other_client = create_client(&farm.get_team_access("second"));
+    other_client.upload_build(b"build").await.unwrap();
     other_client.submit_campaign("1", &spec).await.unwrap();
     let error = get_farm_error(other_client.submit_campaign("2", &spec).await);
     assert!(

@@ -2,6 +2,7 @@
 
 mod admission;
 mod authorization;
+mod builds;
 mod compatibility;
 mod discard;
 mod farm;

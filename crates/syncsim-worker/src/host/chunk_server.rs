@@ -1,114 +1,136 @@
 //! Serves chunks to a worker's children in the chunk tree, while its own download is still running.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use syncsim_farm::message::{BuildChunk, FarmError};
+use syncsim_blob::BlobCache;
+use syncsim_farm::message::{BuildChunk, FarmError, count_chunks, get_chunk_range};
 use syncsim_runner::BuildDigest;
 use tokio::sync::watch;
-
-use super::cache::BuildCache;
+use tokio::time::{Instant, timeout};
 
 /// How long a request waits for a chunk that is yet to arrive.
 pub(super) const CHUNK_WAIT: Duration = Duration::from_secs(2);
-/// How long compressed chunks stay in memory after a download. Later requests read the cache.
+/// How often it looks whether another process has added the blob to the cache.
+const CACHE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The latest chunks stay in memory up to this size, so that they need not be compressed again.
+const MAX_RECENT_BYTES: usize = 64 << 20;
+/// They are dropped this long after the last download.
 const RETENTION: Duration = Duration::from_secs(30);
 
-type Downloads = BTreeMap<BuildDigest, Vec<BuildChunk>>;
+/// The digest of a blob, and an index.
+type ChunkId = (BuildDigest, u32);
+
+#[derive(Default)]
+struct Downloads {
+    running_count: usize,
+    recent_chunks: VecDeque<(ChunkId, BuildChunk)>,
+    recent_bytes: usize,
+}
+
+impl Downloads {
+    fn find_chunk(&self, id: ChunkId) -> Option<BuildChunk> {
+        let entry = self.recent_chunks.iter().rfind(|(other, _)| *other == id);
+        entry.map(|(_, chunk)| chunk.clone())
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct ChunkServer {
-    /// The verified chunks of current and recent downloads, in order.
     downloads: Arc<watch::Sender<Downloads>>,
-    cache: BuildCache,
+    cache: BlobCache,
 }
 
 impl ChunkServer {
-    pub fn new(cache: BuildCache) -> Self {
+    pub fn new(cache: BlobCache) -> Self {
         Self {
             downloads: Arc::new(watch::Sender::default()),
             cache,
         }
     }
 
-    pub fn start_download(&self, build: BuildDigest) -> ChunkPublisher {
-        self.downloads
-            .send_modify(|downloads| _ = downloads.entry(build).or_default());
-        ChunkPublisher {
-            downloads: self.downloads.clone(),
-            build,
-            is_complete: false,
-        }
+    pub fn start_download(&self) -> ChunkPublisher {
+        (self.downloads).send_modify(|downloads| downloads.running_count += 1);
+        ChunkPublisher(self.downloads.clone())
     }
 
-    /// `Unavailable` means that the download is running and the child should ask again. `NotFound`
-    /// means that it should change parent.
-    pub async fn get_chunk(&self, build: BuildDigest, index: u32) -> Result<BuildChunk, FarmError> {
-        let is_downloading = || self.downloads.borrow().contains_key(&build);
-        if !is_downloading() {
-            let cache = self.cache.clone();
-            let read = move || {
-                cache
-                    .read_chunk(build, index)
-                    .map(|data| BuildChunk::compress(&data))
-            };
-            if let Ok(Ok(chunk)) = tokio::task::spawn_blocking(read).await {
+    /// Returns an unverified chunk. `Unavailable` means that a download is running and the child
+    /// should ask again. `NotFound` means that it should change parent.
+    pub async fn get_chunk(&self, blob: BuildDigest, index: u32) -> Result<BuildChunk, FarmError> {
+        let deadline = Instant::now() + CHUNK_WAIT;
+        let mut receiver = self.downloads.subscribe();
+        let mut has_read_cache = false;
+        // The child's offer can overtake its parent's, so a chunk is awaited without a download too.
+        while Instant::now() < deadline {
+            let mut chunk = None;
+            let arrival = receiver.wait_for(|downloads| {
+                chunk = downloads.find_chunk((blob, index));
+                chunk.is_some() || !has_read_cache
+            });
+            _ = timeout(CACHE_POLL_INTERVAL, arrival).await;
+            if chunk.is_none() {
+                let cache = self.cache.clone();
+                let read = tokio::task::spawn_blocking(move || read_chunk(&cache, (blob, index)));
+                chunk = read.await.unwrap_or_default();
+            }
+            if let Some(chunk) = chunk {
                 return Ok(chunk);
             }
+            has_read_cache = true;
         }
-        // The child's offer can overtake its parent's, so an unknown build is awaited too.
-        let find_chunk =
-            |downloads: &Downloads| downloads.get(&build)?.get(index as usize).cloned();
-        let mut receiver = self.downloads.subscribe();
-        let arrival = receiver.wait_for(|downloads| find_chunk(downloads).is_some());
-        _ = tokio::time::timeout(CHUNK_WAIT, arrival).await;
-        let chunk = find_chunk(&self.downloads.borrow());
-        chunk.ok_or_else(|| {
-            let subject = format!("chunk {index} of build {build}");
-            if is_downloading() {
-                FarmError::Unavailable(subject)
-            } else {
-                FarmError::NotFound(subject)
-            }
+        let subject = format!("chunk {index} of blob {blob}");
+        Err(match self.downloads.borrow().running_count {
+            0 => FarmError::NotFound(subject),
+            _ => FarmError::Unavailable(subject),
         })
     }
 }
 
-/// One running download. Dropping it before it is complete withdraws its chunks.
-pub(super) struct ChunkPublisher {
-    downloads: Arc<watch::Sender<Downloads>>,
-    build: BuildDigest,
-    is_complete: bool,
+fn read_chunk(cache: &BlobCache, (digest, index): ChunkId) -> Option<BuildChunk> {
+    let blob = (cache.find_blob(digest)).filter(|blob| index < count_chunks(blob.get_id()))?;
+    let content = blob.read_range(get_chunk_range(blob.get_id().size_bytes, index));
+    Some(BuildChunk::compress(&content.ok()?))
 }
 
+/// One running download.
+pub(super) struct ChunkPublisher(Arc<watch::Sender<Downloads>>);
+
 impl ChunkPublisher {
-    pub fn publish_chunk(&self, index: u32, chunk: BuildChunk) {
-        self.downloads.send_modify(|downloads| {
-            // Two downloads of one build, for different environments, publish the same chunks.
-            let chunks = downloads.get_mut(&self.build);
-            if let Some(chunks) = chunks.filter(|chunks| chunks.len() == index as usize) {
-                chunks.push(chunk);
+    pub fn publish_chunk(&self, id: ChunkId, chunk: BuildChunk) {
+        self.0.send_modify(|downloads| {
+            downloads.recent_bytes += chunk.0.len();
+            downloads.recent_chunks.push_back((id, chunk));
+            while downloads.recent_bytes > MAX_RECENT_BYTES
+                && let Some((_, oldest)) = downloads.recent_chunks.pop_front()
+            {
+                downloads.recent_bytes -= oldest.0.len();
             }
         });
     }
 
-    pub fn complete_download(mut self) {
-        self.is_complete = true;
-        let downloads = self.downloads.clone();
-        let build = self.build;
-        tokio::spawn(async move {
-            tokio::time::sleep(RETENTION).await;
-            downloads.send_modify(|downloads| _ = downloads.remove(&build));
-        });
+    /// Drops the published chunks, of which some may be wrong.
+    pub fn withdraw_chunks(&self) {
+        self.0.send_modify(clear_chunks);
     }
+}
+
+fn clear_chunks(downloads: &mut Downloads) {
+    downloads.recent_chunks = VecDeque::new();
+    downloads.recent_bytes = 0;
 }
 
 impl Drop for ChunkPublisher {
     fn drop(&mut self) {
-        if !self.is_complete {
-            self.downloads
-                .send_modify(|downloads| _ = downloads.remove(&self.build));
+        self.0.send_modify(|downloads| downloads.running_count -= 1);
+        let downloads = self.0.clone();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move {
+                tokio::time::sleep(RETENTION).await;
+                if downloads.borrow().running_count == 0 {
+                    downloads.send_modify(clear_chunks);
+                }
+            });
         }
     }
 }

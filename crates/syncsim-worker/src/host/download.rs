@@ -1,112 +1,129 @@
-//! Downloads a build from the worker's ancestors in the chunk tree, and then from the store nodes.
+//! Downloads blobs into the cache, from the worker's ancestors in the chunk tree and then from the
+//! store nodes.
 
+use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use prometheus_client::metrics::counter::Counter;
+use syncsim_blob::{BlobCache, BlobId, BlobWriter};
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::http::{Connection, TlsContext};
-use syncsim_farm::id::{Digest, generate_random_u64};
-use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, FarmError, Request, Response};
+use syncsim_farm::http::Connection;
+use syncsim_farm::id::generate_random_u64;
+use syncsim_farm::message::{BuildChunk, FarmError, Request, Response, count_chunks};
 use tokio::time::{Instant, timeout};
 
 use super::chunk_server::{CHUNK_WAIT, ChunkPublisher};
+use super::metrics::WorkerMetrics;
 use crate::build_error::BuildError;
 
-/// Enough to keep a 1 Gbit/s link busy at a round trip of 15 ms.
-const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// Enough to keep a 1 Gbit/s link busy at a round trip of 15 ms, with chunks that compress to half.
+const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// A parent that sends nothing for this long is replaced.
 const PEER_TIMEOUT: Duration = CHUNK_WAIT.saturating_mul(3);
 /// So is one that keeps answering that it waits for its own parent. The longer timeout keeps a
 /// subtree together while its root changes parent.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A verified chunk and its content.
-type VerifiedChunk = (BuildChunk, Vec<u8>);
+/// A chunk and its content.
+type DecodedChunk = (BuildChunk, Vec<u8>);
 
-struct Download<'a> {
-    manifest: &'a BuildManifest,
-    publisher: ChunkPublisher,
-    content: Vec<u8>,
-    next_index: u32,
-}
-
-/// Returns the verified content, and how many of its bytes came from other workers.
-pub(super) async fn download_build(
-    offer: &BuildOffer,
-    publisher: ChunkPublisher,
-    client: &FarmClient,
-    tls: &TlsContext,
-) -> Result<(Vec<u8>, u64), BuildError> {
-    let manifest = &offer.manifest;
-    manifest.validate()?;
-    let content = Vec::with_capacity(manifest.size_bytes as usize);
-    let mut download = Download {
-        manifest,
-        publisher,
-        content,
-        next_index: 0,
-    };
-    for address in &offer.peer_addresses {
-        let peer = Connection::new(tls, address, Identity::Worker);
-        match download
-            .fetch_remaining(|index| fetch_from_peer(&peer, manifest, index))
-            .await
-        {
-            Ok(()) => break,
-            Err(error) => tracing::info!(address, %error, "changing parent in the chunk tree"),
-        }
-    }
-    let peer_bytes = download.content.len() as u64;
-    let store = AtomicU64::new(1 + generate_random_u64() % client.get_store_count());
-    let fetch_from_store = |index| {
-        let store = &store;
-        async move {
-            let mut id = store.load(Ordering::Relaxed);
-            let result = client.download_chunk(manifest, index, &mut id).await;
-            store.store(id, Ordering::Relaxed);
-            result.map_err(|error| BuildError::Download {
-                build: manifest.digest,
-                error,
-            })
-        }
-    };
-    download.fetch_remaining(fetch_from_store).await?;
-    if Digest::from_content(&download.content).0 != manifest.digest.0 {
-        return Err(BuildError::DigestMismatch(manifest.digest));
-    }
-    download.publisher.complete_download();
-    Ok((download.content, peer_bytes))
+/// The download of one build.
+pub(super) struct Download<'a> {
+    pub cache: &'a BlobCache,
+    pub client: &'a FarmClient,
+    pub metrics: &'a WorkerMetrics,
+    pub publisher: ChunkPublisher,
+    /// The ancestors that have not failed, with their addresses.
+    pub peers: VecDeque<(String, Connection)>,
 }
 
 impl Download<'_> {
-    /// Fetches and publishes chunks until the build is complete or a fetch fails.
-    async fn fetch_remaining<F: Future<Output = Result<VerifiedChunk, BuildError>>>(
-        &mut self,
-        fetch_chunk: impl Fn(u32) -> F,
+    /// Returns once the cache has `blobs`. A new source starts with the blob that is incomplete.
+    pub async fn download_blobs(&mut self, blobs: Vec<BlobId>) -> Result<(), BuildError> {
+        let mut blobs = VecDeque::from(blobs);
+        while let Some((address, peer)) = self.peers.front() {
+            let fetch = |blob, index| fetch_from_peer(peer, blob, index);
+            let counter = &self.metrics.peer_download_bytes;
+            match self.fetch_remaining(&mut blobs, fetch, counter).await {
+                result @ (Ok(()) | Err(BuildError::Cache(_))) => return result,
+                Err(error) => tracing::info!(address, %error, "changing parent in the chunk tree"),
+            }
+            self.peers.pop_front();
+        }
+        let client = self.client;
+        let store = &AtomicU64::new(1 + generate_random_u64() % client.get_store_count());
+        let fetch_from_store = |blob: BlobId, index| async move {
+            let mut id = store.load(Ordering::Relaxed);
+            let result = client.download_chunk(blob, index, &mut id).await;
+            store.store(id, Ordering::Relaxed);
+            result.map_err(|error| BuildError::Download {
+                build: blob.digest,
+                error,
+            })
+        };
+        let counter = &self.metrics.store_download_bytes;
+        (self.fetch_remaining(&mut blobs, fetch_from_store, counter)).await
+    }
+
+    /// Fetches and publishes chunks, and removes each blob that is complete, until a fetch fails.
+    async fn fetch_remaining<F: Future<Output = Result<DecodedChunk, BuildError>>>(
+        &self,
+        blobs: &mut VecDeque<BlobId>,
+        fetch_chunk: impl Fn(BlobId, u32) -> F,
+        byte_counter: &Counter,
     ) -> Result<(), BuildError> {
-        let indexes = self.next_index..self.manifest.chunk_digests.len() as u32;
-        let mut chunks = stream::iter(indexes)
-            .map(fetch_chunk)
-            .buffered(CONCURRENT_CHUNK_COUNT);
-        while let Some(result) = chunks.next().await {
-            let (chunk, content) = result?;
-            self.publisher.publish_chunk(self.next_index, chunk);
-            self.content.extend(content);
-            self.next_index += 1;
+        let list_chunks = |&blob: &BlobId| (0..count_chunks(blob)).map(move |index| (blob, index));
+        let chunk_ids = Vec::from_iter(blobs.iter().flat_map(list_chunks));
+        let fetches = stream::iter(chunk_ids.clone()).map(|(blob, index)| fetch_chunk(blob, index));
+        let mut chunks = fetches.buffered(CONCURRENT_CHUNK_COUNT);
+        let mut writer = None;
+        for (blob, index) in chunk_ids {
+            let (chunk, content) = chunks.next().await.expect("each chunk has a fetch")?;
+            self.publisher.publish_chunk((blob.digest, index), chunk);
+            let cache = self.cache.clone();
+            let append = move || append_content(&cache, blob, writer, &content);
+            writer = match tokio::task::spawn_blocking(append).await? {
+                Ok(writer) => writer,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    self.publisher.withdraw_chunks();
+                    return Err(BuildError::DigestMismatch(blob.digest));
+                }
+                Err(error) => return Err(BuildError::Cache(error)),
+            };
+            if writer.is_none() {
+                byte_counter.inc_by(blob.size_bytes);
+                blobs.pop_front();
+            }
         }
         Ok(())
     }
 }
 
+/// Returns the writer for the next chunk, or `None` once `blob` is verified and in the cache.
+fn append_content(
+    cache: &BlobCache,
+    blob: BlobId,
+    writer: Option<BlobWriter>,
+    content: &[u8],
+) -> io::Result<Option<BlobWriter>> {
+    let mut writer = writer.map_or_else(|| cache.create_writer(blob), Ok)?;
+    writer.write_all(content)?;
+    match writer.is_complete() {
+        true => writer.commit().map(|()| None),
+        false => Ok(Some(writer)),
+    }
+}
+
 async fn fetch_from_peer(
     peer: &Connection,
-    manifest: &BuildManifest,
+    blob: BlobId,
     index: u32,
-) -> Result<VerifiedChunk, BuildError> {
+) -> Result<DecodedChunk, BuildError> {
     let request = Request::GetBuildChunk {
-        build: manifest.digest,
+        build: blob.digest,
         index,
     };
     let deadline = Instant::now() + STALL_TIMEOUT;
@@ -116,7 +133,7 @@ async fn fetch_from_peer(
             .map_err(|_| BuildError::PeerTimeout(PEER_TIMEOUT))??;
         match reply.result {
             Ok(Response::BuildChunk(chunk)) => {
-                let content = manifest.verify_chunk(index, &chunk)?;
+                let content = chunk.decompress_part(blob, index)?;
                 return Ok((chunk, content));
             }
             Ok(_) => return Err(BuildError::UnexpectedAnswer),

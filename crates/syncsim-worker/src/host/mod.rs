@@ -1,6 +1,6 @@
 //! The worker on a real host: sockets, the build cache, the chunk tree and executors.
 
-mod cache;
+mod build_fetcher;
 mod chunk_server;
 mod core_claim;
 mod download;
@@ -29,12 +29,13 @@ use syncsim_farm::http::{
     Connection, HttpTransport, TlsContext, bind_listener, create_rpc_router, serve_router,
 };
 use syncsim_farm::id::{ClusterId, MachineId, generate_random_u64};
+use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_JOB_COUNT;
 use syncsim_farm::message::{FarmError, Reply, Request, Response};
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 
-pub use self::cache::BuildCache;
+use self::build_fetcher::BuildFetcher;
 use self::chunk_server::ChunkServer;
 use self::history::HistoryFile;
 use self::metrics::WorkerMetrics;
@@ -83,7 +84,7 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
     let client = FarmClient::new(transport.clone(), farm.cluster_id, store_count);
     let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
     let job_count = config.job_count.unwrap_or(core_count.min(MAX_JOB_COUNT));
-    let backend = create_backend(&config, client.clone(), tls.clone(), job_count)?;
+    let mut backend = create_backend(&config, client.clone(), tls.clone(), job_count)?;
 
     let mut background_tasks = JoinSet::new();
     background_tasks.spawn(async move { keep_connected(transport.get_connections()).await });
@@ -105,10 +106,15 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
             create_router(
                 tls,
                 farm.cluster_id,
-                backend.chunk_server.clone(),
+                backend.fetcher.chunk_server.clone(),
                 backend.metrics.clone(),
             ),
         ));
+    }
+
+    backend.fetcher.peer_address = peer_address.clone();
+    if let Err(error) = backend.fetcher.register_address().await {
+        tracing::warn!(%error, "no build can run until that changes");
     }
 
     let machine_name = config
@@ -141,13 +147,18 @@ fn create_backend(
     let slots = (0..job_count as usize)
         .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
-    let cache = BuildCache::new(config.cache_directory.clone());
+    let cache = config.create_cache();
+    let metrics = WorkerMetrics::default();
     Ok(NativeBackend {
-        client,
-        tls,
-        chunk_server: ChunkServer::new(cache.clone()),
-        cache,
-        metrics: WorkerMetrics::default(),
+        fetcher: BuildFetcher {
+            client,
+            tls,
+            chunk_server: ChunkServer::new(cache.clone()),
+            cache,
+            metrics: metrics.clone(),
+            peer_address: None,
+        },
+        metrics,
         history: config
             .history_file
             .as_deref()
@@ -164,10 +175,14 @@ fn create_router(
     chunk_server: ChunkServer,
     metrics: WorkerMetrics,
 ) -> axum::Router {
-    let handle_request = move |_, request| {
+    let handle_request = move |identity, request| {
         let chunk_server = chunk_server.clone();
         async move {
             let result = match request {
+                // Only the store knows which team has a blob.
+                _ if identity != Identity::Worker => Err(FarmError::PermissionDenied(
+                    "a worker answers only workers".to_owned(),
+                )),
                 Request::GetBuildChunk { build, index } => chunk_server
                     .get_chunk(build, index)
                     .await

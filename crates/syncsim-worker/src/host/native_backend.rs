@@ -5,13 +5,10 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
 use syncsim_executor::{Build, Executor};
-use syncsim_farm::client::{BoxFuture, FarmClient};
-use syncsim_farm::http::TlsContext;
+use syncsim_farm::client::BoxFuture;
 use syncsim_farm::message::{BuildKey, BuildOffer};
 
-use super::cache::{BuildCache, CacheLookup};
-use super::chunk_server::ChunkServer;
-use super::download::download_build;
+use super::build_fetcher::{BuildFetcher, CachedBuild};
 use super::history::HistoryFile;
 use super::known_hangs::BuildHangs;
 use super::metrics::WorkerMetrics;
@@ -20,10 +17,7 @@ use crate::backend::{Backend, ExchangeEvent, Job, JobOutput};
 use crate::build_error::BuildError;
 
 pub(super) struct NativeBackend {
-    pub client: FarmClient,
-    pub tls: TlsContext,
-    pub cache: BuildCache,
-    pub chunk_server: ChunkServer,
+    pub fetcher: BuildFetcher,
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
     pub slots: Vec<Slot>,
@@ -32,6 +26,7 @@ pub(super) struct NativeBackend {
 
 pub(super) struct ReadyBuild {
     build: Build,
+    cached: CachedBuild,
     hangs: BuildHangs,
     /// The executor that tested the build. While it lives, a slot that returns to the build need not
     /// extract or compile it again.
@@ -39,47 +34,52 @@ pub(super) struct ReadyBuild {
 }
 
 impl NativeBackend {
-    /// Returns the verified content, and whether it came from the cache.
-    async fn fetch_content(&self, offer: &BuildOffer) -> Result<(Vec<u8>, bool), BuildError> {
-        let cache = self.cache.clone();
-        let manifest = offer.manifest.clone();
-        match run_blocking(move || cache.load_build(&manifest)).await? {
-            CacheLookup::Hit(content) => return Ok((content, true)),
-            CacheLookup::Corrupt => _ = self.metrics.corrupt_cached_builds.inc(),
-            CacheLookup::Miss => {}
-        }
-        let publisher = self.chunk_server.start_download(offer.manifest.digest);
-        let (content, peer_bytes) =
-            download_build(offer, publisher, &self.client, &self.tls).await?;
-        self.metrics.peer_download_bytes.inc_by(peer_bytes);
-        self.metrics
-            .store_download_bytes
-            .inc_by(content.len() as u64 - peer_bytes);
-        Ok((content, false))
-    }
-
     async fn fetch_and_test_build(&self, offer: BuildOffer) -> Result<(), BuildError> {
         let started_at = Instant::now();
         let key = BuildKey::from(&offer);
-        let (content, is_cached) = self.fetch_content(&offer).await?;
+        offer.manifest.validate()?;
+        let root = offer.manifest.get_id();
+        let cached = self
+            .fetcher
+            .fetch_build(root, &offer.peer_addresses)
+            .await?;
         let fetch_seconds = started_at.elapsed().as_secs_f64();
-        let cache = self.cache.clone();
-        let start_build = move || {
-            if !is_cached {
-                cache.save_build(offer.manifest.digest, &content);
-            }
-            let build = Build::from_bytes(content)?;
-            start_executor(&build, &offer.environment).map(|_executor| ReadyBuild {
-                build,
-                hangs: BuildHangs::default(),
-                _executor,
-            })
-        };
-        let build = run_blocking(start_build).await??;
+        let start = move |build| Ok((start_executor(&build, &offer.environment)?, build));
+        let (_executor, build) = self.fetcher.start_build(&cached, start).await?;
         let total_seconds = started_at.elapsed().as_secs_f64();
-        tracing::info!(build = %key.digest, is_cached, fetch_seconds, total_seconds, "build ready");
-        self.lock_builds().insert(key, build);
+        let missing_bytes = cached.missing_bytes;
+        tracing::info!(build = %key.digest, missing_bytes, fetch_seconds, total_seconds, "build ready");
+        let ready = ReadyBuild {
+            build,
+            cached,
+            hangs: BuildHangs::default(),
+            _executor,
+        };
+        self.lock_builds().insert(key, ready);
         Ok(())
+    }
+
+    /// Runs `job`, and again if its build could not start until the cache was repaired.
+    async fn run_job_with_repair(&self, job: Job, build: Build, hangs: BuildHangs) -> JobOutput {
+        let slot = &self.slots[job.slot_index];
+        let output = slot
+            .run_job(job.clone(), build.clone(), hangs.clone())
+            .await;
+        let root = build.list_blobs()[0].get_id();
+        // A blob that was found damaged has been deleted.
+        let is_repaired =
+            output.was_interrupted() && self.fetcher.fetch_build(root, &[]).await.is_ok();
+        match output.host_error {
+            Some(_) if is_repaired && output.outcomes.is_empty() => {
+                slot.run_job(job, build, hangs).await
+            }
+            // If the fault remains, the next job reports it.
+            Some(_) if is_repaired => JobOutput {
+                host_error: None,
+                ..output
+            },
+            _ => output,
+        }
     }
 
     fn lock_builds(&self) -> MutexGuard<'_, BTreeMap<BuildKey, ReadyBuild>> {
@@ -95,6 +95,19 @@ impl Backend for NativeBackend {
         })
     }
 
+    fn count_build_bytes(&self, key: &BuildKey) -> Option<u64> {
+        let builds = self.lock_builds();
+        Some(
+            builds
+                .get(key)?
+                .cached
+                .blobs
+                .iter()
+                .map(|blob| blob.size_bytes)
+                .sum(),
+        )
+    }
+
     fn release_build(&self, key: &BuildKey) {
         self.lock_builds().remove(key);
         self.slots.iter().for_each(|slot| slot.release_build(key));
@@ -106,7 +119,7 @@ impl Backend for NativeBackend {
             .get(&BuildKey::from(&*job.spec))
             .map(|ready| (ready.build.clone(), ready.hangs.clone()));
         let (build, hangs) = build.expect("a job starts only while its build is ready");
-        let output = self.slots[job.slot_index].run_job(job, build, hangs);
+        let output = self.run_job_with_repair(job, build, hangs);
         Box::pin(async {
             let output = output.await;
             self.metrics.record_job(&output);
@@ -120,12 +133,4 @@ impl Backend for NativeBackend {
             history.append_event(event);
         }
     }
-}
-
-async fn run_blocking<T: Send + 'static>(
-    function: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, BuildError> {
-    tokio::task::spawn_blocking(function)
-        .await
-        .map_err(BuildError::Panic)
 }

@@ -1,23 +1,23 @@
 //! The chunk tree and the cache, over real sockets on loopback.
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use syncsim_blob::{Blob, BlobCache, BlobList};
 use syncsim_farm::client::{BoxFuture, Transport, TransportError};
-use syncsim_farm::config::{FarmDirectory, FarmOptions};
+use syncsim_farm::config::{ClientConfig, FarmDirectory, FarmOptions};
 use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
-use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, Environment};
-use syncsim_runner::ContainmentLevel;
+use syncsim_farm::message::{BuildChunk, get_chunk_range};
 use tempfile::TempDir;
 
-use super::cache::CacheLookup;
-use super::download::download_build;
 use super::*;
 
 const CLUSTER_ID: ClusterId = ClusterId(1);
 
-/// A store node that serves one build.
-struct ChunkStore(Vec<u8>);
+/// A store node that serves these blobs.
+struct ChunkStore(Vec<Blob>);
 
 impl Transport for ChunkStore {
     fn send_request<'a>(
@@ -25,15 +25,15 @@ impl Transport for ChunkStore {
         _: StoreId,
         request: &'a Request,
     ) -> BoxFuture<'a, Result<Reply, TransportError>> {
-        let Request::GetBuildChunk { index, .. } = request else {
+        let Request::GetBuildChunk { build, index } = request else {
             panic!("{request:?}")
         };
-        let content = self
-            .0
-            .chunks(BUILD_CHUNK_BYTES)
-            .nth(*index as usize)
-            .unwrap();
-        let result = Ok(Response::BuildChunk(BuildChunk::compress(content)));
+        let mut blobs = self.0.iter();
+        let blob = blobs.find(|blob| blob.get_id().digest == *build).unwrap();
+        let content = blob.read_range(get_chunk_range(blob.get_id().size_bytes, *index));
+        let result = Ok(Response::BuildChunk(BuildChunk::compress(
+            &content.unwrap(),
+        )));
         Box::pin(async {
             Ok(Reply {
                 cluster_id: CLUSTER_ID,
@@ -44,17 +44,39 @@ impl Transport for ChunkStore {
     }
 }
 
+/// Returns a root and one blob of several chunks for each of `seeds`.
+fn create_build(seeds: &[u64]) -> Vec<Blob> {
+    let create_blob = |&seed: &u64| {
+        let mut content = vec![0; 3 * BUILD_CHUNK_BYTES + 1];
+        fastrand::Rng::with_seed(seed).fill(&mut content);
+        Blob::from_content(content)
+    };
+    let mut blobs = Vec::from_iter(seeds.iter().map(create_blob));
+    let list = BlobList(blobs.iter().map(Blob::get_id).collect());
+    blobs.insert(0, Blob::from_content(list.encode()));
+    blobs
+}
+
+fn count_bytes<'a>(blobs: impl IntoIterator<Item = &'a Blob>) -> u64 {
+    blobs.into_iter().map(|blob| blob.get_id().size_bytes).sum()
+}
+
+/// Changes one byte of the cache's file of `blob`.
+fn damage_blob(cache: &BlobCache, blob: &Blob) {
+    let cached = cache.get_blob(blob.get_id());
+    let path = cached.get_cache_path().unwrap();
+    let mut content = std::fs::read(path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    std::fs::remove_file(path).unwrap();
+    std::fs::write(path, content).unwrap();
+    std::fs::set_permissions(path, PermissionsExt::from_mode(BlobCache::FILE_MODE)).unwrap();
+}
+
 struct Fleet {
     root: TempDir,
     tls: TlsContext,
-    content: Vec<u8>,
-    manifest: BuildManifest,
-}
-
-struct Peer {
-    address: String,
-    cache: BuildCache,
-    chunk_server: ChunkServer,
+    client_tls: TlsContext,
+    build: Vec<Blob>,
 }
 
 impl Fleet {
@@ -65,122 +87,158 @@ impl Fleet {
         directory
             .generate(&FarmOptions {
                 store_addresses,
-                teams: vec![],
+                teams: vec![TeamName::default()],
                 worker_port: 0,
             })
             .unwrap();
         let config = WorkerConfig::load(&directory.get_worker_config_path()).unwrap();
-        let mut content = vec![0; 5 * BUILD_CHUNK_BYTES + 1];
-        fastrand::Rng::with_seed(1).fill(&mut content);
-        let manifest = BuildManifest::from_content(&content);
+        let client_path = directory.get_client_config_path(&TeamName::default());
         Self {
-            root,
             tls: TlsContext::load(&config.farm).unwrap(),
-            content,
-            manifest,
+            client_tls: TlsContext::load(&ClientConfig::load(&client_path).unwrap().farm).unwrap(),
+            root,
+            build: create_build(&[1, 2, 3]),
         }
     }
 
-    async fn start_peer(&self) -> Peer {
+    /// Starts a worker whose cache has the name `cache_name`.
+    async fn start_peer(&self, cache_name: &str) -> BuildFetcher {
         let listener = bind_listener("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let cache = BuildCache::new(self.root.path().join(&address));
-        let chunk_server = ChunkServer::new(cache.clone());
+        let cache = BlobCache::new(self.root.path().join(cache_name), u64::MAX);
+        let store = Arc::new(ChunkStore(self.build.clone()));
+        let fetcher = BuildFetcher {
+            client: FarmClient::new(store, CLUSTER_ID, 1),
+            tls: self.tls.clone(),
+            chunk_server: ChunkServer::new(cache.clone()),
+            cache,
+            metrics: WorkerMetrics::default(),
+            peer_address: Some(listener.local_addr().unwrap().to_string()),
+        };
+        fetcher.register_address().await.unwrap();
+        let chunk_server = fetcher.chunk_server.clone();
         let router = create_router(
             self.tls.clone(),
             CLUSTER_ID,
-            chunk_server.clone(),
-            WorkerMetrics::default(),
+            chunk_server,
+            Default::default(),
         );
         tokio::spawn(serve_router(listener, self.tls.clone(), router));
-        Peer {
-            address,
-            cache,
-            chunk_server,
-        }
+        fetcher
     }
 
-    /// Checks the content, and returns how many of its bytes came from `ancestors`.
-    fn download(&self, peer: &Peer, ancestors: &[&Peer]) -> impl Future<Output = usize> + use<'_> {
-        let offer = BuildOffer {
-            manifest: self.manifest.clone(),
-            environment: Environment {
-                platform: String::new(),
-                containment_level: ContainmentLevel::Full,
-            },
-            peer_addresses: ancestors.iter().map(|peer| peer.address.clone()).collect(),
-        };
-        let client = FarmClient::new(Arc::new(ChunkStore(self.content.clone())), CLUSTER_ID, 1);
-        let publisher = peer.chunk_server.start_download(self.manifest.digest);
-        async move {
-            let (content, peer_bytes) = download_build(&offer, publisher, &client, &self.tls)
-                .await
-                .unwrap();
-            assert!(content == self.content);
-            peer_bytes as usize
+    /// Checks the content, and returns how many bytes came from `ancestors` and from the store.
+    async fn download(&self, peer: &BuildFetcher, ancestors: &[&BuildFetcher]) -> (u64, u64) {
+        let addresses = Vec::from_iter(ancestors.iter().flat_map(|peer| peer.peer_address.clone()));
+        let root = self.build[0].get_id();
+        peer.fetch_build(root, &addresses).await.unwrap();
+        for blob in &self.build {
+            peer.cache.get_blob(blob.get_id()).verify_content().unwrap();
         }
+        let metrics = &peer.metrics;
+        (
+            metrics.peer_download_bytes.get(),
+            metrics.store_download_bytes.get(),
+        )
     }
 }
 
 #[tokio::test]
 async fn chunks_flow_down_a_chain_while_the_root_downloads() {
     let fleet = Fleet::new();
-    let (root, child, leaf) =
-        tokio::join!(fleet.start_peer(), fleet.start_peer(), fleet.start_peer());
-    let peer_bytes = tokio::join!(
-        fleet.download(&leaf, &[&child]),
-        fleet.download(&child, &[&root]),
+    let (root, child, leaf) = tokio::join!(
+        fleet.start_peer("a"),
+        fleet.start_peer("b"),
+        fleet.start_peer("c")
+    );
+    let ancestors = [[&child], [&root]];
+    let byte_counts = tokio::join!(
+        fleet.download(&leaf, &ancestors[0]),
+        fleet.download(&child, &ancestors[1]),
         fleet.download(&root, &[]),
     );
-    assert_eq!(peer_bytes, (fleet.content.len(), fleet.content.len(), 0));
+    let size = count_bytes(&fleet.build);
+    assert_eq!(byte_counts, ((size, 0), (size, 0), (0, size)));
 }
 
 #[tokio::test]
-async fn corrupt_parent_is_replaced_from_the_first_wrong_chunk_on() {
+async fn workers_with_one_cache_download_each_new_blob_once() {
     let fleet = Fleet::new();
-    let (root, parent, leaf) =
-        tokio::join!(fleet.start_peer(), fleet.start_peer(), fleet.start_peer());
-    let mut corrupt_content = fleet.content.clone();
-    corrupt_content[2 * BUILD_CHUNK_BYTES] ^= 1;
-    parent
-        .cache
-        .save_build(fleet.manifest.digest, &corrupt_content);
-    root.cache.save_build(fleet.manifest.digest, &fleet.content);
+    let (first, second) = tokio::join!(fleet.start_peer("a"), fleet.start_peer("a"));
+    first.cache.add_build(&create_build(&[1, 4, 3])).unwrap();
+    let ancestors = [&second];
+    let (first_counts, second_counts) = tokio::join!(
+        fleet.download(&first, &ancestors),
+        fleet.download(&second, &[])
+    );
+    assert_eq!(first_counts.0, 0);
+    let new_bytes = count_bytes([&fleet.build[0], &fleet.build[2]]);
+    assert_eq!(first_counts.1 + second_counts.1, new_bytes);
+}
+
+#[tokio::test]
+async fn corrupt_parent_is_replaced_from_the_first_wrong_blob_on() {
+    let fleet = Fleet::new();
+    let (root, parent) = tokio::join!(fleet.start_peer("a"), fleet.start_peer("b"));
+    root.cache.add_build(&fleet.build).unwrap();
+    parent.cache.add_build(&fleet.build).unwrap();
+    damage_blob(&parent.cache, &fleet.build[2]);
     assert_eq!(
-        fleet.download(&leaf, &[&parent]).await,
-        2 * BUILD_CHUNK_BYTES
+        fleet
+            .download(&fleet.start_peer("c").await, &[&parent])
+            .await,
+        (
+            count_bytes(&fleet.build[..2]),
+            count_bytes(&fleet.build[2..])
+        )
     );
     assert_eq!(
-        fleet.download(&leaf, &[&parent, &root]).await,
-        fleet.content.len()
+        fleet
+            .download(&fleet.start_peer("d").await, &[&parent, &root])
+            .await,
+        (count_bytes(&fleet.build), 0)
     );
 }
 
 #[tokio::test]
 async fn store_serves_a_worker_whose_ancestors_are_silent_or_lack_the_build() {
     let fleet = Fleet::new();
-    let (root, leaf) = tokio::join!(fleet.start_peer(), fleet.start_peer());
+    let (root, leaf) = tokio::join!(fleet.start_peer("a"), fleet.start_peer("b"));
     let silent_listener = bind_listener("127.0.0.1:0").await.unwrap();
-    let address = silent_listener.local_addr().unwrap().to_string();
-    let silent_parent = Peer {
-        address,
-        ..fleet.start_peer().await
+    let silent_parent = BuildFetcher {
+        peer_address: Some(silent_listener.local_addr().unwrap().to_string()),
+        ..fleet.start_peer("c").await
     };
-    assert_eq!(fleet.download(&leaf, &[&silent_parent, &root]).await, 0);
+    let byte_counts = fleet.download(&leaf, &[&silent_parent, &root]).await;
+    assert_eq!(byte_counts, (0, count_bytes(&fleet.build)));
 }
 
-#[test]
-fn corrupt_cached_build_is_never_returned() {
-    let root = tempfile::tempdir().unwrap();
-    let cache = BuildCache::new(root.path().join("cache"));
-    let manifest = BuildManifest::from_content(b"build");
-    for corrupt_content in [&b"built"[..], b"buil", b""] {
-        cache.save_build(manifest.digest, corrupt_content);
-        assert!(matches!(cache.load_build(&manifest), CacheLookup::Corrupt));
-        assert!(matches!(cache.load_build(&manifest), CacheLookup::Miss));
-    }
-    cache.save_build(manifest.digest, b"build");
+#[tokio::test]
+async fn corrupt_cached_root_is_downloaded_again() {
+    let fleet = Fleet::new();
+    let peer = fleet.start_peer("a").await;
+    peer.cache.add_build(&fleet.build).unwrap();
+    damage_blob(&peer.cache, &fleet.build[0]);
+    assert_eq!(
+        fleet.download(&peer, &[]).await,
+        (0, count_bytes(&fleet.build[..1]))
+    );
+    assert_eq!(peer.metrics.corrupt_cached_builds.get(), 1);
+}
+
+#[tokio::test]
+async fn client_gets_no_chunk_from_a_worker() {
+    let fleet = Fleet::new();
+    let peer = fleet.start_peer("a").await;
+    peer.cache.add_build(&fleet.build).unwrap();
+    let address = peer.peer_address.as_ref().unwrap();
+    let request = Request::GetBuildChunk {
+        build: fleet.build[0].get_id().digest,
+        index: 0,
+    };
+    let connection = Connection::new(&fleet.client_tls, address, Identity::Worker);
+    let result = connection.send_request(&request).await.unwrap().result;
     assert!(
-        matches!(cache.load_build(&manifest), CacheLookup::Hit(content) if content == b"build")
+        matches!(result, Err(FarmError::PermissionDenied(_))),
+        "{result:?}"
     );
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use syncsim_farm::limits::MAX_BUILD_BYTES;
 use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, HeldBuild};
 use tokio::time::Instant;
 
@@ -11,7 +12,7 @@ use crate::build_error::BuildError;
 
 /// Builds without a lease are released, least recently used first, beyond either bound.
 const MAX_BUILD_COUNT: usize = 16;
-const MAX_TOTAL_BYTES: u64 = 512 << 20;
+const MAX_TOTAL_BYTES: u64 = 2 * MAX_BUILD_BYTES;
 const UNUSED_BUILD_TIMEOUT: Duration = Duration::from_secs(600);
 /// After this long the worker accepts a rejected build again, because the cause may have passed.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,6 +46,13 @@ impl BuildTable {
             },
         );
         true
+    }
+
+    /// An offer has only the size of the build's root.
+    pub fn set_size(&mut self, key: &BuildKey, size_bytes: u64) {
+        if let Some(entry) = self.entries.get_mut(key) {
+            entry.size_bytes = size_bytes;
+        }
     }
 
     pub fn set_result(&mut self, key: &BuildKey, result: Result<(), BuildError>, now: Instant) {

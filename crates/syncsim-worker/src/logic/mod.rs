@@ -179,7 +179,12 @@ impl Shell<'_> {
     fn handle_completion(&mut self, completion: Completion) {
         let now = Instant::now();
         match completion {
-            Completion::Build(key, result) => self.logic.handle_prepared_build(&key, result, now),
+            Completion::Build(key, result) => {
+                if let Some(size_bytes) = self.backend.count_build_bytes(&key) {
+                    self.logic.builds.set_size(&key, size_bytes);
+                }
+                self.logic.handle_prepared_build(&key, result, now)
+            }
             Completion::Job(slot_index, output) => {
                 self.logic.handle_job_output(slot_index, output, now)
             }

@@ -72,7 +72,7 @@ pub(super) struct WorkerLogic {
     slots: Vec<Slot>,
     campaigns: BTreeMap<CampaignId, Arc<CampaignSpec>>,
     timings: BTreeMap<CampaignId, Timing>,
-    builds: BuildTable,
+    pub builds: BuildTable,
     outbox: Outbox,
     /// Whether something has happened that the leader should learn at once.
     has_urgent_update: bool,

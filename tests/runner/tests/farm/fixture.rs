@@ -77,7 +77,7 @@ impl TestFarm {
         let scenario = Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap();
         CampaignSpec {
             name: String::new(),
-            build: self.client.upload_build(build.get_bytes()).await.unwrap(),
+            build: self.client.upload_blobs(build.list_blobs()).await.unwrap(),
             engine: Document::from_value(&description),
             scenario: Document::from_value(&scenario),
             seeds: SeedRange {

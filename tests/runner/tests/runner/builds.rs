@@ -14,10 +14,16 @@ fn assert_invalid_input(result: Result<Build, ExecutorError>, text: &str) {
     }
 }
 
+fn encode_build(build: &Build) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    build.write_to(&mut bytes).unwrap();
+    bytes
+}
+
 #[test]
 fn digest_depends_on_the_content_alone() {
     let build = create_build("bug=ack_before_sync");
-    let parsed = Build::from_bytes(build.get_bytes().to_vec()).unwrap();
+    let parsed = Build::from_bytes(encode_build(&build)).unwrap();
     assert_eq!(parsed.get_digest(), build.get_digest());
     assert_eq!(parsed.get_options(), build.get_options());
     let without_options = Build::open(RUNNER_PATH.as_ref()).unwrap();
@@ -56,7 +62,7 @@ fn files_that_are_not_runners_are_refused() {
 
 #[test]
 fn altered_builds_are_refused() {
-    let bytes = create_build("").get_bytes().to_vec();
+    let bytes = encode_build(&create_build(""));
     for length in [14, 20, 60, bytes.len() - 1] {
         assert_invalid_input(Build::from_bytes(bytes[..length].to_vec()), "truncated");
     }

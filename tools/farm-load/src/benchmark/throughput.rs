@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use syncsim_farm::limits::MAX_BUILD_BYTES;
+use syncsim_farm::limits::MAX_SINGLE_BLOB_BUILD_BYTES;
 use tokio::time::sleep;
 
 use super::start_load;
@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long, default_value = "15s", value_parser = syncsim_core::time::parse_duration)]
     duration: Duration,
     /// The size of an incompressible build that is uploaded afterwards
-    #[arg(long, default_value_t = MAX_BUILD_BYTES)]
+    #[arg(long, default_value_t = MAX_SINGLE_BLOB_BUILD_BYTES)]
     upload_bytes: u64,
 }
 

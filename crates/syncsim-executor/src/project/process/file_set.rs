@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64};
 use object::read::elf::{FileHeader, ProgramHeader};
+use syncsim_blob::map_in_parallel;
 use syncsim_process::manifest::{
     DIRECTORY_MARKER, IMAGE_MODIFICATION_SECONDS, LINK_SUFFIX, PROJECT_DIRECTORY, ROOT_DIRECTORY,
     normalize_path,
@@ -15,7 +16,7 @@ use syncsim_process::manifest::{
 
 use super::instruction_patch::patch_instructions;
 use crate::ExecutorError::{self, InvalidInput};
-use crate::MAX_BUILD_BYTES;
+use crate::build::SizeBudget;
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -27,7 +28,7 @@ pub struct FileSet {
     pub project_directory: PathBuf,
     /// By the path that a guest sees.
     files: BTreeMap<String, Vec<u8>>,
-    total_bytes: u64,
+    budget: SizeBudget,
     library_directories: BTreeSet<String>,
 }
 
@@ -36,7 +37,7 @@ impl FileSet {
         Self {
             project_directory: project_directory.to_owned(),
             files: BTreeMap::new(),
-            total_bytes: 0,
+            budget: SizeBudget::default(),
             library_directories: BTreeSet::new(),
         }
     }
@@ -64,6 +65,7 @@ impl FileSet {
         root: &Path,
         is_included: impl Fn(&str) -> bool,
     ) -> Result<(), ExecutorError> {
+        let mut file_paths = BTreeMap::new();
         let entries = walkdir::WalkDir::new(root).follow_links(true).into_iter();
         for entry in entries
             .filter_entry(|it| it.depth() == 0 || is_included(&it.file_name().to_string_lossy()))
@@ -77,7 +79,7 @@ impl FileSet {
             };
             let path = entry.path();
             if entry.file_type().is_file() {
-                self.add_file(path, self.get_guest_path(path))?;
+                file_paths.insert(self.get_guest_path(path), path.to_owned());
             } else if path
                 .read_dir()
                 .is_ok_and(|mut entries| entries.next().is_none())
@@ -88,19 +90,12 @@ impl FileSet {
                 );
             }
         }
-        Ok(())
+        self.add_files(file_paths)
     }
 
     /// Adds one file. Returns its content as it is in the build.
     pub fn add_file(&mut self, path: &Path, guest_path: String) -> Result<&[u8], ExecutorError> {
-        if !self.files.contains_key(&guest_path) {
-            let bytes = self.read_file(path)?;
-            let loader = find_loader(&bytes);
-            self.files.insert(guest_path.clone(), bytes);
-            if let Some(loader) = loader {
-                self.add_libraries(path, &loader)?;
-            }
-        }
+        self.add_files([(guest_path.clone(), path.to_owned())].into())?;
         Ok(&self.files[&guest_path])
     }
 
@@ -122,60 +117,85 @@ impl FileSet {
             .collect()
     }
 
-    fn read_file(&mut self, path: &Path) -> Result<Vec<u8>, ExecutorError> {
-        let report = |cause| InvalidInput(format!("cannot add {}: {cause}", path.display()));
-        self.total_bytes += path.metadata().map_or(0, |metadata| metadata.len());
-        if self.total_bytes > MAX_BUILD_BYTES as u64 {
-            return Err(report(format!(
-                "a build has at most {MAX_BUILD_BYTES} bytes"
-            )));
+    /// Adds the files at `paths`, which are by the path that a guest sees, and their libraries.
+    fn add_files(&mut self, paths: BTreeMap<String, PathBuf>) -> Result<(), ExecutorError> {
+        let executables = self.read_files(paths)?;
+        let list = |(path, loader): (PathBuf, PathBuf)| (list_libraries(&path, &loader), loader);
+        let mut libraries = BTreeMap::new();
+        let mut unwinders = BTreeMap::new();
+        for (paths, loader) in map_in_parallel(executables, list) {
+            for library in paths {
+                let guest_path = self.get_guest_path(&library);
+                if library != loader {
+                    (self.library_directories).insert(normalize_path(&guest_path, ".."));
+                }
+                // glibc loads this one at run time, to end a thread.
+                let unwinder = library.with_file_name("libgcc_s.so.1");
+                if library.ends_with("libc.so.6") && unwinder.is_file() {
+                    unwinders.insert(self.get_guest_path(&unwinder), unwinder);
+                }
+                libraries.insert(guest_path, library);
+            }
         }
-        let mut bytes = std::fs::read(path).map_err(|error| report(error.to_string()))?;
-        patch_instructions(&mut bytes);
-        if let Some(source_time) = find_source_time(path)
-            && let Some(field) = bytes.get_mut(SOURCE_TIME_RANGE)
-            && *field == source_time.to_le_bytes()
-        {
-            // Otherwise Python would compile the module again at each start.
-            field.copy_from_slice(&IMAGE_MODIFICATION_SECONDS.to_le_bytes());
+        self.read_files(libraries)?;
+        match unwinders.is_empty() {
+            true => Ok(()),
+            false => self.add_files(unwinders),
         }
-        Ok(bytes)
     }
 
-    /// Adds what `loader` would load for the file `path`. A library that it cannot find is left out,
-    /// because optional modules of a runtime may lack theirs. Loading then fails as it does here.
-    fn add_libraries(&mut self, path: &Path, loader: &Path) -> Result<(), ExecutorError> {
-        let output = Command::new(loader)
-            .arg("--list")
-            .arg(path)
-            .stdin(Stdio::null())
-            .output();
-        let text = output
-            .map(|it| String::from_utf8_lossy(&it.stdout).into_owned())
-            .unwrap_or_default();
-        let lines = text
-            .lines()
-            .filter_map(|line| line.trim().rsplit_once(" (0x"));
-        let paths =
-            lines.map(|(line, _)| Path::new(line.rsplit_once(" => ").map_or(line, |it| it.1)));
-        for library in paths.filter(|library| library.is_absolute()) {
-            let guest_path = self.get_guest_path(library);
-            if library != loader {
-                self.library_directories
-                    .insert(normalize_path(&guest_path, ".."));
-            }
-            if !self.files.contains_key(&guest_path) {
-                let bytes = self.read_file(library)?;
-                self.files.insert(guest_path, bytes);
-            }
-            // glibc loads this one at run time, to end a thread.
-            let unwinder = library.with_file_name("libgcc_s.so.1");
-            if library.ends_with("libc.so.6") && unwinder.is_file() {
-                self.add_file(&unwinder, self.get_guest_path(&unwinder))?;
-            }
+    /// Adds the new ones of `paths`. Returns those that need a dynamic loader, each with its loader.
+    fn read_files(
+        &mut self,
+        mut paths: BTreeMap<String, PathBuf>,
+    ) -> Result<Vec<(PathBuf, PathBuf)>, ExecutorError> {
+        paths.retain(|guest_path, _| !self.files.contains_key(guest_path));
+        paths.values().for_each(|path| self.budget.add_file(path));
+        self.budget.check_limit()?;
+        let contents = map_in_parallel(paths.values(), |path| read_file(path));
+        let mut executables = Vec::new();
+        for ((guest_path, path), bytes) in paths.into_iter().zip(contents) {
+            let bytes = bytes?;
+            executables.extend(find_loader(&bytes).map(|loader| (path, loader)));
+            self.files.insert(guest_path, bytes);
         }
-        Ok(())
+        Ok(executables)
     }
+}
+
+/// Returns the content that the file has in a build.
+fn read_file(path: &Path) -> Result<Vec<u8>, ExecutorError> {
+    let mut bytes = std::fs::read(path)
+        .map_err(|error| InvalidInput(format!("cannot add {}: {error}", path.display())))?;
+    patch_instructions(&mut bytes);
+    if let Some(source_time) = find_source_time(path)
+        && let Some(field) = bytes.get_mut(SOURCE_TIME_RANGE)
+        && *field == source_time.to_le_bytes()
+    {
+        // Otherwise Python would compile the module again at each start.
+        field.copy_from_slice(&IMAGE_MODIFICATION_SECONDS.to_le_bytes());
+    }
+    Ok(bytes)
+}
+
+/// Returns what `loader` would load for the file `path`. A library that it cannot find is left out,
+/// because optional modules of a runtime may lack theirs. Loading then fails as it does here.
+fn list_libraries(path: &Path, loader: &Path) -> Vec<PathBuf> {
+    let mut command = Command::new(loader);
+    let output = command
+        .arg("--list")
+        .arg(path)
+        .stdin(Stdio::null())
+        .output();
+    let text = output
+        .map(|output| String::from_utf8_lossy(&output.stdout).into_owned())
+        .unwrap_or_default();
+    (text
+        .lines()
+        .filter_map(|line| line.trim().rsplit_once(" (0x")))
+    .map(|(line, _)| PathBuf::from(line.rsplit_once(" => ").map_or(line, |(_, path)| path)))
+    .filter(|library| library.is_absolute())
+    .collect()
 }
 
 /// Returns true if `bytes` is an executable or a library for x86_64.

@@ -175,7 +175,10 @@ mod tests {
         std::fs::write(directory.path().join("notes.txt"), "text").unwrap();
         for (text, expected) in [
             ("", "neither"),
-            ("[client]\ncommand = ['true', '${mode}']", "`${mode}` is not defined"),
+            (
+                "[client]\ncommand = ['true', '${mode}']",
+                "`${mode}` is not defined",
+            ),
             ("[client]", "command is empty"),
             (
                 "[client]\ncommand = ['true']\nenv = {}",

@@ -14,7 +14,8 @@ pub fn find_undefined_variable<'a>(
     program: &'a Program,
     options: &BTreeMap<String, String>,
 ) -> Option<&'a str> {
-    let is_script = |index: usize| index > 0 && SCRIPT_FLAGS.contains(&&*program.command[index - 1]);
+    let is_script =
+        |index: usize| index > 0 && SCRIPT_FLAGS.contains(&&*program.command[index - 1]);
     let arguments = program.command.iter().enumerate();
     let texts = (arguments.map(|(index, text)| (text, is_script(index))))
         .chain(program.environment.values().map(|text| (text, false)));

@@ -1,0 +1,155 @@
+//! The directory of an extraction, which the last process that uses it deletes.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const DIRECTORY_PREFIX: &str = "syncsim-extracted-build-";
+const LOCK_FILE_NAME: &str = "lock";
+
+/// Shared locks on the lock file, which other processes test, and on the directory itself, which
+/// `systemd-tmpfiles` then skips.
+type Locks = Arc<[File; 2]>;
+
+/// The directories that this process uses. `None` once it is exiting.
+static USED_DIRECTORIES: Mutex<Option<BTreeMap<PathBuf, Locks>>> =
+    Mutex::new(Some(BTreeMap::new()));
+
+fn lock_used_directories() -> MutexGuard<'static, Option<BTreeMap<PathBuf, Locks>>> {
+    USED_DIRECTORIES.lock().expect("no holder panicked")
+}
+
+pub(super) struct ExtractionDirectory {
+    pub path: PathBuf,
+    locks: Locks,
+}
+
+impl ExtractionDirectory {
+    /// Creates a directory in `parent` that [`list_directories`] finds by `label`.
+    pub fn create(parent: &Path, label: &str) -> io::Result<Self> {
+        delete_abandoned_directories(parent);
+        let mut used_directories = lock_used_directories();
+        let directory = tempfile::Builder::new()
+            .prefix(&format!("{DIRECTORY_PREFIX}{label}"))
+            .permissions(fs::Permissions::from_mode(0o700))
+            .tempdir_in(parent)?;
+        // The file gets its name only once it is locked, or it would look abandoned.
+        let lock = tempfile::NamedTempFile::new_in(directory.path())?;
+        lock.as_file().lock_shared()?;
+        let lock = lock.persist(directory.path().join(LOCK_FILE_NAME))?;
+        let result = Self::register(directory.path(), lock, &mut used_directories);
+        result.inspect(|_| _ = directory.keep())
+    }
+
+    /// Uses a directory of another process, unless it is being deleted.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let lock = File::open(path.join(LOCK_FILE_NAME))?;
+        lock.try_lock_shared()?;
+        Self::register(path, lock, &mut lock_used_directories())
+    }
+
+    fn register(
+        path: &Path,
+        lock: File,
+        used_directories: &mut Option<BTreeMap<PathBuf, Locks>>,
+    ) -> io::Result<Self> {
+        let used_directories = (used_directories.as_mut())
+            .ok_or_else(|| io::Error::other("the process is exiting"))?;
+        if used_directories.contains_key(path) {
+            return Err(io::Error::other("this process has found it changed"));
+        }
+        let directory_lock = File::open(path)?;
+        // Some network file systems cannot lock a directory.
+        _ = directory_lock.try_lock_shared();
+        let locks = Arc::new([lock, directory_lock]);
+        used_directories.insert(path.to_owned(), locks.clone());
+        let path = path.to_owned();
+        Ok(Self { path, locks })
+    }
+}
+
+impl Drop for ExtractionDirectory {
+    fn drop(&mut self) {
+        release_directory(&self.path, &self.locks);
+        if let Some(directories) = &mut *lock_used_directories() {
+            directories.remove(&self.path);
+        }
+    }
+}
+
+fn release_directory(path: &Path, locks: &Locks) {
+    // A cleaner may have deleted the lock file, but not this process's descriptor of it.
+    let [lock, _] = &**locks;
+    _ = lock.unlock();
+    if lock.try_lock().is_ok() {
+        delete_directory(path);
+    }
+}
+
+/// Deletes the lock file last, so that another process continues if this one is killed.
+fn delete_directory(path: &Path) {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.for_each(|entry| _ = fs::remove_dir_all(entry.path()));
+    _ = fs::remove_dir_all(path);
+}
+
+/// Deletes the extractions that only this process uses, and refuses new ones. Call it before the
+/// process exits while other threads hold executors. Their running tasks end without a result.
+pub fn delete_own_extractions() {
+    let directories = lock_used_directories().take();
+    for (path, locks) in directories.into_iter().flatten() {
+        release_directory(&path, &locks);
+    }
+}
+
+pub(super) fn list_directories(parent: &Path, label: &str) -> impl Iterator<Item = PathBuf> {
+    let prefix = format!("{DIRECTORY_PREFIX}{label}");
+    (fs::read_dir(parent).into_iter().flatten().flatten())
+        .filter(move |entry| entry.file_name().to_string_lossy().starts_with(&prefix))
+        .map(|entry| entry.path())
+}
+
+/// Deletes the temporary directories of executors that were killed.
+pub fn delete_abandoned_extractions() {
+    delete_abandoned_directories(&std::env::temp_dir());
+}
+
+/// An error only leaves a directory in place.
+fn delete_abandoned_directories(parent: &Path) {
+    for path in list_directories(parent, "") {
+        if let Ok(lock) = File::open(path.join(LOCK_FILE_NAME))
+            && lock.try_lock().is_ok()
+        {
+            delete_directory(&path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unlocked_extractions_are_deleted() {
+        let parent = tempfile::tempdir().unwrap();
+        let names = [
+            format!("{DIRECTORY_PREFIX}a"),
+            format!("{DIRECTORY_PREFIX}b"),
+            "c".into(),
+        ];
+        let directories = names.map(|name| parent.path().join(name));
+        let locks = directories.each_ref().map(|directory| {
+            fs::create_dir(directory).unwrap();
+            File::create(directory.join(LOCK_FILE_NAME)).unwrap()
+        });
+        locks[0].lock().unwrap();
+        delete_abandoned_directories(parent.path());
+        assert_eq!(
+            directories.map(|directory| directory.exists()),
+            [true, false, true]
+        );
+    }
+}
