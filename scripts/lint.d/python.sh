@@ -22,6 +22,7 @@ run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
 run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
+run_mypy scripts/benchmark-builds
 run_mypy scripts/benchmark-gate
 run_mypy scripts/benchmark-problems
 run_mypy tests/platform/cpython

@@ -12,9 +12,9 @@ from .history import Json
 from .local_farm import LocalFarm
 from .program import run_syncsim
 from .request_probes import RequestProber, read_build_chunks
-from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node, upload_build
+from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node, upload_build, upload_builds
 from .thread_group import ThreadGroup
-from .workloads import Workload
+from .workloads import Workload, build_audit_engine, select_scenario
 
 
 class Recorder(ThreadGroup):
@@ -35,6 +35,7 @@ class Recorder(ThreadGroup):
                 farm.start_node(name)
         uploader = (self._get_config_file(TEAMS[0]), self._create_client(TEAMS[0]))
         campaigns = {name: upload_build(item, *uploader) for name, item in workloads.items()}
+        upload_builds(workloads.values(), list(map(self._get_config_file, TEAMS[1:])))
         specs = {name: campaign["spec"] for name, campaign in campaigns.items()}
         teams = [
             Team(self._create_client(name), workloads, specs, self._seed, self.stop)
@@ -97,6 +98,12 @@ class Recorder(ThreadGroup):
 
     def _start_request_probes(self, campaigns: dict[str, Json]) -> list[threading.Thread]:
         config_file = self._get_config_file(TEAMS[0])
+        private_file = self._evidence.directory / "private.build"
+        build_audit_engine(private_file, "private")
+        options = ("--engine", str(private_file), *select_scenario("engine"))
+        private_workload = Workload("private", options, range(1), 0)
+        uploader = self._evidence.create_auxiliary_client(config_file, self.abort)
+        private_campaign = upload_build(private_workload, config_file, uploader)
         prober = RequestProber(
             partial(self._evidence.create_auxiliary_client, config_file, self.abort),
             self._farm_directory,
@@ -104,6 +111,7 @@ class Recorder(ThreadGroup):
             other_team=TEAMS[1],
             campaign=campaigns["correct"]["overview"]["id"],
             spec=campaigns["correct"]["spec"],
+            private_build=private_campaign["spec"]["build"],
             log=self._evidence.probes,
         )
         other_farm = self._evidence.directory / "other-farm"

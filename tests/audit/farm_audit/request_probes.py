@@ -27,7 +27,10 @@ IDLE_WORKER: Json = {
 
 
 class RequestProber:
-    """`create_client` takes the identity directory. `campaign` and `spec` are `owner`'s."""
+    """`create_client` takes the identity directory. `campaign` and `spec` are `owner`'s.
+
+    Only `owner` has `private_build`.
+    """
 
     def __init__(
         self,
@@ -37,6 +40,7 @@ class RequestProber:
         other_team: str,
         campaign: int,
         spec: Json,
+        private_build: str,
         log: EventLog[Probe],
     ) -> None:
         self._create_client = create_client
@@ -45,6 +49,7 @@ class RequestProber:
         self._nodes = [create_client(farm_directory / name) for name in ("worker", "store-1")]
         self._campaign = {"campaign": campaign}
         self._spec = spec
+        self._private_build = private_build
         self._log = log
 
     def run_probes(self, directory: Path, stop: threading.Event) -> None:
@@ -98,6 +103,10 @@ class RequestProber:
             # Deletion is idempotent, so it may succeed without effect. The owner reads next.
             expected = [*HIDDEN, "ok"] if method == "delete_campaign" else HIDDEN
             yield "roles", self._other_team, method, arguments, expected
+        foreign_chunk = {"build": self._private_build, "index": 0}
+        yield "roles", self._other_team, "get_build_chunk", foreign_chunk, ["not_found"]
+        submission = self._create_submission(build=self._private_build)
+        yield "roles", self._other_team, "submit_campaign", submission, ["not_found"]
         yield "roles", self._owner, "get_campaign", campaign_requests["get_campaign"], ["ok"]
         invalid_changes: list[Json] = [
             {"seeds": {"first": "0", "count": 0}},

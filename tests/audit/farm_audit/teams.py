@@ -4,7 +4,9 @@ import json
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from .checks.admission import FLOODING_TEAM
@@ -173,15 +175,31 @@ class Team:
         return revisions
 
 
-def upload_build(workload: Workload, config_file: Path, client: Client) -> Json:
-    """Submits one seed with the command, and returns the campaign as `client` reads it."""
+def submit_seed(workload: Workload, config_file: Path) -> int:
+    """Submits one seed with the command. The team has the build for as long as that campaign."""
     result = run_syncsim(
         *("campaign", "submit", "--farm", config_file, "--json", *workload.options),
         *("--seed-count", 1, "--retry-timeout", "5m"),
         program=workload.program,
     )
-    arguments = {"campaign": int(json.loads(result.stdout)["campaign_id"]), "wait_millis": 0}
+    return int(json.loads(result.stdout)["campaign_id"])
+
+
+def upload_build(workload: Workload, config_file: Path, client: Client) -> Json:
+    """Returns the campaign of `submit_seed` as `client` reads it."""
+    arguments = {"campaign": submit_seed(workload, config_file), "wait_millis": 0}
     return client.fetch_answer("get_campaign", arguments)
+
+
+def upload_builds(workloads: Iterable[Workload], config_files: Sequence[Path]) -> None:
+    """Gives each team each build, because it can submit no other team's."""
+
+    def upload_for_team(config_file: Path, team_workloads: list[Workload]) -> None:
+        for workload in team_workloads:
+            submit_seed(workload, config_file)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(partial(upload_for_team, team_workloads=list(workloads)), config_files))
 
 
 def probe_node(client: Client, node: int, owner: Team, stop: threading.Event) -> None:

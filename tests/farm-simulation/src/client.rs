@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use syncsim_blob::{Blob, BlobList};
 use syncsim_core::id::Seed;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{CampaignSpec, CampaignState, FarmError, Request};
+use syncsim_farm::message::{CampaignSpec, CampaignState, Request};
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
 
@@ -81,21 +82,24 @@ impl Team {
     pub async fn submit_campaign(&mut self) -> Result<(), ClientError> {
         self.submission_count += 1;
         let name = format!("{}-{}", self.name, self.submission_count);
-        // Teams share a few builds and scenarios, so that campaigns have equal inputs.
-        let content = vec![self.world.random.draw_in(0..=2) as u8; 100];
-        let spec = self.draw_spec(&name, self.client.upload_build(&content).await?);
-        loop {
-            match self.client.submit_campaign(&name, &spec).await {
-                // Another team has deleted the build's last campaign.
-                Err(ClientError::Farm(FarmError::NotFound(_))) => {
-                    self.client.upload_build(&content).await?
-                }
-                result => {
-                    self.campaigns.push(result?.overview.id);
-                    return Ok(());
-                }
-            };
-        }
+        let blobs = self.draw_build();
+        let spec = self.draw_spec(&name, self.client.upload_blobs(&blobs).await?);
+        let status = self.client.submit_campaign(&name, &spec).await?;
+        self.campaigns.push(status.overview.id);
+        Ok(())
+    }
+
+    /// Teams draw from a few builds and scenarios, so that campaigns have equal inputs. The builds
+    /// have blobs in common, and one of them is a build by itself.
+    fn draw_build(&self) -> Vec<Blob> {
+        let create_blob = |byte: u8| Blob::from_content(vec![byte; 100]);
+        let mut blobs = match self.world.random.draw_in(0..=2) as u8 {
+            0 => return vec![create_blob(0)],
+            byte => vec![create_blob(0), create_blob(byte), create_blob(3)],
+        };
+        let list = BlobList(blobs.iter().map(Blob::get_id).collect());
+        blobs.insert(0, Blob::from_content(list.encode()));
+        blobs
     }
 
     pub fn draw_spec(&self, name: &str, build: BuildDigest) -> CampaignSpec {

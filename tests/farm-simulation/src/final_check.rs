@@ -1,5 +1,6 @@
 //! What must hold once the faults have stopped.
 
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,8 +43,12 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         );
         world.history.add_to_count("revision", overview.revision);
         let build = export.status.spec.build;
-        team.client.download_build(build).await?;
-        for machine in machines {
+        let blobs = team.client.download_blobs(build).await?;
+        for (machine, blob) in machines
+            .iter()
+            .flat_map(|machine| repeat(machine).zip(&blobs))
+        {
+            let build = blob.get_id().digest;
             wait_until_served(machine, Request::GetBuildChunk { build, index: 0 }).await;
         }
     }

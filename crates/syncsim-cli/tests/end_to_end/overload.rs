@@ -69,13 +69,16 @@ async fn flood_is_refused_while_every_accepted_campaign_runs_all_its_seeds() {
         .unwrap();
     let owner = add_team(&workspace, "default");
     let spec = owner.get_campaign(endless).await.unwrap().spec;
+    let blobs = owner.download_blobs(spec.build).await.unwrap();
 
     let flooder = add_team(&workspace, "flood");
+    flooder.upload_blobs(&blobs).await.unwrap();
     let submit_flood = |index| submit_campaign(flooder.clone(), spec.clone(), index);
     let flood: JoinSet<_> = (0..FLOOD_COUNT).map(submit_flood).collect();
     let mut accepted = Vec::new();
     for index in FLOOD_COUNT + 2..FLOOD_COUNT + TEAM_COUNT {
         let client = add_team(&workspace, &format!("team-{index}"));
+        client.upload_blobs(&blobs).await.unwrap();
         let campaign = submit_campaign(client.clone(), spec.clone(), index).await;
         accepted.push((client, campaign.expect("only the flooding team is refused")));
     }

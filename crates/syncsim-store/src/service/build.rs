@@ -60,6 +60,12 @@ impl RequestContext<'_> {
         &self,
         build: BuildDigest,
     ) -> Result<Vec<BuildManifest>, FarmError> {
+        // Only a refusal needs the round trip of a linearizable read.
+        let team = self.get_team()?;
+        let query = move |rows: &Rows| rows.find_team_build(&team, build);
+        if let (_, Some(manifests)) = self.node.state.read(query).await? {
+            return Ok(manifests);
+        }
         (self.find_team_build(build).await?).ok_or_else(|| report_missing_build(build))
     }
 

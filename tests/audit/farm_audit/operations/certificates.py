@@ -14,7 +14,9 @@ from ..history import Json, Probe
 from ..node_process import EXIT_TIMEOUT_SECONDS
 from ..program import ALL_STATUSES, probe_status, run_syncsim
 from ..teams import ORDINARY_TEAMS
+from ..teams import submit_seed
 from ..thread_group import ThreadGroup
+from ..workloads import Workload
 from .farm import OperatedFarm
 from .revoked_certificates import TIMEOUT_SECONDS, RevokedCertificates
 
@@ -35,7 +37,7 @@ def is_closed_by_peer(stream: socket.socket, timeout: float) -> bool:
 
 
 class CertificateProcedures:
-    """`spec` has an uploaded build."""
+    """`spec` has the build of `workload`."""
 
     def __init__(
         self,
@@ -43,6 +45,7 @@ class CertificateProcedures:
         evidence: Evidence,
         threads: ThreadGroup,
         revoked: RevokedCertificates,
+        workload: Workload,
         spec: Json,
         generator: random.Random,
     ) -> None:
@@ -50,6 +53,7 @@ class CertificateProcedures:
         self._probes = evidence.probes
         self._threads = threads
         self._revoked = revoked
+        self._workload = workload
         self._spec = spec
         self._random = generator
         self._team_numbers = itertools.count(1)
@@ -77,6 +81,7 @@ class CertificateProcedures:
         """Revokes a team that waits for a campaign, and then gives it a new key."""
         team, identity, idle_client = self.add_team()
         client = self._revoked.create_client(identity)
+        submit_seed(self._workload, identity / "client.toml")
         # No worker has this platform, so the campaign never ends.
         environment = self._spec["environment"] | {"platform": "none"}
         spec = self._spec | {"environment": environment}

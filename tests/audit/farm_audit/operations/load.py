@@ -6,7 +6,7 @@ from functools import partial
 from ..client import Client
 from ..command_team import COMMAND_TEAM, CommandTeam
 from ..evidence import Evidence
-from ..teams import ORDINARY_TEAMS, Team, probe_node, upload_build
+from ..teams import ORDINARY_TEAMS, Team, probe_node, upload_build, upload_builds
 from ..thread_group import ThreadGroup
 from ..workloads import Workload
 from .farm import OperatedFarm
@@ -38,6 +38,7 @@ class Load:
             key: upload_build(workload, config_file, uploader)["spec"]
             for key, workload in workloads.items()
         }
+        upload_builds(workloads.values(), list(map(farm.get_client_config, ORDINARY_TEAMS)))
         self.teams = [
             Team(create_client(name), workloads, self.specs, seed, self._stop)
             for name in ORDINARY_TEAMS

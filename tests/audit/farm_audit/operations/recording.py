@@ -16,7 +16,7 @@ from ..evidence import Evidence
 from ..faults import FaultInjector
 from ..preparation import MIN_FULL_RUN_SECONDS
 from ..program import AuditError, probe_status
-from ..teams import ORDINARY_TEAMS
+from ..teams import ORDINARY_TEAMS, submit_seed
 from ..thread_group import ThreadGroup
 from ..workloads import RELEASED_PREFIX, Workload, create_workloads, run_baseline
 from .certificates import CertificateProcedures
@@ -110,8 +110,9 @@ class OperationsRecorder(ThreadGroup):
             farm.start_node(name)
         load = self._upgrade_farm(released_program) if released_program else self._start_load()
         self.start_thread(partial(self._revoked.probe_continuously, self._seed))
+        correct_build = (self._workloads["correct"], load.specs["correct"])
         certificates = CertificateProcedures(
-            farm, evidence, self, self._revoked, load.specs["correct"], self._random
+            farm, evidence, self, self._revoked, *correct_build, self._random
         )
         replacements = ReplacementProcedures(
             farm, evidence, self._client, self._revoked, self._random
@@ -196,6 +197,7 @@ class OperationsRecorder(ThreadGroup):
         config_file = farm.get_client_config(LOST_TEAM)
         # The team has been idle, so it may know no current address or authority.
         shutil.copy(farm.operator_directory / "authority/registry.json", config_file.parent)
+        submit_seed(self._workloads["correct"], config_file)
         backup = Backup(farm, evidence, self._random.choice(farm.stores))
         directory = evidence.directory / "restore"
         lost = LostCampaigns(evidence, directory, config_file, self._workloads["buggy"])

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod builds;
+mod cached_builds;
 mod confinement;
 mod container_filter;
 mod containers;
