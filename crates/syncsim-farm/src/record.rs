@@ -96,6 +96,19 @@ pub struct AttemptRecord {
     pub location: Option<String>,
 }
 
+impl AttemptRecord {
+    /// Returns the ID of a worker's attempt whose lease was granted after `attempt_count` others.
+    pub fn derive_id(seed: Seed, task: TaskKind, attempt_count: u8) -> ExecutionId {
+        ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(attempt_count))
+    }
+
+    /// Returns the `attempt_count` of [`Self::derive_id`], or `None` for any other ID.
+    pub fn get_earlier_attempt_count(&self) -> Option<u8> {
+        let count = self.execution_id.0 as u8;
+        (self.execution_id == Self::derive_id(self.seed, self.task, count)).then_some(count)
+    }
+}
+
 /// Returns the latest of a seed's attempts to execute that the handler timeout ended.
 pub fn find_hang_attempt(attempts: &[AttemptRecord]) -> Option<&AttemptRecord> {
     attempts.iter().rfind(|attempt| {

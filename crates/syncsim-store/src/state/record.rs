@@ -157,6 +157,11 @@ impl Transaction<'_> {
         let result = match record {
             Record::Result(result) => result,
             Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result, machine)),
+            Record::Attempt(attempt)
+                if self.rows.keeps_provenance() && state.is_stale_attempt(attempt) =>
+            {
+                return Ok(false);
+            }
             Record::Attempt(attempt) => {
                 let is_counted = state.add_attempt(attempt, machine);
                 counts.attempt_count += u64::from(is_counted);

@@ -278,6 +278,13 @@ impl SeedState {
         }
     }
 
+    /// Returns whether the lease of `attempt` was granted before a discard removed earlier attempts.
+    /// If it were saved, a later attempt would get its ID and never count.
+    pub fn is_stale_attempt(&self, attempt: &AttemptRecord) -> bool {
+        let saved_count = self.detail.count_attempts(attempt.task).total_count;
+        attempt.get_earlier_attempt_count() > Some(saved_count)
+    }
+
     /// Returns whether the attempt is new and counts.
     pub fn add_attempt(&mut self, attempt: &AttemptRecord, machine: MachineId) -> bool {
         let detail = &mut self.detail;

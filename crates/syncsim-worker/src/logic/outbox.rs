@@ -208,8 +208,7 @@ fn add_attempt(
     let task = lease.task.get_kind();
     // Concurrent executions that fail together, at one limit or in one outage, are one attempt. With
     // a shared ID they count once, so an attempt counts only if it began after the previous one ended.
-    let execution_id =
-        ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.attempt_count));
+    let execution_id = AttemptRecord::derive_id(seed, task, lease.attempt_count);
     let mut location = hang.map(|hang| hang.get_location());
     let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES)
         + (location.as_mut()).map_or(0, |location| truncate_text(location, MAX_KIND_BYTES));
