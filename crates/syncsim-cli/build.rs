@@ -16,8 +16,11 @@ fn main() {
     let crate_directory = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").expect("Cargo sets it"));
     let output_directory = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
     let root = crate_directory.join("../..");
-    if env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
-        // Its code addresses are then fixed even where a container forbids `personality`.
+    if env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux")
+        && env::var("CARGO_CFG_TARGET_ARCH").is_ok_and(|architecture| architecture != "x86_64")
+    {
+        // Its code addresses are then fixed even where a container forbids `personality`. On x86_64
+        // the extraction fixes them, and only a position-independent runner can be embedded.
         println!("cargo::rustc-link-arg-bin=syncsim-reference-runner=-no-pie");
     }
 

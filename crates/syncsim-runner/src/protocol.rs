@@ -212,6 +212,21 @@ pub fn append_message(buffer: &mut Vec<u8>, message: &impl Serialize) {
     buffer[start..start + LENGTH_PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
+/// Reads the encoding of one message into `message`.
+pub fn read_message(reader: &mut impl std::io::Read, message: &mut Vec<u8>) -> std::io::Result<()> {
+    let mut prefix = [0; LENGTH_PREFIX_BYTES];
+    reader.read_exact(&mut prefix)?;
+    message.resize(u32::from_le_bytes(prefix) as usize, 0);
+    reader.read_exact(message)
+}
+
+/// Returns the encoding of the first message of `bytes` and the rest, if they hold all of it.
+#[inline]
+pub fn split_message(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (prefix, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*prefix) as usize)
+}
+
 /// Splits a byte stream that arrives in arbitrary chunks into messages.
 #[derive(Debug, Default)]
 pub struct MessageBuffer {
@@ -227,8 +242,7 @@ impl MessageBuffer {
 
     /// Returns the encoding of the next message, if it has arrived in full.
     pub fn pop_message(&mut self) -> Option<&[u8]> {
-        let (prefix, rest) = self.bytes[self.consumed_bytes..].split_first_chunk()?;
-        let message = rest.get(..u32::from_le_bytes(*prefix) as usize)?;
+        let (message, _) = split_message(&self.bytes[self.consumed_bytes..])?;
         self.consumed_bytes += LENGTH_PREFIX_BYTES + message.len();
         Some(message)
     }

@@ -1,10 +1,11 @@
 //! The messages between a runner that simulates and a linked runner that is its *remote engine*.
 //!
 //! They are framed and encoded as those of [`protocol`](crate::protocol), on the remote engine's stdin and
-//! stdout. A saved build is the remote engine of later releases, and there is no layout here: a new variant
+//! stdout, or in memory if it is embedded. A saved build is the remote engine of later releases, and there is no layout here: a new variant
 //! goes last, no variant changes, and whatever may get further fields is JSON.
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::boundary::serialize_bytes;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{AccessChange, DeviceEvent, EngineError, ErrorResponse, Event};
 use syncsim_core::id::{EditId, ItemId, NotebookId};
@@ -37,6 +38,9 @@ pub struct RemoteDescription {
     pub contract: syncsim_core::contract::Contract,
     #[serde(default)]
     pub invariant_names: Vec<String>,
+    /// By the index of a [`RemoteMessage::IndexedCall`].
+    #[serde(default)]
+    pub call_names: Vec<String>,
 }
 
 /// Asks a remote engine to run one handler.
@@ -83,12 +87,22 @@ pub enum RemoteHandler<'a> {
 pub enum RemoteMessage<'a> {
     /// The answer to the setup: the JSON of a [`RemoteDescription`].
     Configured(Result<String, RunnerError>),
-    /// A call of `Context`. The answer is its encoded result, unless that is empty.
-    Call { name: &'a str, arguments: &'a [u8] },
+    /// A call of `Context`. The answer is its encoded result, if the call has one.
+    Call {
+        name: &'a str,
+        #[serde(serialize_with = "serialize_bytes")]
+        arguments: &'a [u8],
+    },
     /// The handler has returned. The result of a read is JSON, and any other is empty.
     Returned(Result<String, EngineError>),
     /// The remote engine ends. The backtrace has addresses in its runner file.
     Terminated(TerminationCause, Vec<u64>),
+    /// Like `Call`. Only an embedded runner sends it.
+    IndexedCall {
+        index: u32,
+        #[serde(serialize_with = "serialize_bytes")]
+        arguments: &'a [u8],
+    },
 }
 
 /// Marks `address` as one in the runner file of the part `part_index`.

@@ -21,6 +21,9 @@ pub use self::native::*;
 #[cfg(target_family = "wasm")]
 pub use self::wasm::*;
 
+/// The second word of a runner's marker: the version of what it shares with a runner that embeds it.
+pub const EMBEDDING_VERSION: u32 = 1;
+
 /// The only input of a task, whichever command asked for it.
 #[derive(Clone, Copy, Debug)]
 pub struct TaskBytes<'a> {
@@ -38,6 +41,8 @@ pub struct RunnerDefinition {
     pub run_task: fn(TaskBytes<'_>),
     /// True if the engine is a child process, which only its language's SDK contains.
     pub has_child_process: bool,
+    /// Runs once before the first task, in the directory of the build's files. Each task inherits what it does.
+    pub prepare_server: fn() -> std::io::Result<()>,
 }
 
 /// Emits what must exist once in a runner: the marker section, the allocator and the overrides.
@@ -51,7 +56,10 @@ macro_rules! define_runner {
             #[used]
             #[cfg_attr(target_vendor = "apple", unsafe(link_section = "__DATA,__syncsim"))]
             #[cfg_attr(not(target_vendor = "apple"), unsafe(link_section = ".syncsim"))]
-            static MARKER: [u8; 4] = $crate::PROTOCOL_VERSION.to_le_bytes();
+            static MARKER: [[u8; 4]; 2] = [
+                $crate::PROTOCOL_VERSION.to_le_bytes(),
+                $crate::EMBEDDING_VERSION.to_le_bytes(),
+            ];
 
             #[global_allocator]
             static ALLOCATOR: $crate::Allocator = $crate::Allocator;

@@ -20,6 +20,11 @@ use self::contract::{combine_contracts, combine_versions};
 use self::engine::CompositeEngine;
 use self::part::StartedPart;
 
+/// Loads what every task of the build in the current directory needs.
+pub fn prepare_server() -> std::io::Result<()> {
+    remote::load_runners()
+}
+
 /// Runs `task` on the parts of its build, or on its only engine if that is a child process.
 pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     let Some(composition) = Composition::from_metadata(task.get_metadata()) else {
@@ -33,6 +38,9 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
         composition.ok_or_else(|| report_invalid_input("the build's parts are malformed"))?;
     let options = composition.distribute_options(task.get_options());
     let options = options.map_err(report_invalid_input)?;
+    remote::contain_runners(task.get_memory_limit_bytes()).map_err(|error| {
+        RunnerError::Host(format!("cannot reserve the simulator's heap: {error}"))
+    })?;
     let parts = (composition.parts.iter().zip(&options).enumerate())
         .map(|(index, (part, options))| StartedPart::start(&task, index, part, options))
         .collect::<Result<Vec<_>, _>>()?;
@@ -100,8 +108,11 @@ impl CompositeRun<'_> {
     /// Returns a name such as `web + server, upgraded from web + server`.
     fn format_name(&self) -> String {
         let format_version = |version: &VersionParts| {
-            let mut names =
-                Vec::from_iter(version.list_parts().map(|it| self.parts[it].get_name()));
+            let mut names = Vec::from_iter(
+                version
+                    .list_parts()
+                    .map(|index| self.parts[index].get_name()),
+            );
             names.dedup();
             names.join(" + ")
         };

@@ -19,7 +19,8 @@ macro_rules! define_call_enum {
 
             /// Returns the name of the call's method.
             pub fn get_name(self) -> &'static str {
-                [$($(stringify!($name),)*)* $(stringify!($custom_name),)*][self as usize]
+                const NAMES: &[&str] = &[$($(stringify!($name),)*)* $(stringify!($custom_name),)*];
+                NAMES[self as usize]
             }
 
             /// Returns `None` for a call of a later release.

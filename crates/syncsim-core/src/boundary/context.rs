@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::bytes::{Argument, IntoEncodable};
 use super::call::Call;
 use super::calls::types::*;
 use super::link::RemoteLink;
@@ -63,7 +64,7 @@ macro_rules! define_method {
         pub fn $name(&$($mutability)? self $(, $argument: $type)*) $(-> $result)? {
             match &$($mutability)? self.0 {
                 Target::World(world) => world.$name($($argument),*),
-                Target::Remote(link) => link.$send(Call::$name, ($($argument,)*)),
+                Target::Remote(link) => link.$send(Call::$name, ($(Argument($argument).into_encodable(),)*)),
             }
         }
     };

@@ -4,6 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::bytes::Bytes;
+
 /// Contents are compared in blocks of this size.
 const BLOCK_BYTES: usize = 1024;
 
@@ -12,7 +14,7 @@ pub(super) struct FileDelta<'a> {
     length: usize,
     /// The index and the content of each block that differs.
     #[serde(borrow)]
-    blocks: Vec<(usize, &'a [u8])>,
+    blocks: Vec<(usize, Bytes<'a>)>,
 }
 
 impl<'a> FileDelta<'a> {
@@ -21,13 +23,15 @@ impl<'a> FileDelta<'a> {
         let blocks = new_content.chunks(BLOCK_BYTES).enumerate();
         Self {
             length: new_content.len(),
-            blocks: (blocks.filter(|&(_, block)| old_blocks.next() != Some(block))).collect(),
+            blocks: (blocks.filter(|&(_, block)| old_blocks.next() != Some(block)))
+                .map(|(index, block)| (index, Bytes(block)))
+                .collect(),
         }
     }
 
     pub(super) fn apply_to(&self, content: &mut Vec<u8>) {
         content.resize(self.length, 0);
-        for &(index, block) in &self.blocks {
+        for &(index, Bytes(block)) in &self.blocks {
             content[index * BLOCK_BYTES..][..block.len()].copy_from_slice(block);
         }
     }

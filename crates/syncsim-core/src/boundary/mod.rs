@@ -4,6 +4,7 @@
 //! simulator is a *remote engine*: its context encodes each call on a [`RemoteLink`], and a
 //! [`CallServer`] beside the world answers it.
 
+mod bytes;
 mod call;
 mod calls;
 mod client_request;
@@ -13,6 +14,7 @@ mod link;
 mod server;
 mod timer_names;
 
+pub use self::bytes::serialize_bytes;
 pub use self::call::Call;
 pub use self::calls::types;
 pub use self::client_request::ClientRequest;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::bytes::Bytes;
 use super::call::Call;
 use super::calls::types::*;
 use super::context::Context;
@@ -114,7 +115,7 @@ impl CallServer {
         let (stream, max_length): (_, usize) = postcard::from_bytes(call.arguments)?;
         let mut buffer = vec![0; max_length.min(MAX_STREAM_READ_BYTES)];
         let length = call.context.read_stream(stream, &mut buffer);
-        self.encode_result(length.map(|length| &buffer[..length]))
+        self.encode_result(length.map(|length| Bytes(&buffer[..length])))
     }
 
     fn scan_prefix(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {

@@ -40,6 +40,7 @@ pub enum Event<'a> {
         /// The sender.
         peer: NodeId,
         /// The bytes that the sender passed to `Context::send`.
+        #[serde(serialize_with = "crate::boundary::serialize_bytes")]
         payload: &'a [u8],
     },
     /// `name` and `token` are those passed to `Context::set_timer`.

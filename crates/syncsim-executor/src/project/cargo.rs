@@ -29,7 +29,9 @@ const DEBUG_PROFILE: &[&str] = &[
     "--config=profile.syncsim-debug.split-debuginfo='off'",
 ];
 const LINUX_FLAGS: &[&str] = &[
-    // Code addresses are then fixed even where a container forbids `personality`.
+    // Code addresses are then fixed even where a container forbids `personality`. On x86_64 the extraction
+    // fixes them, and only a position-independent runner can be embedded in a build of several.
+    #[cfg(not(target_arch = "x86_64"))]
     "-Crelocation-model=static",
     "-Clink-arg=-Wl,--compress-debug-sections=zlib",
 ];

@@ -186,7 +186,11 @@ pub unsafe fn clear_engine_stack(stack: &Range<usize>) -> io::Result<()> {
 /// Reserves `prefix_bytes` and the memory limit at `address`, and returns the actual address.
 fn map_arena(address: usize, prefix_bytes: usize) -> io::Result<usize> {
     let byte_count = (prefix_bytes + LIMIT_BYTES.load(Relaxed)).next_multiple_of(HUGE_PAGE_BYTES);
-    let start = map_memory(address, byte_count, libc::MAP_PRIVATE | libc::MAP_NORESERVE)?;
+    let start = map_memory(
+        super::role::get_region_address() + address,
+        byte_count,
+        libc::MAP_PRIVATE | libc::MAP_NORESERVE,
+    )?;
     platform::advise_huge_pages(start, byte_count);
     Ok(start.expose_provenance())
 }
@@ -228,6 +232,21 @@ pub fn has_fixed_addresses() -> bool {
 /// [`map_engine_memory`] must have succeeded, and the process must remain single-threaded.
 pub unsafe fn select_engine_heap() {
     IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
+}
+
+/// Gives an uncontained task the engine's heaps, which are faster than the system's.
+///
+/// # Safety
+///
+/// The process must remain single-threaded.
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+pub unsafe fn select_simulator_heap(limit_bytes: u64) -> io::Result<()> {
+    LIMIT_BYTES.store(limit_bytes.min(MAX_HEAP_BYTES) as usize, Relaxed);
+    RUST_ARENA
+        .start
+        .store(map_arena(STACK_ADDRESS, 0)?, Relaxed);
+    IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
+    Ok(())
 }
 
 /// # Safety

@@ -11,7 +11,7 @@ use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
 use super::breakpoints::handle_breakpoint;
-use super::remote_pipes::report_remote_termination;
+use super::remote_channel::report_remote_termination;
 use super::role::is_task;
 use super::shared::is_stack_requested;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
@@ -44,20 +44,32 @@ pub fn install_crash_handlers() -> io::Result<()> {
         ss_flags: 0,
         ss_size: SIGNAL_STACK_BYTES,
     };
-    // SAFETY: the stack is never unmapped, the handlers have the signatures that their flags
-    // require, and a zeroed `sigaction` has an empty mask.
+    // SAFETY: the stack is never unmapped, and the handler takes three arguments.
     unsafe {
         check_status(libc::sigaltstack(&signal_stack, ptr::null_mut()))?;
-        let mut action: libc::sigaction = mem::zeroed();
-        action.sa_sigaction = handle_signal as *const () as usize;
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
-        for (signal, _) in CRASH_SIGNALS {
+        check_status(libc::atexit(handle_exit))?;
+        install_signal_handler(handle_signal as *const () as usize)
+    }
+}
+
+/// Makes `handler` that of every crash signal and of [`SAMPLE_SIGNAL`].
+///
+/// # Safety
+///
+/// It must be the address of a handler for `SA_SIGINFO`.
+pub unsafe fn install_signal_handler(handler: usize) -> io::Result<()> {
+    let crash_signals = CRASH_SIGNALS.map(|(signal, _)| (signal, libc::SA_NODEFER));
+    for (signal, flag) in crash_signals
+        .into_iter()
+        .chain([(SAMPLE_SIGNAL, libc::SA_RESTART)])
+    {
+        // SAFETY: a zeroed `sigaction` has an empty mask, and the caller guarantees the handler.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            action.sa_sigaction = handler;
+            action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | flag;
             check_status(libc::sigaction(signal, &action, ptr::null_mut()))?;
         }
-        action.sa_sigaction = record_sample as *const () as usize;
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
-        check_status(libc::sigaction(SAMPLE_SIGNAL, &action, ptr::null_mut()))?;
-        check_status(libc::atexit(handle_exit))?;
     }
     Ok(())
 }
@@ -109,7 +121,14 @@ extern "C" fn handle_exit() {
     }
 }
 
-extern "C" fn handle_signal(signal: c_int, details: *mut libc::siginfo_t, context: *mut c_void) {
+pub extern "C" fn handle_signal(
+    signal: c_int,
+    details: *mut libc::siginfo_t,
+    context: *mut c_void,
+) {
+    if signal == SAMPLE_SIGNAL {
+        return record_sample();
+    }
     // SAFETY: the kernel passes a valid `siginfo_t` and `ucontext_t` to an `SA_SIGINFO` handler.
     let (details, context) = unsafe { (&*details, &mut *context.cast::<libc::ucontext_t>()) };
     if handle_breakpoint(details, context) || platform::handle_containment_signal(details, context)
@@ -143,36 +162,48 @@ unsafe extern "C" {
     fn _Unwind_GetIPInfo(context: *mut c_void, is_before_instruction: *mut c_int) -> usize;
 }
 
-/// Records the frames in the runner file. Those of shared libraries would differ between hosts.
 pub fn record_backtrace() {
-    extern "C" fn record_frame(context: *mut c_void, frame_count: *mut c_void) -> c_int {
+    visit_backtrace(&mut |address| get_shared_state().push_backtrace_address(address));
+}
+
+/// Passes at most `MAX_BACKTRACE_LENGTH` frames in the runner file to `visit`. Those of shared libraries
+/// would differ between hosts.
+pub fn visit_backtrace(visit: &mut dyn FnMut(u64)) {
+    struct Visitor<'a> {
+        visit: &'a mut dyn FnMut(u64),
+        frame_count: usize,
+    }
+    extern "C" fn visit_frame(context: *mut c_void, visitor: *mut c_void) -> c_int {
         const URC_END_OF_STACK: c_int = 5;
         let mut is_before_instruction = 0;
         // SAFETY: the unwinder passes a valid context.
         let address = unsafe { _Unwind_GetIPInfo(context, &mut is_before_instruction) };
         // A return address is one past the call, which may belong to the next source line.
         let address = address.wrapping_sub(usize::from(is_before_instruction == 0));
-        // SAFETY: the argument is the counter of `record_backtrace`.
-        let frame_count = unsafe { &mut *frame_count.cast::<usize>() };
+        // SAFETY: the argument is the visitor of `visit_backtrace`.
+        let visitor = unsafe { &mut *visitor.cast::<Visitor<'_>>() };
         if let Some(address) = platform::find_file_address(address) {
-            get_shared_state().push_backtrace_address(address);
-            *frame_count += 1;
+            (visitor.visit)(address);
+            visitor.frame_count += 1;
         }
-        match *frame_count {
+        match visitor.frame_count {
             MAX_BACKTRACE_LENGTH => URC_END_OF_STACK,
             _ => 0,
         }
     }
-    let mut frame_count = 0_usize;
-    // SAFETY: the callback expects a pointer to a `usize`. A fault on a corrupt stack ends the task.
-    unsafe { _Unwind_Backtrace(record_frame, (&raw mut frame_count).cast()) };
+    let mut visitor = Visitor {
+        visit,
+        frame_count: 0,
+    };
+    // SAFETY: the callback expects a pointer to a `Visitor`. A fault on a corrupt stack ends the task.
+    unsafe { _Unwind_Backtrace(visit_frame, (&raw mut visitor).cast()) };
 }
 
 /// A process ignores it by default, and the filter lets the server send it.
 pub const SAMPLE_SIGNAL: c_int = libc::SIGURG;
 
 /// The task's handler of [`SAMPLE_SIGNAL`].
-pub extern "C" fn record_sample(_: c_int) {
+fn record_sample() {
     let shared = get_shared_state();
     if is_stack_requested() && !shared.has_children() {
         record_backtrace();

@@ -27,8 +27,9 @@ pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()
     std::env::set_current_dir(std::path::absolute(path)?.with_file_name("."))?;
     server::fix_environment(level)?;
     platform::configure_server()?;
-    shared::map_shared_state()?;
+    shared::map_shared_state(libc::MAP_SHARED)?;
     crash::install_crash_handlers()?;
+    (definition.prepare_server)()?;
     IS_DEBUGGING.store(true, Relaxed);
     let task = TaskBytes {
         configuration: request.configuration,

@@ -14,7 +14,7 @@ mod platform;
 mod polling;
 mod process;
 mod remote;
-mod remote_pipes;
+mod remote_channel;
 mod role;
 mod running_task;
 mod self_test;
@@ -30,6 +30,8 @@ pub use self::allocator::{Allocator, run_on_observer_heap};
 pub use self::crash::{terminate_task, terminate_task_with_backtrace};
 pub use self::debugger::DEBUG_ARGUMENT;
 pub use self::platform::advise_huge_pages;
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+pub use self::platform::embedding::{EmbeddedRunner, Image, Segment, contain_embedded_runners};
 #[doc(hidden)]
 pub use self::platform::overrides;
 #[cfg(target_os = "linux")]
@@ -39,7 +41,7 @@ pub use self::platform::shared_memory::{
     report_guest_cpu_micros, report_guest_memory_bytes, run_in_shared_memory,
 };
 pub use self::process::{AbortHandle, RunnerProcess};
-pub use self::remote_pipes::{RemotePipes, find_remote_pipes};
+pub use self::remote_channel::{RemoteChannel, find_remote_channel};
 pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugger};
 pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};
@@ -69,6 +71,10 @@ pub fn run_main(definition: RunnerDefinition) {
             platform::disable_address_randomization();
             platform::move_thread_locals();
             remote::run_remote_engine(definition)
+        }
+        #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+        [mode, part_index] if mode == platform::embedding::EMBEDDED_ARGUMENT => {
+            platform::embedding::guest::run_embedded_engine(definition, part_index)
         }
         [mode, path] if mode == DEBUG_ARGUMENT => {
             platform::move_thread_locals();

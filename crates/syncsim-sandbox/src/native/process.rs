@@ -14,12 +14,11 @@ use syncsim_runner::ContainmentLevel;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::protocol::{
     ContainmentReport, LENGTH_PREFIX_BYTES, PlanRequest, Request, Response, RunnerError,
-    TaskRequest,
+    TaskRequest, read_message,
 };
 use syncsim_runner::session::{TaskRunner, TaskStream};
 use syncsim_runner::termination::Termination;
 
-use super::server::read_message;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);

@@ -4,7 +4,7 @@
 
 use std::hash::RandomState;
 use std::hint::black_box;
-use std::io;
+use std::io::{self, BufReader};
 use std::os::fd::AsFd;
 
 use syncsim_core::random::RandomKey;
@@ -12,27 +12,39 @@ use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::{TaskSettings, decode_value, encode_value};
 use syncsim_runner::remote::RemoteSetup;
 
-use super::remote_pipes::{RemotePipes, set_remote_pipes};
+use super::remote_channel::{Pipes, RemoteChannel, open_remote_channel};
 use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};
 
+const INPUT_BUFFER_BYTES: usize = 64 << 10;
+
+/// The `main` of a remote engine that is a child process.
 pub fn run_remote_engine(definition: RunnerDefinition) -> io::Result<()> {
     let output = io::stdout().as_fd().try_clone_to_owned()?.into();
-    let mut input = server::take_socket()?;
+    let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, server::take_socket()?).into();
     // What the engine prints must not reach the pipe.
     task::redirect_engine_output(true)?;
-    let mut bytes = Vec::new();
-    server::read_message(&mut input, &mut bytes)?;
-    let setup: RemoteSetup = decode_value(&bytes).map_err(io::Error::other)?;
     server::fix_environment(ContainmentLevel::Reduced)?;
     platform::configure_server()?;
-    shared::map_shared_state()?;
+    shared::map_shared_state(libc::MAP_SHARED)?;
     crash::install_crash_handlers()?;
-    set_remote_pipes(RemotePipes { input, output });
+    let channel = open_remote_channel(Box::leak(Box::new(Pipes { input, output })), false);
     let level = match platform::install_system_call_filter() {
         Ok(()) => ContainmentLevel::Full,
         Err(_) => ContainmentLevel::Reduced,
     };
+    run_remote_task(definition, channel, level)
+}
+
+/// Waits for the setup, and then runs the engine at `level`.
+pub fn run_remote_task(
+    definition: RunnerDefinition,
+    channel: &RemoteChannel,
+    level: ContainmentLevel,
+) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    channel.receive_message(&mut bytes)?;
+    let setup: RemoteSetup = decode_value(&bytes).map_err(io::Error::other)?;
     let mut settings = TaskSettings {
         hash_seed: setup.hash_seed,
         streams_trace: setup.records_logs,

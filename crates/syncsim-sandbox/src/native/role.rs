@@ -1,8 +1,8 @@
-//! Whether this process is a task, and whether a debugger controls it.
+//! Whether this process is a task or an embedded runner, and whether a debugger controls it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use syncsim_runner::termination::TerminationCause;
 
@@ -11,6 +11,18 @@ pub(super) static IS_TASK: AtomicBool = AtomicBool::new(false);
 /// Returns false in the fork server.
 pub fn is_task() -> bool {
     IS_TASK.load(Relaxed)
+}
+
+static REGION_ADDRESS: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns what is added to each fixed address. It is 0 unless this is an embedded runner.
+pub fn get_region_address() -> usize {
+    REGION_ADDRESS.load(Relaxed)
+}
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+pub fn set_region_address(address: usize) {
+    REGION_ADDRESS.store(address, Relaxed);
 }
 
 pub(super) static IS_DEBUGGING: AtomicBool = AtomicBool::new(false);

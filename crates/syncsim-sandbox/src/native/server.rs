@@ -1,14 +1,14 @@
 //! The fork server: answers an executor's requests and runs no engine code itself.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::layout::Layout;
 use syncsim_runner::protocol::{
-    ContainmentReport, LAYOUT_REQUEST, LENGTH_PREFIX_BYTES, Request, Response, RunnerError,
-    TaskRequest, append_message, decode_value,
+    ContainmentReport, LAYOUT_REQUEST, Request, Response, RunnerError, TaskRequest, append_message,
+    decode_value, read_message,
 };
 
 use super::supervisor::Supervisor;
@@ -30,7 +30,7 @@ struct Server {
 pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
     let socket = take_socket()?;
     let reuse = platform::ProcessReuse::new();
-    shared::map_shared_state()?;
+    shared::map_shared_state(libc::MAP_SHARED)?;
     crash::install_crash_handlers()?;
     platform::configure_server()?;
     let mut server = Server {
@@ -55,14 +55,6 @@ pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
 fn is_disconnection(error: &io::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
-}
-
-/// Reads the encoding of one message into `message`.
-pub fn read_message(reader: &mut impl Read, message: &mut Vec<u8>) -> io::Result<()> {
-    let mut prefix = [0; LENGTH_PREFIX_BYTES];
-    reader.read_exact(&mut prefix)?;
-    message.resize(u32::from_le_bytes(prefix) as usize, 0);
-    reader.read_exact(message)
 }
 
 /// Moves the socket away from stdin, where an engine could read from it.
@@ -145,6 +137,7 @@ impl Server {
             if level != ContainmentLevel::Off {
                 fix_environment(level)?;
             }
+            (self.definition.prepare_server)()?;
             match level {
                 ContainmentLevel::Full => platform::install_system_call_filter()?,
                 ContainmentLevel::Sdk => platform::become_subreaper(),

@@ -35,6 +35,8 @@ pub struct SharedState {
     pub guest_memory_bytes: AtomicU64,
     /// The size of the engine's heaps, which only a reused process reports.
     pub heap_bytes: AtomicUsize,
+    /// The index plus 1 of the part whose embedded runner is running, or 0.
+    pub running_part_number: AtomicUsize,
     written_bytes: AtomicUsize,
     cause_bytes: AtomicUsize,
     backtrace_length: AtomicUsize,
@@ -48,8 +50,9 @@ pub struct SharedState {
 static SHARED_STATE: OnceLock<&SharedState> = OnceLock::new();
 static OUTPUT_PIPE: OnceLock<File> = OnceLock::new();
 
-pub fn map_shared_state() -> io::Result<()> {
-    let start = map_memory(0, size_of::<SharedState>(), libc::MAP_SHARED)?;
+/// `flags` is `MAP_SHARED`, or `MAP_PRIVATE` where no server reads the state.
+pub fn map_shared_state(flags: libc::c_int) -> io::Result<()> {
+    let start = map_memory(0, size_of::<SharedState>(), flags)?;
     // SAFETY: the mapping is aligned, zeroed and never unmapped, and the type holds only atomics.
     SHARED_STATE.get_or_init(|| unsafe { &*start.cast::<SharedState>() });
     Ok(())
@@ -95,6 +98,7 @@ impl SharedState {
         self.is_stack_requested.store(false, Relaxed);
         for length in [
             &self.heap_bytes,
+            &self.running_part_number,
             &self.written_bytes,
             &self.cause_bytes,
             &self.backtrace_length,

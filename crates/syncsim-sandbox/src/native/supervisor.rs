@@ -4,10 +4,11 @@ use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter};
 use std::mem;
 use std::os::fd::{OwnedFd, RawFd};
+use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::TaskSettings;
-use syncsim_runner::remote::split_remote_address;
+use syncsim_runner::remote::{split_remote_address, tag_remote_address};
 use syncsim_runner::termination::{Termination, TerminationCause};
 
 use super::breakpoints::insert_breakpoints;
@@ -105,7 +106,15 @@ impl Supervisor {
     ) -> Termination {
         let server_micros = platform::read_cpu_micros(self.process_id).unwrap_or(0);
         let charged_micros = mem::replace(&mut self.charged_cpu_micros, server_micros);
-        let backtrace = get_shared_state().get_backtrace();
+        let mut backtrace = get_shared_state().get_backtrace();
+        let part_index = get_shared_state()
+            .running_part_number
+            .load(Relaxed)
+            .checked_sub(1);
+        if backtrace.is_empty() {
+            // An embedded runner that exits ends the task without a message.
+            backtrace.extend(part_index.map(|part_index| tag_remote_address(part_index, 0)));
+        }
         let is_in_remote_engine =
             (backtrace.first()).is_some_and(|&it| split_remote_address(it).is_some());
         // At the level `sdk`, this process runs none of the engine's code.

@@ -7,10 +7,11 @@ use std::process::{Child, Command};
 use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_runner::ContainmentLevel;
+use syncsim_runner::composition::MAX_PART_COUNT;
 use syncsim_runner::protocol::TaskSettings;
 
 use super::allocator::DATA_LIMIT_MARGIN_BYTES;
-use super::role::IS_TASK;
+use super::role::{self, IS_TASK};
 use super::shared::get_shared_state;
 use super::{allocator, check_status, crash, interception, platform};
 use crate::TaskBytes;
@@ -54,22 +55,32 @@ pub fn run_on_engine_stack(stack: &Range<usize>, body: &dyn Fn()) {
 /// Limits the task's memory and returns its stack.
 fn prepare_memory(is_contained: bool, settings: &TaskSettings) -> io::Result<Range<usize>> {
     let limit_bytes = settings.limits.memory_limit_bytes;
-    // A contained task reserves the limit for each of its two heaps and enforces it by itself.
-    let compute_data_bytes =
-        |factor| (limit_bytes.saturating_mul(factor)).saturating_add(DATA_LIMIT_MARGIN_BYTES);
-    // SAFETY: both calls get a valid `rlimit`. The second fails only if the limit is already lower.
-    unsafe {
-        let mut data_limit: libc::rlimit = std::mem::zeroed();
-        libc::getrlimit(libc::RLIMIT_DATA, &mut data_limit);
-        data_limit.rlim_cur = compute_data_bytes(if is_contained { 2 } else { 1 });
-        // An uncontained task may spawn a remote engine, which is contained.
-        data_limit.rlim_max = data_limit.rlim_max.min(compute_data_bytes(2));
-        libc::setrlimit(libc::RLIMIT_DATA, &data_limit);
+    // The host of an embedded runner has set the limit of the whole process.
+    if role::get_region_address() == 0 {
+        // A contained task reserves the limit for each of its two heaps and enforces it by itself.
+        limit_data_segments(limit_bytes, if is_contained { 2 } else { 1 });
     }
     if is_contained {
         allocator::map_engine_memory(limit_bytes, settings.hash_seed)
     } else {
         allocator::map_uncontained_stack()
+    }
+}
+
+/// Lets the process reserve `heap_count` heaps of `limit_bytes`.
+pub(super) fn limit_data_segments(limit_bytes: u64, heap_count: u64) {
+    let compute_data_bytes =
+        |factor| (limit_bytes.saturating_mul(factor)).saturating_add(DATA_LIMIT_MARGIN_BYTES);
+    // SAFETY: both calls get a valid `rlimit`.
+    unsafe {
+        let mut data_limit: libc::rlimit = std::mem::zeroed();
+        libc::getrlimit(libc::RLIMIT_DATA, &mut data_limit);
+        // An uncontained task may have remote engines, which are contained.
+        data_limit.rlim_max = data_limit
+            .rlim_max
+            .min(compute_data_bytes(2 * (MAX_PART_COUNT as u64 + 1)));
+        data_limit.rlim_cur = data_limit.rlim_max.min(compute_data_bytes(heap_count));
+        libc::setrlimit(libc::RLIMIT_DATA, &data_limit);
     }
 }
 

@@ -44,15 +44,19 @@ const MAX_CHILD_FRAME_COUNT: usize = 24;
 #[macro_export]
 macro_rules! define_main {
     (select: $run:expr) => {
-        $crate::define_main!(@define $run, false);
+        $crate::define_main!(@define $run, false, || Ok(()));
     };
     (child_process: $run:expr) => {
-        $crate::define_main!(@define $run, true);
+        $crate::define_main!(@define $run, true, || Ok(()));
     };
-    (@define $run:expr, $has_child_process:literal) => {
+    (child_process: $run:expr, prepare_server: $prepare_server:expr) => {
+        $crate::define_main!(@define $run, true, $prepare_server);
+    };
+    (@define $run:expr, $has_child_process:literal, $prepare_server:expr) => {
         $crate::runner::define_runner!($crate::runner::RunnerDefinition {
             run_task: |bytes| $crate::runner::run_task(bytes, $run),
             has_child_process: $has_child_process,
+            prepare_server: $prepare_server,
         });
     };
     ($engine:ty) => {
@@ -131,8 +135,8 @@ impl Task {
     pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
         let Some(plan) = self.plan else {
             #[cfg(unix)]
-            if let Some(pipes) = syncsim_sandbox::find_remote_pipes() {
-                remote::serve_requests(pipes, engine, engine_name, self.settings.streams_trace);
+            if let Some(channel) = syncsim_sandbox::find_remote_channel() {
+                remote::serve_requests(channel, engine, engine_name, self.settings.streams_trace);
             }
             engine.get_contract().check_deployment().map_err(|error| {
                 RunnerError::InvalidInput(format!(
@@ -174,8 +178,10 @@ pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
         function(task)
     });
     #[cfg(unix)]
-    if let (Some(pipes), Err(error)) = (syncsim_sandbox::find_remote_pipes(), &output) {
-        remote::report_setup_error(pipes, error.clone());
+    if let (Some(channel), Err(error)) = (syncsim_sandbox::find_remote_channel(), &output) {
+        channel.send_last_message(&syncsim_runner::remote::RemoteMessage::Configured(Err(
+            error.clone(),
+        )));
     }
     write_message(&TaskMessage::Finished(output));
 }

@@ -1,27 +1,20 @@
 //! Runs the engine's handlers on request of another runner, which simulates.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
 
 use serde::Serialize;
 use syncsim_core::boundary::{Call, CallChannel, RemoteLink, TimerNames};
 use syncsim_core::model::Model;
-use syncsim_runner::protocol::{LENGTH_PREFIX_BYTES, RunnerError, append_message, decode_value};
+use syncsim_runner::protocol::decode_value;
 use syncsim_runner::remote::{RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest};
 use syncsim_runner::termination::TerminationCause;
-use syncsim_sandbox::{RemotePipes, get_progress, run_on_observer_heap, terminate_task};
+use syncsim_sandbox::{RemoteChannel, get_progress, run_on_observer_heap, terminate_task};
 
 use crate::{Client, Context, Engine, EngineError, EngineResult, Event, Node};
 
-const BUFFER_BYTES: usize = 64 << 10;
-
-/// Its buffers never grow, so the engine gets the same addresses with and without a trace.
 struct Channel {
-    input: RefCell<BufReader<&'static File>>,
-    output: RefCell<BufWriter<&'static File>>,
+    remote: &'static RemoteChannel,
     records_logs: bool,
 }
 
@@ -31,34 +24,30 @@ fn abandon_after_error(error: impl fmt::Display) -> ! {
     })
 }
 
-fn write_remote_message(mut output: impl Write, message: &RemoteMessage<'_>) {
-    let mut bytes = Vec::new();
-    append_message(&mut bytes, message);
-    (output.write_all(&bytes)).unwrap_or_else(|error| abandon_after_error(error));
-}
-
 impl Channel {
+    #[inline]
     fn send_message(&self, message: &RemoteMessage<'_>) {
-        write_remote_message(&mut *self.output.borrow_mut(), message);
+        (self.remote.send_message(message)).unwrap_or_else(|error| abandon_after_error(error));
     }
 }
 
 impl CallChannel for Channel {
     fn send_call(&self, call: Call, arguments: &[u8]) {
-        let name = call.get_name();
-        self.send_message(&RemoteMessage::Call { name, arguments });
+        self.send_message(&match self.remote.has_indexed_calls {
+            true => RemoteMessage::IndexedCall {
+                index: call as u32,
+                arguments,
+            },
+            false => RemoteMessage::Call {
+                name: call.get_name(),
+                arguments,
+            },
+        });
     }
 
+    #[inline]
     fn receive_result(&self, bytes: &mut Vec<u8>) {
-        let mut input = self.input.borrow_mut();
-        let mut prefix = [0; LENGTH_PREFIX_BYTES];
-        let result = (self.output.borrow_mut().flush())
-            .and_then(|()| input.read_exact(&mut prefix))
-            .and_then(|()| {
-                bytes.resize(u32::from_le_bytes(prefix) as usize, 0);
-                input.read_exact(bytes)
-            });
-        result.unwrap_or_else(|error| abandon_after_error(error))
+        (self.remote.receive_message(bytes)).unwrap_or_else(|error| abandon_after_error(error));
     }
 
     fn send_log(&self, message: fmt::Arguments<'_>) {
@@ -66,6 +55,8 @@ impl CallChannel for Channel {
             run_on_observer_heap(&mut || {
                 let message = get_progress().preserve_counters(|| message.to_string());
                 self.send_call(Call::log, message.as_bytes());
+                // The handler may yet hang or exit.
+                (self.remote.flush_messages()).unwrap_or_else(|error| abandon_after_error(error));
             });
         }
     }
@@ -82,23 +73,17 @@ struct RemoteNodes<'a, E: Engine> {
     timer_names: TimerNames,
 }
 
-/// Answers the setup with `error`.
-pub(super) fn report_setup_error(pipes: &RemotePipes, error: RunnerError) {
-    write_remote_message(&pipes.output, &RemoteMessage::Configured(Err(error)));
-}
-
 /// Describes `engine`, and answers requests until the process is killed.
 #[cold]
 #[inline(never)]
 pub(super) fn serve_requests<E: Engine>(
-    pipes: &'static RemotePipes,
+    remote: &'static RemoteChannel,
     engine: &E,
     engine_name: &str,
     records_logs: bool,
 ) -> ! {
     let channel: &Channel = Box::leak(Box::new(Channel {
-        input: BufReader::with_capacity(BUFFER_BYTES, &pipes.input).into(),
-        output: BufWriter::with_capacity(BUFFER_BYTES, &pipes.output).into(),
+        remote,
         records_logs,
     }));
     let description = RemoteDescription {
@@ -107,6 +92,10 @@ pub(super) fn serve_requests<E: Engine>(
         contract: engine.get_contract(),
         invariant_names: (engine.list_invariants().iter())
             .map(|invariant| invariant.get_name().into())
+            .collect(),
+        call_names: Call::ALL
+            .iter()
+            .map(|call| call.get_name().into())
             .collect(),
     };
     let description = serde_json::json!(description).to_string();

@@ -1,7 +1,13 @@
 //! The host of a Rust engine that is linked into another runner. See `syncsim_runner::remote`.
 
-mod process;
+mod child;
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+mod embedded;
+#[cfg(not(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu")))]
+#[path = "without_embedding.rs"]
+mod embedded;
 mod session;
+mod transport;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -20,6 +26,7 @@ use syncsim_runner::composition::Part;
 use syncsim_runner::protocol::EngineConfiguration;
 use syncsim_runner::remote::{RemoteDescription, RemoteHandler};
 
+pub use self::embedded::{contain_runners, load_runners};
 use self::session::RemoteSession;
 use crate::node::Host;
 

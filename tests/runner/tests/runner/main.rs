@@ -14,6 +14,7 @@ mod hangs;
 mod leaks;
 mod process_tree;
 mod processes;
+mod remote_engines;
 mod reuse;
 mod startup;
 mod test_helper;

@@ -86,6 +86,14 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
         (libc::SYS_sched_getaffinity, 0, Ne, 0),
         (libc::SYS_kill, 1, Eq, libc::SIGKILL),
         (libc::SYS_kill, 1, Eq, SAMPLE_SIGNAL),
+        // A switch to an embedded runner needs it on a kernel without `wrfsbase`.
+        #[cfg(target_arch = "x86_64")]
+        (
+            libc::SYS_arch_prctl,
+            0,
+            Eq,
+            super::thread_local::ARCH_SET_FS as i32,
+        ),
         // The CPU clock of a process has a negative ID.
         (libc::SYS_clock_gettime, 0, Gt, i32::MAX),
     ] {
@@ -101,7 +109,13 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
 /// Compiles a second filter. It traps each call that the first one allows and that identifies the
 /// process or could change its state in the kernel, except for clearing the engine's memory.
 pub fn compile_reuse_filter() -> Result<BpfProgram, BackendError> {
-    let other_calls = [libc::SYS_clone, libc::SYS_close, libc::SYS_kill];
+    let other_calls = [
+        libc::SYS_clone,
+        libc::SYS_close,
+        libc::SYS_kill,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_arch_prctl,
+    ];
     let mut rules = match_calls(&[IDENTITY_CALLS, TASK_CALLS, SERVER_CALLS, &other_calls]);
     let create_rule = |argument_index, length, comparison, value| {
         let condition = SeccompCondition::new(argument_index, length, comparison, value as u64)?;

@@ -1,6 +1,8 @@
 //! The containment mechanisms of Linux on x86_64 and aarch64.
 
 mod affinity;
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+pub mod embedding;
 mod filter;
 mod image;
 #[cfg(target_env = "gnu")]

@@ -9,20 +9,30 @@ use std::ffi::{c_int, c_long, c_void};
 use std::ptr::{with_exposed_provenance, with_exposed_provenance_mut};
 
 use super::registers::call_kernel;
-use crate::native::map_memory;
+use crate::native::{map_memory, role};
 
 /// Below the engine's stack, and aligned for any variable.
 const THREAD_POINTER: usize = 0x1f_0000_0000;
 const PAGE_BYTES: usize = 4096;
-const ARCH_SET_FS: usize = 0x1002;
+pub(super) const ARCH_SET_FS: usize = 0x1002;
 /// The words of the descriptor that hold its own address: the ABI's, and glibc's `header.self`.
 const SELF_POINTER_INDEXES: [usize; 2] = [0, 2];
 
-fn read_thread_pointer() -> usize {
+#[inline]
+pub(super) fn read_thread_pointer() -> usize {
     let address;
     // SAFETY: the ABI requires the first word of the thread's descriptor to hold its address.
     unsafe { asm!("mov {}, fs:0", out(reg) address, options(nostack, readonly)) };
     address
+}
+
+/// # Safety
+///
+/// `address` must be that of a thread's descriptor, and no caller may hold the address of a variable.
+#[inline]
+pub(super) unsafe fn write_thread_pointer(address: usize) {
+    // SAFETY: guaranteed by the caller.
+    unsafe { call_kernel(libc::SYS_arch_prctl, [ARCH_SET_FS, address, 0, 0, 0, 0]) };
 }
 
 pub fn has_fixed_address() -> bool {
@@ -69,10 +79,11 @@ fn measure_descriptor(thread_pointer: usize) -> usize {
 #[inline(never)]
 pub fn move_thread_locals() {
     let old_pointer = read_thread_pointer();
+    let new_pointer = role::get_region_address() + THREAD_POINTER;
     let variable_bytes = measure_variables(old_pointer);
     let descriptor_bytes = measure_descriptor(old_pointer);
-    let start = THREAD_POINTER - variable_bytes.next_multiple_of(PAGE_BYTES);
-    let byte_count = THREAD_POINTER + PAGE_BYTES - start;
+    let start = new_pointer - variable_bytes.next_multiple_of(PAGE_BYTES);
+    let byte_count = new_pointer + PAGE_BYTES - start;
     if !map_memory(start, byte_count, libc::MAP_PRIVATE)
         .is_ok_and(|mapping| mapping.expose_provenance() == start)
     {
@@ -82,7 +93,7 @@ pub fn move_thread_locals() {
     // holds. `__rseq_offset` is an `isize`, and locates a structure whose second `i32` is a core.
     unsafe {
         let rseq_offset = libc::dlsym(libc::RTLD_DEFAULT, c"__rseq_offset".as_ptr());
-        let descriptor = with_exposed_provenance_mut::<u8>(THREAD_POINTER);
+        let descriptor = with_exposed_provenance_mut::<u8>(new_pointer);
         (descriptor.sub(variable_bytes)).copy_from_nonoverlapping(
             with_exposed_provenance(old_pointer - variable_bytes),
             variable_bytes + descriptor_bytes,
@@ -90,18 +101,15 @@ pub fn move_thread_locals() {
         for index in SELF_POINTER_INDEXES {
             let word = descriptor.cast::<usize>().add(index);
             if word.read() == old_pointer {
-                word.write(THREAD_POINTER);
+                word.write(new_pointer);
             }
         }
         // The kernel updates only the original's core number. A negative one makes libc ask for it.
         if let Some(&offset) = rseq_offset.cast::<isize>().as_ref()
-            && (-((THREAD_POINTER - start) as isize)..PAGE_BYTES as isize - 8).contains(&offset)
+            && (-((new_pointer - start) as isize)..PAGE_BYTES as isize - 8).contains(&offset)
         {
             descriptor.offset(offset).cast::<i32>().add(1).write(-2);
         }
-        call_kernel(
-            libc::SYS_arch_prctl,
-            [ARCH_SET_FS, THREAD_POINTER, 0, 0, 0, 0],
-        );
+        write_thread_pointer(new_pointer);
     }
 }
