@@ -4,7 +4,39 @@ import { getItems, openDatabase, waitForRequest } from "./indexed-db.js";
 import { captureOutcome, type Probes, waitForEvent } from "./probe.js";
 import { callWorker, connectSharedWorker, receiveMessage, startWorker } from "./worker-client.js";
 
+/** Repeats `runStep` until a timer of 20 ms fires, and returns whether it has within `maxStepCount`. */
+async function pollForTimer(maxStepCount: number, runStep: () => Promise<unknown>) {
+  const timer = { hasFired: false };
+  setTimeout(() => (timer.hasFired = true), 20);
+  for (let count = 0; count < maxStepCount && !timer.hasFired; count++) await runStep();
+  return timer.hasFired;
+}
+
 export const MESSAGING_PROBES: Probes = {
+  message_loop_does_not_starve_timers() {
+    const { port1, port2 } = new MessageChannel();
+    return pollForTimer(
+      40_000,
+      () =>
+        new Promise((resolve) => {
+          port2.onmessage = resolve;
+          port1.postMessage(null);
+        }),
+    );
+  },
+  async long_message_sequence_keeps_its_order() {
+    const { port1, port2 } = new MessageChannel();
+    const received: unknown[] = [];
+    for (let index = 0; index < 3000; index++) port1.postMessage(index);
+    await new Promise((resolve) => {
+      port2.onmessage = ({ data }) => received.push(data) === 3000 && resolve(null);
+    });
+    return received.every((value, index) => value === index);
+  },
+  async indexed_db_loop_does_not_starve_timers() {
+    const database = await openDatabase("polled");
+    return pollForTimer(40_000, () => waitForRequest(getItems(database).count()));
+  },
   async port_queues_copies_until_it_is_started() {
     const { port1, port2 } = new MessageChannel();
     const list = [1];

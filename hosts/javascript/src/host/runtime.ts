@@ -72,6 +72,8 @@ export class Runtime {
   isOnline = true;
   readonly random = new Random();
   readonly tasks = new TaskQueue();
+  /** The number of handlers that this node start has begun. */
+  handlerCount = 0;
   /** The number of tasks that the current handler has run. */
   handlerTaskCount = 0;
   /** The number of tasks that this node start has begun. */
@@ -118,6 +120,7 @@ export class Runtime {
     // eslint-disable-next-line @typescript-eslint/no-this-alias -- see `getActiveRuntime`
     activeRuntime = this;
     this.#requestId = pendingRequestId[0] = requestId;
+    this.handlerCount++;
     this.handlerTaskCount = 0;
     for (let task: Task | undefined = { run: handler }; task; task = this.tasks.takeTask()) {
       if (task.prerequisite) await task.prerequisite;

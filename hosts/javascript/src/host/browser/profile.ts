@@ -8,6 +8,7 @@ import { EventEmitter } from "node:events";
 import type { RealmServices } from "../active-realm.js";
 import { encodeBase64 } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
+import { TaskPacer } from "./task-pacer.js";
 
 /** The result of the call `get_device_session`. */
 interface DeviceSession {
@@ -16,9 +17,6 @@ interface DeviceSession {
   own_start: number;
   running_starts: number[];
 }
-
-/** A handler runs at most this many tasks without a delay, so that a polling loop advances time. */
-const MAX_TASK_COUNT = 50_000;
 
 export class Profile {
   readonly tabs = new Set<Tab>();
@@ -66,6 +64,7 @@ export class Tab {
   readonly runtime: Runtime;
   /** The tasks from other tabs, by the ID in the notification that delivers each. */
   readonly #inbox = new Map<number, () => void>();
+  readonly #pacer: TaskPacer;
   #isWatching = false;
 
   constructor(
@@ -74,6 +73,7 @@ export class Tab {
     readonly startNumber: number,
   ) {
     this.runtime = page.runtime;
+    this.#pacer = new TaskPacer(page);
     profile.tabs.add(this);
     const events = this.runtime.deviceEvents.setMaxListeners(0);
     events.prependListener("storage_evicted", () => this.refreshSession());
@@ -103,13 +103,12 @@ export class Tab {
   }
 
   queueTask(task: () => void): void {
-    if (this.runtime.handlerTaskCount < MAX_TASK_COUNT) this.runtime.tasks.queueTask(task);
-    else this.page.timers.startNamedTimer("task of a polling loop", task, 1);
+    this.#pacer.queueTask(task);
   }
 
   /** Runs `task` in `receiver`, after the earlier tasks from this tab. `subject` is for the trace. */
   postTask(receiver: Tab, subject: string, task: () => void): void {
-    if (receiver === this) return this.queueTask(task);
+    if (receiver === this) return this.#pacer.queueMessage(task);
     if (!this.profile.tabs.has(receiver)) return;
     const id = ++this.profile.lastId;
     receiver.#inbox.set(id, task);
