@@ -30,6 +30,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let start = Instant::now();
     let build = Build::open(build_path.as_ref())?.replace_options(&options)?;
     let mut executor = Executor::start(&build, level.transpose()?)?;
+    // As on a worker, until a seed hangs.
+    executor.locate_hangs(false);
     let level = executor.get_description().containment_level;
     println!("start: {:.1?} at the level {level}", start.elapsed());
 

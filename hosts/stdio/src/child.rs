@@ -6,9 +6,10 @@ use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
 
-use syncsim::runner::{RunnerError, Task};
+use syncsim::runner::{ChildSource, RunnerError, Task, take_child_source};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
+use syncsim_runner::warm_up::FORK_SERVER_KEY;
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
@@ -18,6 +19,7 @@ use crate::protocol::{
     Check, Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
 };
 use crate::session::{Session, SharedSession};
+use crate::warm_up::WarmUp;
 
 /// A child that has answered `configure`.
 pub struct ChildSession {
@@ -39,10 +41,15 @@ impl ChildSession {
     ) -> Result<Self, RunnerError> {
         let coverage = CoverageSchedule::new(task, directory);
         let directory = std::path::absolute(directory).unwrap_or_default();
-        let mut session = Session::new(
-            spawn_process(task, metadata, &directory, coverage.is_some())?,
-            directory.clone(),
-        );
+        let source = match metadata.contains_key(FORK_SERVER_KEY) {
+            true => take_child_source(),
+            false => ChildSource::NewProcess,
+        };
+        let process = spawn_process(task, metadata, &directory, coverage.is_some(), &source)?;
+        let mut session = Session::new(process, directory.clone());
+        if let ChildSource::WarmUp(socket) = source {
+            session.warm_up = Some(WarmUp::new(socket));
+        }
         session.coverage = coverage;
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
@@ -141,6 +148,7 @@ impl Drop for ChildSession {
     fn drop(&mut self) {
         if let Ok(mut session) = self.session.try_borrow_mut() {
             session.report_coverage();
+            session.finish_warm_up();
         }
     }
 }
@@ -150,6 +158,7 @@ fn spawn_process(
     metadata: &BTreeMap<String, String>,
     directory: &Path,
     measures_coverage: bool,
+    source: &ChildSource,
 ) -> Result<ChildProcess, RunnerError> {
     let words = metadata.get("command");
     let words: Vec<String> =
@@ -168,7 +177,7 @@ fn spawn_process(
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }
-    ChildProcess::spawn(&mut command, task).map_err(|error| {
+    ChildProcess::spawn(command, task, source).map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \
              every machine that runs this build"

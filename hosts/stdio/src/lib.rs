@@ -15,8 +15,10 @@ mod protocol;
 mod read;
 mod schema;
 mod session;
+mod spawn;
 mod streams;
 mod usage;
+mod warm_up;
 
 use std::path::Path;
 
@@ -30,9 +32,9 @@ pub use self::child::ChildSession;
 use self::custom_model::CustomModel;
 pub use self::declared_calls::{JsonResult, JsonSlice};
 pub use self::engine::{ModelFactory, get_model_name, parse_contract};
-pub use self::process::pin_to_current_core;
 pub use self::protocol::ModelName;
 pub use self::read::{parse_item, parse_notebook};
+pub use self::spawn::pin_to_current_core;
 
 /// What continues a task once the type of its model is known.
 pub trait ModelVisitor {

@@ -1,15 +1,16 @@
 //! The child process: its pipes, and what happens when it exits, blocks or grows too large.
 
-use std::io::{ErrorKind, PipeWriter, Read, Write};
-use std::os::fd::AsRawFd;
+use std::io::{ErrorKind, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::Command;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
-use syncsim::runner::{Task, is_stack_requested};
+use syncsim::runner::{ChildSource, Task, is_stack_requested};
 
+use crate::spawn::{Pipes, ProcessHandle};
 use crate::usage::{find_innermost_process, read_usage};
 
 /// A line may have this length under any memory limit.
@@ -56,11 +57,11 @@ pub enum ProcessError {
 }
 
 pub struct ChildProcess {
-    child: Child,
-    stdin: ChildStdin,
-    stdout: ChildStdout,
+    child: ProcessHandle,
+    stdin: PipeWriter,
+    stdout: PipeReader,
     /// `None` after its end of file.
-    stderr: Option<ChildStderr>,
+    stderr: Option<PipeReader>,
     stderr_tail: Vec<u8>,
     /// The bytes of stdout from the start of the last line that was returned.
     output: Vec<u8>,
@@ -69,13 +70,14 @@ pub struct ChildProcess {
     line_count: u32,
     memory_limit_bytes: u64,
     is_configured: bool,
+    /// Whether the child has become a fork server, which outlives the task.
+    is_detached: bool,
     /// A line on it asks the child for its stack.
     stack_requests: Option<PipeWriter>,
 }
 
 impl ChildProcess {
-    pub fn spawn(command: &mut Command, task: &Task) -> std::io::Result<Self> {
-        pin_to_current_core();
+    pub fn spawn(mut command: Command, task: &Task, source: &ChildSource) -> std::io::Result<Self> {
         // A hung child is aborted, once for each candidate while it is shrunk.
         let no_core_file = Rlimit {
             current: Some(0),
@@ -87,17 +89,22 @@ impl ChildProcess {
             fcntl_setfd(reader, FdFlags::empty())?;
             command.env(STACK_DESCRIPTOR_VARIABLE, reader.as_raw_fd().to_string());
         }
-        command.stdin(Stdio::piped());
-        command.stdout(Stdio::piped());
-        command.stderr(Stdio::piped());
-        let mut child = syncsim::runner::spawn_child_process(command)?;
-        let (Some(stdin), Some(stdout)) = (child.stdin.take(), child.stdout.take()) else {
-            return Err(ErrorKind::BrokenPipe.into());
-        };
+        let (
+            child,
+            Pipes {
+                stdin,
+                stdout,
+                stderr,
+            },
+        ) = ProcessHandle::start(
+            command,
+            source,
+            stack_pipe.as_ref().map(|(reader, _)| reader.as_fd()),
+        )?;
         // A child that does not read must not block the runner where it cannot time out.
         rustix::io::ioctl_fionbio(&stdin, true)?;
         Ok(Self {
-            stderr: child.stderr.take(),
+            stderr: Some(stderr),
             child,
             stdin,
             stdout,
@@ -108,6 +115,7 @@ impl ChildProcess {
             line_count: 0,
             memory_limit_bytes: task.get_memory_limit_bytes(),
             is_configured: false,
+            is_detached: false,
             stack_requests: stack_pipe.map(|(_, writer)| writer),
         })
     }
@@ -135,7 +143,7 @@ impl ChildProcess {
     /// Aborts a hung child, and returns what its runtime then writes to stderr.
     pub fn abort_for_dump(&mut self) -> String {
         // The engine's command may be a script that starts the engine.
-        let process_id = Pid::from_raw(find_innermost_process(self.child.id()) as i32);
+        let process_id = Pid::from_raw(find_innermost_process(self.child.get_id()) as i32);
         let (Some(process_id), Some(stderr)) = (process_id, &mut self.stderr) else {
             return String::new();
         };
@@ -184,6 +192,14 @@ impl ChildProcess {
                 Readiness::Timeout => self.check_usage(&mut idle_detector)?,
             }
         }
+    }
+
+    /// Writes a short `line`, and waits until the child closes stdout to become a fork server.
+    pub fn send_last_line(&mut self, line: &[u8]) -> std::io::Result<()> {
+        self.stdin.write_all(line)?;
+        self.stdout.read_to_end(&mut self.output)?;
+        self.is_detached = true;
+        Ok(())
     }
 
     /// Returns the last lines that the child wrote to stderr.
@@ -268,13 +284,13 @@ impl ChildProcess {
                 .map(|stderr| PollFd::new(stderr, PollFlags::IN))
                 .collect();
             match wait_for_descriptors(&mut descriptors)? {
-                0 if self.child.try_wait()?.is_some() => break,
+                0 if self.child.poll_exit_status()?.is_some() => break,
                 0 => self.check_usage(&mut idle_detector)?,
                 _ => self.read_stderr(),
             }
         }
         loop {
-            if let Some(status) = self.child.try_wait()? {
+            if let Some(status) = self.child.poll_exit_status()? {
                 return Ok(match (status.code(), status.signal()) {
                     (Some(code), _) => ProcessError::Exited(code),
                     (None, signal) => ProcessError::Signaled(signal.unwrap_or(0)),
@@ -289,7 +305,7 @@ impl ChildProcess {
         if is_stack_requested() {
             return Err(ProcessError::Hung);
         }
-        let Some(usage) = read_usage(self.child.id()) else {
+        let Some(usage) = read_usage(self.child.get_id()) else {
             return Ok(());
         };
         if usage.resident_bytes > self.memory_limit_bytes {
@@ -311,10 +327,10 @@ impl ChildProcess {
 }
 
 impl Drop for ChildProcess {
-    /// Reaping the child adds its CPU time and peak memory to the runner's.
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        if !self.is_detached {
+            self.child.end_process();
+        }
     }
 }
 
@@ -342,16 +358,5 @@ fn wait_for_descriptors(descriptors: &mut [PollFd<'_>]) -> std::io::Result<usize
         // The server sends a signal with its request for the stack.
         Err(Errno::INTR) => Ok(0),
         result => Ok(result?),
-    }
-}
-
-/// The runner and its child never run at the same time, and a wake-up on the same core costs a
-/// fraction of one across cores. The child inherits the mask. Failure costs only speed.
-pub fn pin_to_current_core() {
-    #[cfg(target_os = "linux")]
-    {
-        let mut cores = rustix::thread::CpuSet::new();
-        cores.set(rustix::thread::sched_getcpu());
-        let _ = rustix::thread::sched_setaffinity(None, &cores);
     }
 }

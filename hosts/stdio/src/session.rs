@@ -19,6 +19,7 @@ use syncsim_runner::stack::parse_stack;
 use crate::coverage::CoverageSchedule;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::{Envelope, Failure, Frame, Request, Response};
+use crate::warm_up::WarmUp;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
@@ -49,6 +50,8 @@ pub struct Session {
     pub transport_timeout: Duration,
     /// `None` unless coverage is measured, and after the child has failed.
     pub coverage: Option<CoverageSchedule>,
+    /// Set if the child is to become a fork server after this execution.
+    pub warm_up: Option<WarmUp>,
 }
 
 impl Session {
@@ -66,6 +69,7 @@ impl Session {
             reports_state: false,
             transport_timeout: Duration::MAX,
             coverage: None,
+            warm_up: None,
         }
     }
 
@@ -105,6 +109,13 @@ impl Session {
         {
             schedule.report_lines(&line_indexes);
             self.coverage = Some(schedule);
+        }
+    }
+
+    /// Makes the child a fork server if this execution was its warm-up. It then answers no request.
+    pub fn finish_warm_up(&mut self) {
+        if let Some(warm_up) = self.warm_up.take().filter(|_| self.is_between_requests) {
+            warm_up.start_server(&mut self.process);
         }
     }
 
@@ -158,6 +169,9 @@ impl Session {
                 self.is_between_requests = response.call.is_none()
                     && response.fault_point.is_none()
                     && !response.is_partial;
+                if let Some(warm_up) = &mut self.warm_up {
+                    warm_up.record_exchange(&self.line, line, self.is_between_requests);
+                }
                 return Ok(response);
             }
             Ok(response) => format!("expected id {}, but got {}", self.request_id, response.id),

@@ -17,7 +17,7 @@ use crate::project::{
     resolve_path, start_executor,
 };
 
-static SDK_TEST: Project = Project::new("hosts/javascript/test", BuildTarget::Native);
+pub static SDK_TEST: Project = Project::new("hosts/javascript/test", BuildTarget::Native);
 
 fn execute_misuse(misuse: &str) -> Outcome {
     let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();

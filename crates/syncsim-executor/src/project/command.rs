@@ -37,7 +37,12 @@ enum ManifestError {
 pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
     let manifest = read_manifest(directory, validate_manifest)?;
     run_build_command(&manifest.build_command, directory)?;
-    create_stdio_build(&manifest.command, directory, &manifest.files)
+    create_stdio_build(
+        &manifest.command,
+        directory,
+        &manifest.files,
+        BTreeMap::new(),
+    )
 }
 
 fn validate_manifest(manifest: &Manifest) -> Result<(), ManifestError> {
@@ -60,6 +65,7 @@ pub fn create_stdio_build(
     command: &[String],
     directory: &Path,
     paths: &[String],
+    mut metadata: BTreeMap<String, String>,
 ) -> Result<Build, ExecutorError> {
     let mut file_paths = BTreeMap::new();
     let mut budget = SizeBudget::default();
@@ -84,10 +90,11 @@ pub fn create_stdio_build(
         ))),
     };
     let files = map_in_parallel(file_paths, read_file).into_iter();
+    metadata.insert("command".into(), serde_json::json!(command).to_string());
     Build::new(BuildContent {
         runner: read_bundled_runner("syncsim-stdio-runner")?,
         files: files.collect::<Result<_, _>>()?,
-        metadata: [("command".to_owned(), serde_json::json!(command).to_string())].into(),
+        metadata,
         ..BuildContent::default()
     })
 }

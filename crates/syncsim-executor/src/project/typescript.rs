@@ -1,11 +1,13 @@
 //! Bundles a TypeScript project with the SDK that this executable embeds.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use include_dir::{Dir, include_dir};
+use syncsim_runner::warm_up::FORK_SERVER_KEY;
 
 use super::command::{create_stdio_build, run_tool};
 use crate::Build;
@@ -15,16 +17,23 @@ static SOURCES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascri
 static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascript/bundler");
 const MANIFEST: &str = include_str!("../../../../hosts/javascript/package.json");
 const LOCK_FILE: &str = include_str!("../../../../hosts/javascript/package-lock.json");
+/// The name of the addon in a build, and its content, which is empty on a platform without it.
+const ADDON_FILE_NAME: &str = "fork-server.node";
+const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fork-server.node"));
 
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
-const NODE_COMMAND: [&str; 4] = [
+const NODE_COMMAND: [&str; 6] = [
     "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
     // The runner enforces the memory limit. Node's default depends on the machine's memory.
     "--max-old-space-size=65536",
+    // A fork has no other thread, and the process is pinned to one core anyway.
+    "--single-threaded",
+    // Signaling several absent workers of a fork would block.
+    "--v8-pool-size=1",
     "host.cjs",
 ];
 
@@ -43,7 +52,18 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
     command.push(major_version.to_string());
-    create_stdio_build(&command, output_directory.path(), &[String::new()])
+    let mut metadata = BTreeMap::new();
+    if !ADDON.is_empty() {
+        fs::write(output_directory.path().join(ADDON_FILE_NAME), ADDON)
+            .map_err(|error| Host(format!("cannot write {ADDON_FILE_NAME}: {error}")))?;
+        metadata.insert(FORK_SERVER_KEY.into(), ADDON_FILE_NAME.into());
+    }
+    create_stdio_build(
+        &command,
+        output_directory.path(),
+        &[String::new()],
+        metadata,
+    )
 }
 
 /// Writes the SDK into the project in `directory`, where its tsconfig.json expects the types.

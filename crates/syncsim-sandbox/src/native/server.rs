@@ -12,6 +12,7 @@ use syncsim_runner::protocol::{
 };
 
 use super::supervisor::Supervisor;
+use super::warm_up::ChildServers;
 use super::{check_status, crash, platform, self_test, shared};
 use crate::{RunnerDefinition, TaskBytes};
 
@@ -22,6 +23,7 @@ struct Server {
     definition: RunnerDefinition,
     supervisor: Supervisor,
     reuse: platform::ProcessReuse,
+    child_servers: ChildServers,
     socket: File,
     responses: Vec<u8>,
 }
@@ -37,6 +39,7 @@ pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
         definition,
         supervisor: Supervisor::new(socket.as_raw_fd()),
         reuse,
+        child_servers: ChildServers::default(),
         socket,
         responses: Vec::new(),
     };
@@ -172,6 +175,9 @@ impl Server {
         let supervisor = &mut self.supervisor;
         supervisor.breakpoints = request.breakpoints.to_vec();
         let result = match request.breakpoints.is_empty() {
+            true if self.definition.has_child_process => {
+                (self.child_servers).run_task(supervisor, run_task, task, &mut forward_output)
+            }
             true => (self.reuse).run_task(supervisor, run_task, task, &mut forward_output),
             false => supervisor.run_engine_task(run_task, task, &mut forward_output),
         };

@@ -6,12 +6,8 @@ import type { EditStatus, SystemState } from "../invariants.js";
 import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
 import { getEngineBundle } from "./bundle.js";
-import {
-  type CheckRequest,
-  type ConfigureRequest,
-  PROTOCOL_VERSION,
-  type Response,
-} from "./protocol.js";
+import { type Handler, mapResponse } from "./handler.js";
+import { type CheckRequest, type ConfigureRequest, PROTOCOL_VERSION } from "./protocol.js";
 import { Realm } from "./realm.js";
 import type { Configuration } from "./running-node.js";
 import { Runtime } from "./runtime.js";
@@ -70,17 +66,17 @@ export class Definition {
   });
   #engine: Engine | undefined;
 
-  async handleRequest(id: number, request: ConfigureRequest | CheckRequest): Promise<Response> {
-    const response = await this.#runtime.runQuery(id, {
+  handleRequest(id: number, request: ConfigureRequest | CheckRequest): Handler {
+    const handler = this.#runtime.startQuery(id, {
       subject: "module-level code or a check",
       run: () => (request.type === "configure" ? this.#configure(request) : this.#check(request)),
     });
     // Module-level code may have set timers or logged, but there is no node to apply that to.
-    return { ...response, effects: [] };
+    return mapResponse(handler, (response) => (response.effects = []));
   }
 
   async #configure(request: ConfigureRequest): Promise<object> {
-    const engine = (this.#engine = await this.#realm.loadEngine());
+    const engine = (this.#engine ??= await this.#realm.loadEngine());
     const options = resolveOptions(engine, request.options);
     const declared =
       typeof engine.contract === "function" ? engine.contract(options) : engine.contract;

@@ -1,6 +1,6 @@
 /** Reads and edits that may wait: one that its first handler does not finish is deferred. */
 
-import type { Effect, Response } from "./protocol.js";
+import { createFinishedHandler, type Handler, mapResponse } from "./handler.js";
 import type { Runtime } from "./runtime.js";
 
 export interface Operation {
@@ -25,14 +25,14 @@ export class OperationRunner {
     this.#runtime = runtime;
   }
 
-  async runOperation(requestId: number, { key, run, describe }: Operation): Promise<Response> {
+  startOperation(requestId: number, { key, run, describe }: Operation): Handler {
     const runtime = this.#runtime;
     const previous = this.#deferred;
     this.#deferred = undefined;
-    if (previous?.key === key) return { id: requestId, ...previous.outcome };
+    if (previous?.key === key) return createFinishedHandler({ id: requestId, ...previous.outcome });
 
     const operation: RunningOperation = { key };
-    const response = await runtime.runHandler(requestId, () => {
+    const handler = runtime.startHandler(requestId, () => {
       new Promise((resolve) => resolve(run())).then(
         (result) => {
           operation.outcome = { result };
@@ -41,9 +41,11 @@ export class OperationRunner {
         (error: unknown) => runtime.fail(error),
       );
     });
-    if (operation.outcome || response.error) return { ...response, ...operation.outcome };
-    this.#deferred = operation;
-    const deferral: Effect = { type: "defer_operation", description: describe() };
-    return { ...response, effects: [...(response.effects ?? []), deferral] };
+    return mapResponse(handler, (response) => {
+      response.result = operation.outcome?.result;
+      if (operation.outcome || response.error) return;
+      this.#deferred = operation;
+      response.effects?.push({ type: "defer_operation", description: describe() });
+    });
   }
 }

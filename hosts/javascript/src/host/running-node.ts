@@ -7,6 +7,7 @@ import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../n
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
+import type { Handler } from "./handler.js";
 import { loadPage, loadProfile, loadServeHttp } from "./lazy-modules.js";
 import { Connections } from "./network/connections.js";
 import { OperationRunner } from "./operations.js";
@@ -16,7 +17,6 @@ import type {
   Frame,
   NodeRequest,
   ReadRequest,
-  Response,
   StartRequest,
 } from "./protocol.js";
 import { Realm } from "./realm.js";
@@ -63,7 +63,7 @@ export class RunningNode {
     this.#realm.disk.discardValueCopy();
   }
 
-  handleRequest(id: number, request: NodeRequest): Promise<Response> {
+  handleRequest(id: number, request: NodeRequest): Handler {
     const runtime = this.#runtime;
     const { timers, disk, network } = this.#realm;
     runtime.setFrame(request);
@@ -72,38 +72,38 @@ export class RunningNode {
       case "connection_opened":
       case "connection_closed":
       case "error_response":
-        return runtime.runHandler(id, () => this.#connections.handleEvent(request));
+        return runtime.startHandler(id, () => this.#connections.handleEvent(request));
       case "stream_accepted":
       case "stream_connected":
       case "stream_data":
       case "stream_drained":
       case "stream_failed":
-        return runtime.runHandler(id, () => network.handleEvent(request));
+        return runtime.startHandler(id, () => network.handleEvent(request));
       case "timer":
-        return runtime.runHandler(id, () => timers.fireTimer(request.timer));
+        return runtime.startHandler(id, () => timers.fireTimer(request.timer));
       case "sync_completed":
-        return runtime.runHandler(id, () => disk.completeSync(request.sync));
+        return runtime.startHandler(id, () => disk.completeSync(request.sync));
       case "sync_failed":
         runtime.hasMetStorageFault = true;
-        return runtime.runHandler(id, () => disk.completeSync(request.sync, request.errno));
+        return runtime.startHandler(id, () => disk.completeSync(request.sync, request.errno));
       case "storage_evicted":
         runtime.hasMetStorageFault = true;
         disk.discardValueCopy();
-        return runtime.runHandler(id, () => runtime.deviceEvents.emit(request.type));
+        return runtime.startHandler(id, () => runtime.deviceEvents.emit(request.type));
       case "lock_released":
-        return runtime.runHandler(id, () => runtime.deviceEvents.emit(request.type));
+        return runtime.startHandler(id, () => runtime.deviceEvents.emit(request.type));
       case "notification":
-        return runtime.runHandler(id, () =>
+        return runtime.startHandler(id, () =>
           runtime.deviceEvents.emit(request.type, Buffer.from(request.payload, "base64")),
         );
       case "connectivity_changed":
-        return runtime.runHandler(id, () => {
+        return runtime.startHandler(id, () => {
           fireEvent(runtime.globalEvents, new Event(request.is_online ? "online" : "offline"));
         });
       case "access_changed":
-        return runtime.runHandler(id, () => this.#changeAccess(request));
+        return runtime.startHandler(id, () => this.#changeAccess(request));
       case "report_state":
-        return runtime.runQuery(id, {
+        return runtime.startQuery(id, {
           subject: "the function of `exposeState`",
           run: () => copyAsJson("the exposed state", this.#getState?.()),
         });
@@ -115,7 +115,7 @@ export class RunningNode {
         return this.#read(id, request);
       case "start_client":
       case "start_backend":
-        return runtime.runHandler(id, () => {
+        return runtime.startHandler(id, () => {
           this.#start(request).catch((error: unknown) => runtime.fail(error));
         });
     }
@@ -132,17 +132,17 @@ export class RunningNode {
     backend.onAccessChange?.(change);
   }
 
-  #read(id: number, request: ReadRequest): Promise<Response> {
+  #read(id: number, request: ReadRequest): Handler {
     const item = request.type === "read_item" ? request.item : "";
-    return this.#operations.runOperation(id, {
+    return this.#operations.startOperation(id, {
       key: `${request.type} ${request.notebook} ${item}`,
       run: () => this.#driver.read(request),
       describe: () => this.#driver.describeLastCall(),
     });
   }
 
-  #applyEdit(id: number, request: EditRequest): Promise<Response> {
-    return this.#operations.runOperation(id, {
+  #applyEdit(id: number, request: EditRequest): Handler {
+    return this.#operations.startOperation(id, {
       key: `${request.type} ${request.edit}`,
       run: () => {
         if (this.#isTab) loadPage().focusTab(this.#realm);

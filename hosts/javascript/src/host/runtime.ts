@@ -5,11 +5,14 @@ import { constants } from "node:os";
 import { format } from "node:util";
 
 import type { Contract } from "../contract.js";
+import { bindAsyncContext } from "./async-context.js";
 import type { Platform } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { readMessage, writeResponse } from "./channel.js";
 import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
+import { type Handler, mapResponse } from "./handler.js";
 import { pendingRequestId } from "./hang.js";
+import { runMicrotasks } from "./microtasks.js";
 import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
 import { mapLoggedFrames } from "./stack.js";
@@ -66,7 +69,7 @@ function createWaitError({ subject }: Query): UnsupportedError {
   );
 }
 
-export class Runtime {
+export class Runtime implements Handler {
   monotonicMicros = 0;
   wallClockMicros = 0;
   isOnline = true;
@@ -94,6 +97,8 @@ export class Runtime {
   hasMetStorageFault = false;
 
   #requestId = 0;
+  /** A task that has left the queue and has not begun. */
+  #nextTask: Task | undefined;
   #effects: Effect[] = [];
   #pendingCharacterCount = 0;
   #failure: Failure | undefined;
@@ -115,38 +120,64 @@ export class Runtime {
     this.random.setKey(frame.random);
   }
 
-  /** Runs `handler`, then every microtask and task that becomes ready without virtual time. */
-  async runHandler(requestId: number, handler: () => void): Promise<Response> {
+  /** Returns the handler that runs `firstTask`, then every task that becomes ready without virtual time. */
+  startHandler(requestId: number, firstTask: () => void): Handler {
     // eslint-disable-next-line @typescript-eslint/no-this-alias -- see `getActiveRuntime`
     activeRuntime = this;
     this.#requestId = pendingRequestId[0] = requestId;
     this.handlerCount++;
-    this.handlerTaskCount = 0;
-    for (let task: Task | undefined = { run: handler }; task; task = this.tasks.takeTask()) {
-      if (task.prerequisite) await task.prerequisite;
-      if (!task.isContinuation) this.totalTaskCount++;
-      await this.#runTask(task);
-      if (this.#failure || this.#hasExited) break;
-      this.handlerTaskCount++;
-    }
-    return { id: requestId, effects: this.#takeEffects(), error: this.#failure };
+    this.handlerTaskCount = -1;
+    this.#nextTask = { run: firstTask };
+    return this;
   }
 
-  async runQuery(requestId: number, query: Query): Promise<Response> {
+  startQuery(requestId: number, query: Query): Handler {
     let outcome: { result: unknown } | undefined;
     this.#query = query;
-    const response = await this.runHandler(requestId, () => {
+    const handler = this.startHandler(requestId, () => {
       new Promise((resolve) => resolve(query.run())).then(
         (result) => (outcome = { result }),
         (error: unknown) => this.fail(error),
       );
     });
-    if (!outcome) {
-      const error = this.#waitError ?? createWaitError(query);
-      this.#failure ??= describeFailure(error);
+    return mapResponse(handler, (response) => {
+      if (!outcome) this.#failure ??= describeFailure(this.#waitError ?? createWaitError(query));
+      this.#query = this.#waitError = undefined;
+      response.result = outcome?.result;
+      response.error = this.#failure;
+    });
+  }
+
+  runTasks(): Promise<unknown> | undefined {
+    for (;;) {
+      const task =
+        this.#nextTask ?? (this.#failure || this.#hasExited ? undefined : this.tasks.takeTask());
+      if (!task) return undefined;
+      const { prerequisite } = task;
+      if (prerequisite) {
+        this.#nextTask = { ...task, prerequisite: undefined };
+        return prerequisite;
+      }
+      this.#nextTask = undefined;
+      this.handlerTaskCount++;
+      if (!task.isContinuation) this.totalTaskCount++;
+      try {
+        // `AsyncLocalStorage.enterWith` must not affect later tasks.
+        bindAsyncContext(task.run)();
+      } catch (error) {
+        this.reportException(error);
+      }
+      runMicrotasks();
     }
-    this.#query = this.#waitError = undefined;
-    return { ...response, ...outcome, error: this.#failure };
+  }
+
+  createResponse(): Response {
+    return {
+      id: this.#requestId,
+      effects: this.#takeEffects(),
+      result: undefined,
+      error: this.#failure,
+    };
   }
 
   emitEffect(effect: Effect): void {
@@ -231,23 +262,6 @@ export class Runtime {
     if (this.platform === "browser") return this.writeLog("Uncaught (in promise)", reason);
     if (this.#emitProcessEvent("uncaughtException", reason, "unhandledRejection")) return;
     this.fail(reason);
-  }
-
-  /**
-   * Runs `task` as a callback of Node's event loop, so that its ticks precede its microtasks. Node
-   * runs both, and reports unhandled rejections, before the second callback.
-   */
-  #runTask(task: Task): Promise<void> {
-    return new Promise((resolve) => {
-      setImmediate(() => {
-        try {
-          task.run();
-        } catch (error) {
-          this.reportException(error);
-        }
-      });
-      setImmediate(resolve);
-    });
   }
 
   /** Returns true if the event had a listener. An exception in a listener ends a Node process. */

@@ -1,6 +1,6 @@
 /** The tasks of one node that are ready without virtual time passing, in a repeatable order. */
 
-import { captureAsyncContext } from "./async-context.js";
+import { bindAsyncContext } from "./async-context.js";
 
 export interface Task {
   run: () => void;
@@ -19,8 +19,7 @@ export class TaskQueue {
 
   /** Runs `callback` in the current handler, after the pending microtasks and the earlier tasks. */
   queueTask(callback: () => void): void {
-    const runInContext = captureAsyncContext();
-    this.#tasks.push({ run: () => runInContext(callback) });
+    this.#tasks.push({ run: bindAsyncContext(callback) });
   }
 
   /** Runs `callback` when the current handler has no other task left. */
@@ -57,7 +56,8 @@ export class TaskQueue {
   }
 
   takeTask(): Task | undefined {
-    const operations = this.#settledOperations.sort((left, right) => left.index - right.index);
+    const operations = this.#settledOperations;
+    if (operations.length > 1) operations.sort((left, right) => left.index - right.index);
     return (
       this.#continuations.shift() ??
       operations.shift() ??

@@ -33,6 +33,12 @@ async function awaitForever(): Promise<void> {
   for (;;) await Promise.resolve();
 }
 
+/** Counts its calls in an object that all nodes take from Node. */
+function countInSharedClass(): void {
+  const shared = URL as { callCount?: number };
+  console.log("call", (shared.callCount = (shared.callCount ?? 0) + 1));
+}
+
 export const MISUSES: Partial<Record<string, () => unknown>> = {
   link: () => symlinkSync("notes.db", "link"),
   file_time: () => (writeFileSync("notes.db", ""), statSync("notes.db").mtimeMs),
@@ -62,5 +68,7 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   exception_in_timer: () => setTimeout(() => JSON.parse("{") as unknown, 5),
   unhandled_rejection: () => void Promise.reject(new RangeError("nobody waits for this")),
   lone_surrogate: () => void Promise.reject(new RangeError("😀".slice(0, 1))),
+  shared_state: countInSharedClass,
+  late_busy_loop: () => setTimeout(spin, 86_400_000),
   exit: () => process.exit(0),
 };

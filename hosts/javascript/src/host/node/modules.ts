@@ -8,6 +8,7 @@ import { dirname, resolve } from "node:path/posix";
 import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
+import { enableAsyncContexts } from "../async-context.js";
 import { readAsset } from "../assets.js";
 import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
@@ -115,6 +116,7 @@ function mergeExports(runtime: Runtime, name: string, exports: object, simulated
 function createModule(realm: RealmServices, name: string): object {
   if (name === "process" || name === "console") return realm.global[name];
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};
+  if (name === "async_hooks") enableAsyncContexts();
   if (/^(stream|crypto|fs|readline|zlib)/.test(name)) prepareStreams();
   if (PURE_MODULES.has(name)) return exports;
   const [parent = "", child] = name.split("/");

@@ -1,0 +1,71 @@
+/**
+ * Answers the runner's requests. A turn of Node's event loop costs more than most handlers, so the
+ * loop runs in one callback, and returns to Node only where that is necessary.
+ */
+
+import { readMessage, writeResponse } from "./channel.js";
+import { Execution } from "./execution.js";
+import { type ForkRequest, serveForks } from "./fork-server.js";
+import { createFinishedHandler, type Handler } from "./handler.js";
+import { startWatchdog } from "./hang.js";
+import { loadProfile } from "./lazy-modules.js";
+import { runMicrotasks } from "./microtasks.js";
+import type { Envelope } from "./protocol.js";
+
+/** V8 runs finalizers, which free Node's own objects, only in a turn of the event loop. */
+const REQUESTS_PER_TURN = 1024;
+
+let execution: Execution | undefined;
+let handler: Handler | undefined;
+
+/** An error of the host must end the process, and must not reach the engine's listeners. */
+function runHostCode<Value>(callback: () => Value): Value {
+  try {
+    return callback();
+  } catch (error) {
+    console.error(error);
+    process.exit(1);
+  }
+}
+
+function startNextHandler(): Handler {
+  const request = readMessage() as Envelope | ForkRequest;
+  switch (request.type) {
+    case "reset_host":
+      loadProfile().discardProfiles();
+      execution = undefined;
+      return createFinishedHandler({ id: request.id });
+    case "serve_forks":
+      serveForks(request.descriptor);
+      startWatchdog();
+      return startNextHandler();
+    default:
+      return (execution ??= new Execution()).startHandler(request);
+  }
+}
+
+function finishHandler(): void {
+  if (handler) writeResponse(handler.createResponse());
+  handler = undefined;
+}
+
+function runTurn(): void {
+  let prerequisite: Promise<unknown> | undefined;
+  try {
+    // These remain after an exception in a tick, which Node has passed to `uncaughtException`.
+    runMicrotasks();
+    for (let count = 0; count < REQUESTS_PER_TURN; count++) {
+      handler ??= runHostCode(startNextHandler);
+      prerequisite = handler.runTasks();
+      if (prerequisite) return;
+      runHostCode(finishHandler);
+    }
+  } finally {
+    if (prerequisite) void prerequisite.then(serveRequests);
+    else serveRequests();
+  }
+}
+
+export function serveRequests(): void {
+  setImmediate(runTurn);
+}
