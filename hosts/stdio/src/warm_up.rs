@@ -10,10 +10,8 @@ use serde_json::json;
 
 use crate::process::ChildProcess;
 
-/// How often the child repeats the warm-up.
-const REPETITION_COUNT: usize = 2;
-/// Where the transcript ends, so that the repetitions stay within the handler timeout.
-const MAX_EXCHANGE_COUNT: usize = 4000;
+/// Where the transcript ends, so that the repetition stays within the handler timeout.
+const MAX_EXCHANGE_COUNT: usize = 2000;
 
 pub struct WarmUp {
     /// The child has inherited it under the same number.
@@ -43,10 +41,8 @@ impl WarmUp {
     /// Call it between two requests. Returns `None` if the child has not become a server.
     pub fn start_server(self, process: &mut ChildProcess) -> Option<()> {
         let reset_line = format!("{}\n", json!({"id": 0, "type": "reset_host"}));
-        for _ in 0..REPETITION_COUNT {
-            process.exchange_line(reset_line.as_bytes()).ok()?;
-            repeat_exchanges(process, &self.exchanges)?;
-        }
+        process.exchange_line(reset_line.as_bytes()).ok()?;
+        repeat_exchanges(process, &self.exchanges)?;
         process.exchange_line(reset_line.as_bytes()).ok()?;
         // A fork then answers `configure` without evaluating the engine.
         repeat_exchanges(process, self.exchanges.get(..1)?)?;

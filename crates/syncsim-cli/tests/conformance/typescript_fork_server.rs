@@ -14,12 +14,11 @@ use crate::project::{
 };
 use crate::typescript::SDK_TEST;
 
-static ENGINES: [Project; 5] = [
+static ENGINES: [Project; 4] = [
     Project::new("hosts/javascript/probes", BuildTarget::Native),
     Project::new("hosts/javascript/probes/browser", BuildTarget::Native),
     Project::new("hosts/javascript/test/server", BuildTarget::Native),
     Project::new("hosts/javascript/test/tabs", BuildTarget::Native),
-    Project::new("adapters/automerge-repo", BuildTarget::Native),
 ];
 
 /// Returns the IDs in a `children` file of `/proc`.

@@ -9,7 +9,7 @@ import type { RealmServices } from "./active-realm.js";
 import { UnsupportedError } from "./failure.js";
 import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
-import { findBundleLine, mapStack } from "./stack.js";
+import { findCallerLine, mapStack } from "./stack.js";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
 
@@ -37,15 +37,14 @@ function checkLookup(
   api: MissingApi,
   isUnguarded: typeof isUnguardedMember,
 ): void {
-  const stack = new Error().stack ?? "";
-  const [bundle, line] = findBundleLine(stack);
+  const [bundle, line = 0] = findCallerLine(checkLookup) ?? [];
   const key = `${isUnguarded.name} ${name} ${bundle?.fileName ?? ""} ${line}`;
   const isThrowing = throwingLookups.get(key) ?? isUnguarded(bundle?.readLine(line) ?? "", name);
   throwingLookups.set(key, isThrowing);
   if (!isThrowing) return;
   reportingRuntimes.add(runtime);
   const { message } = new UnsupportedError(`\`${api.name}\``, api.advice);
-  const location = mapStack(stack)[0]?.location ?? "an unknown location";
+  const location = mapStack(new Error().stack ?? "")[0]?.location ?? "an unknown location";
   runtime.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
 }
 

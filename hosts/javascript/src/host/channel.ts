@@ -9,6 +9,7 @@ const STDOUT = 1;
 const NEWLINE = 0x0a;
 
 let buffer = Buffer.alloc(1 << 16);
+const outputBuffer = Buffer.alloc(1 << 18);
 
 /**
  * Returns the next message, and exits when the runner has closed stdin. The runner sends one line
@@ -41,8 +42,10 @@ function encodeResponse(response: Response): string {
 
 export function writeResponse(response: Response): void {
   const line = encodeResponse(response) + "\n";
-  let offset = writeSync(STDOUT, line);
-  if (offset === Buffer.byteLength(line)) return;
-  const bytes = Buffer.from(line);
-  while (offset < bytes.length) offset += writeSync(STDOUT, bytes, offset);
+  // A UTF-16 code unit has at most three bytes.
+  const fitsBuffer = line.length * 3 <= outputBuffer.length;
+  const bytes = fitsBuffer ? outputBuffer : Buffer.from(line);
+  const length = fitsBuffer ? outputBuffer.write(line) : bytes.length;
+  let offset = 0;
+  while (offset < length) offset += writeSync(STDOUT, bytes, offset, length - offset);
 }

@@ -4,6 +4,7 @@ import type { Client, CustomClient, Engine } from "../engine.js";
 import type { NotebookId } from "../models.js";
 import type { AccessChange } from "../node.js";
 import { ObjectEntries } from "./channel.js";
+import { copyAsJson } from "./json-copy.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
 import { findDefinition } from "./stack.js";
@@ -13,36 +14,18 @@ type AnyClient = Client<unknown, unknown> & CustomClient;
 /** The custom model has one item in a notebook, which is its whole state. */
 const STATE_ITEM = 0;
 
+const convertToCamelCase = (name: string): string =>
+  name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+
 /** Returns the edit as `NoteEdit`, `RowEdit` or `CustomEdit` declares it. */
 function convertEdit(request: EditRequest): object {
   const edit: Record<string, unknown> = { id: request.edit, kind: request.kind };
   for (const [name, value] of Object.entries(request.arguments as object)) {
-    const camelCaseName = name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+    const camelCaseName = name.includes("_") ? convertToCamelCase(name) : name;
     const offset = (value as { utf16?: unknown } | null)?.utf16;
     edit[camelCaseName] = typeof offset === "number" ? offset : value;
   }
   return edit;
-}
-
-/** `type` is the class of `value` as `Object.prototype.toString` names it. */
-function isLostInJson(value: unknown, type: string): boolean {
-  if (typeof value === "number") return !Number.isFinite(value);
-  if (typeof value === "function" || typeof value === "symbol") return true;
-  if (typeof value !== "object" || value === null) return false;
-  if (["Map", "Set", "ArrayBuffer", "Promise"].includes(type)) return true;
-  // Iterators, errors, blobs and the like keep their content outside their enumerable properties.
-  return !/^(Object|String|Number|Boolean)$|Array$/.test(type) && Object.keys(value).length === 0;
-}
-
-/** Copies `value`. What JSON would silently turn into `{}` or `null` could hide a divergence. */
-export function copyAsJson(source: string, value: unknown): unknown {
-  const text = JSON.stringify(value ?? null, (key, child: unknown) => {
-    const type = Object.prototype.toString.call(child).slice("[object ".length, -1);
-    if (!isLostInJson(child, type)) return child;
-    const description = typeof child === "number" ? String(child) : `a ${type}`;
-    throw new TypeError(`${source} must be JSON, but it has ${description} at the key "${key}"`);
-  });
-  return JSON.parse(text);
 }
 
 export class ClientDriver {

@@ -4,6 +4,8 @@
  */
 
 import { resolve } from "node:path";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 /** The requests that only this host has. */
 export type ForkRequest =
@@ -13,8 +15,19 @@ const ADDON_FILE_NAME = "fork-server.node";
 /** The addon reads the number of its control socket from this variable. */
 const DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
 
+/** A fork copies each page that it writes to, so it must not sweep the warm-up's garbage. */
+function collectGarbage(): void {
+  setFlagsFromString("--expose-gc");
+  const runCollector = runInNewContext("gc") as () => void;
+  setFlagsFromString("--no-expose-gc");
+  // The second collection frees what the first one's finalizers have released.
+  runCollector();
+  runCollector();
+}
+
 /** Returns only in a fork, whose standard streams lead to the runner of its execution. */
 export function serveForks(descriptor: number): void {
+  collectGarbage();
   process.env[DESCRIPTOR_VARIABLE] = String(descriptor);
   // Loading the addon runs the server.
   process.dlopen({ exports: {} }, resolve(__dirname, ADDON_FILE_NAME));

@@ -30,7 +30,10 @@ export class Random {
 
   #advance(): number {
     const state = this.#state;
-    const [a = 0, b = 0, c = 0, counter = 0] = state;
+    const a = state[0] as number;
+    const b = state[1] as number;
+    const c = state[2] as number;
+    const counter = state[3] as number;
     const output = (a + b + counter) | 0;
     state[0] = b ^ (b >>> 9);
     state[1] = c + (c << 3);

@@ -46,12 +46,30 @@ const DETACHED_ANSWERS: Partial<Record<Call["type"], CallAnswer>> = {
 
 /** The effects of a handler are sent in parts of about this many characters. */
 const MAX_PENDING_CHARACTER_COUNT = 8 << 20;
+/** About the length of an effect without its payload. */
+const EFFECT_CHARACTER_COUNT = 80;
 
-/** Returns about the length of `value` as JSON. */
-function estimateLength(value: unknown): number {
-  if (typeof value === "string") return value.length + 16;
-  if (typeof value !== "object" || value === null) return 16;
-  return Object.values(value).reduce<number>((sum, member) => sum + estimateLength(member), 0);
+/** Returns about the length of `effect` as JSON. */
+function estimateLength(effect: Effect): number {
+  switch (effect.type) {
+    case "send":
+    case "notify_processes":
+      return EFFECT_CHARACTER_COUNT + effect.payload.length;
+    case "write_file":
+      return EFFECT_CHARACTER_COUNT + effect.data.length;
+    case "log":
+      return EFFECT_CHARACTER_COUNT + effect.message.length;
+    case "write_batch":
+      return effect.entries.reduce(
+        (sum, entry) => sum + EFFECT_CHARACTER_COUNT + entry[0].length + (entry[1]?.length ?? 0),
+        0,
+      );
+    case "record_edit":
+      return JSON.stringify(effect).length;
+    default:
+      // A `write_stream` is small or followed by a call, which sends the pending effects.
+      return EFFECT_CHARACTER_COUNT;
+  }
 }
 
 let activeRuntime: Runtime | undefined;

@@ -26,28 +26,45 @@ export function formatStack(error: Error, callSites: NodeJS.CallSite[]): string 
   return lines.join("\n");
 }
 
+type BundleLine = [bundle: Bundle, line: number];
+
+/** Each captured frame costs time, and the engine's is usually among this many. */
+const NEAR_FRAME_COUNT = 4;
 /** The frames of the host between an engine's call and `findCaller`, and one more. */
 const CALLER_FRAME_COUNT = 9;
 
-function findFirstLocation(_: Error, callSites: NodeJS.CallSite[]): string | undefined {
+function findFirstLine(_: Error, callSites: NodeJS.CallSite[]): BundleLine | undefined {
   for (const callSite of callSites) {
     const bundle = findBundle(callSite.getFileName());
-    if (bundle) return bundle.findLineStart(callSite.getLineNumber() ?? 1);
+    if (bundle) return [bundle, callSite.getLineNumber() ?? 1];
   }
   return undefined;
 }
 
-/** Returns the `file:line` of the engine's innermost frame on the current stack. */
-export function findCaller(): string | undefined {
+function captureBundleLine(innermost: object, frameCount: number): BundleLine | undefined {
   const { stackTraceLimit } = Error;
-  const holder: { stack?: string } = {};
-  Error.stackTraceLimit = CALLER_FRAME_COUNT;
-  Error.prepareStackTrace = findFirstLocation;
-  Error.captureStackTrace(holder, findCaller);
-  const location = holder.stack;
+  const holder: { stack?: BundleLine } = {};
+  Error.stackTraceLimit = frameCount;
+  Error.prepareStackTrace = findFirstLine;
+  Error.captureStackTrace(holder, innermost as () => void);
+  const line = holder.stack;
   Error.prepareStackTrace = formatStack;
   Error.stackTraceLimit = stackTraceLimit;
-  return location;
+  return line;
+}
+
+/** Returns the engine's innermost frame among the callers of the running function `innermost`. */
+export function findCallerLine(innermost: object): BundleLine | undefined {
+  return (
+    captureBundleLine(innermost, NEAR_FRAME_COUNT) ??
+    captureBundleLine(innermost, CALLER_FRAME_COUNT)
+  );
+}
+
+/** Returns the `file:line` of the engine's innermost frame on the current stack. */
+export function findCaller(): string | undefined {
+  const found = findCallerLine(findCaller);
+  return found?.[0].findLineStart(found[1]);
 }
 
 /** `line` and `column` are a position in `bundle`, and count from 1. */

@@ -8,17 +8,13 @@ import { copyBytes, encodeBase64, toBuffer } from "./bytes.js";
 import { createFileError } from "./node/system-error.js";
 import type { Base64, Call, Scope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
+import { ValueCopy } from "./value-copy.js";
 
 /** The host's own keys, and its files and directories in the root, start with this, and are not listed. */
 export const RESERVED_PREFIX = ".syncsim.";
 
 export function isReservedName(name: string): boolean {
   return name.startsWith(RESERVED_PREFIX);
-}
-
-interface ValueCopy {
-  values: Map<string, Buffer>;
-  sortedKeys: string[];
 }
 
 export class Disk {
@@ -82,12 +78,7 @@ function readFromDisk(runtime: Runtime, call: Call): unknown {
 
 function loadValues(runtime: Runtime): ValueCopy {
   const entries = readFromDisk(runtime, { type: "scan_values", prefix: "" }) as [string, Base64][];
-  const values = new Map(
-    entries
-      .filter(([key]) => !isReservedName(key))
-      .map(([key, data]) => [key, Buffer.from(data, "base64")]),
-  );
-  return { values, sortedKeys: [...values.keys()].sort() };
+  return new ValueCopy(entries.filter(([key]) => !isReservedName(key)));
 }
 
 function checkName(parameter: string, value: unknown): void {
@@ -102,26 +93,6 @@ function checkSize(parameter: string, value: number): void {
   }
 }
 
-/** Returns the index of the first of the ascending `keys` that is not below `key`. */
-function findLowerBound(keys: string[], key: string): number {
-  let [low, high] = [0, keys.length];
-  while (low < high) {
-    const middle = (low + high) >>> 1;
-    if ((keys[middle] as string) < key) low = middle + 1;
-    else high = middle;
-  }
-  return low;
-}
-
-function updateCopy({ values, sortedKeys }: ValueCopy, key: string, value: Base64 | null): void {
-  if (value === null) {
-    if (values.delete(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 1);
-  } else {
-    if (!values.has(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 0, key);
-    values.set(key, Buffer.from(value, "base64"));
-  }
-}
-
 /** `loadCopy` reads the store if there is no copy, and `findCopy` does not. */
 function createStore(
   runtime: Runtime,
@@ -129,28 +100,24 @@ function createStore(
   findCopy: () => ValueCopy | undefined,
 ): Omit<KeyValueStore, keyof Syncable> {
   function writeBatch(batch: Iterable<readonly [string, Bytes | null]>): void {
-    const entries = Array.from(batch, ([key, value]): [string, Base64 | null] => {
+    const entries: [string, Base64 | null][] = [];
+    for (const [key, value] of batch) {
       checkName("key", key);
-      return [key, value === null ? null : encodeBase64(value)];
-    });
+      entries.push([key, value === null ? null : encodeBase64(value)]);
+    }
     const copy = findCopy();
-    if (copy) for (const [key, value] of entries) updateCopy(copy, key, value);
+    if (copy) for (const [key, value] of entries) copy.setValue(key, value);
     runtime.emitEffect({ type: "write_batch", entries });
   }
   return {
     get(key) {
-      const value = loadCopy().values.get(key);
+      const value = loadCopy().getValue(key);
       return value && copyBytes(value);
     },
-    getText: (key) => loadCopy().values.get(key)?.toString(),
+    getText: (key) => loadCopy().getValue(key)?.toString(),
     scanPrefix(prefix) {
-      const { values, sortedKeys } = loadCopy();
-      const entries: [string, Uint8Array][] = [];
-      for (let index = findLowerBound(sortedKeys, prefix); ; index++) {
-        const key = sortedKeys[index];
-        if (!key?.startsWith(prefix)) return entries;
-        entries.push([key, copyBytes(values.get(key) as Buffer)]);
-      }
+      const copy = loadCopy();
+      return copy.listKeys(prefix).map((key) => [key, copyBytes(copy.getValue(key) as Buffer)]);
     },
     put: (key, value) => writeBatch([[key, toBuffer(value)]]),
     delete: (key) => writeBatch([[key, null]]),

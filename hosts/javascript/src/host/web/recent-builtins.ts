@@ -61,13 +61,32 @@ function definePolyfill(owner: object, name: string, loadPolyfill: () => void): 
   });
 }
 
+/** Libraries test for far more methods than they call, so only a call loads the polyfill. */
+function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => void): void {
+  let polyfill: unknown;
+  function findPolyfill(): unknown {
+    const descriptor = Object.getOwnPropertyDescriptor(owner, name);
+    Reflect.deleteProperty(owner, name);
+    loadPolyfill();
+    const loaded: unknown = Reflect.get(owner, name);
+    if (descriptor) Object.defineProperty(owner, name, descriptor);
+    return loaded;
+  }
+  function value(this: unknown, ...parameters: unknown[]): unknown {
+    return Reflect.apply((polyfill ??= findPolyfill()) as () => unknown, this, parameters);
+  }
+  Object.defineProperty(owner, name, { value, writable: true, configurable: true });
+}
+
 function addPolyfills(global: Global, isSelected: (ownerPath: string) => boolean): void {
   const loadModules = createModuleLoader(global);
   for (const [path, members] of Object.entries(POLYFILLS)) {
     if (!isSelected(path)) continue;
     const owner = findOwner(global, path);
     for (const [name, modules] of Object.entries(members)) {
-      if (!Object.hasOwn(owner, name)) definePolyfill(owner, name, () => loadModules(modules));
+      const isMethod = path !== "globalThis" && name !== "detached";
+      const define = isMethod ? definePolyfillMethod : definePolyfill;
+      if (!Object.hasOwn(owner, name)) define(owner, name, () => loadModules(modules));
     }
   }
 }
