@@ -8,7 +8,8 @@ use syncsim_generator::scenario::Scenario;
 
 use crate::protocol::{PlanRequest, RunnerError};
 
-/// A build has this key in its metadata if its child process can become a fork server.
+/// A build has this key in its metadata if its child process can become a fork server. The value
+/// is the file name of the library that does that, which the child preloads.
 pub const FORK_SERVER_KEY: &str = "fork_server";
 
 /// Returns the encoded plan. It depends only on `contract`, so every fork starts from the same state.

@@ -174,6 +174,10 @@ fn spawn_process(
     command.args(arguments).env("PYTHONHASHSEED", "0");
     // This makes Python print its stack when it is aborted at a hang.
     command.env("PYTHONFAULTHANDLER", "1");
+    if let Some(library) = metadata.get(FORK_SERVER_KEY) {
+        // The variable cannot quote the spaces of an absolute path.
+        command.env("LD_PRELOAD", format!("./{library}"));
+    }
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }

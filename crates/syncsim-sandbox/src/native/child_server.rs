@@ -1,8 +1,8 @@
 //! The connection to a child process that has become a fork server, such as a warm Node.
 //!
-//! A request is a `u32` with descriptors, of which the last one is for the reply. It ends the previous
-//! fork. [`END_ARGUMENT`] does nothing else. Another value is the core of a new fork, whose standard
-//! streams are the first three descriptors. A fourth is its pipe for stack requests. The reply is the four words of [`Reply`].
+//! A request is the index of a core as a `u32`, with descriptors of which the last is for the reply.
+//! It ends the previous fork. With further descriptors it starts one on that core: they are its three
+//! standard streams and, optionally, its pipe for stack requests. The reply is the words of [`Reply`].
 
 use std::io::{self, IoSlice, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -14,7 +14,6 @@ use std::{mem, ptr};
 use super::polling::{poll_descriptors, retry_interrupted};
 use super::shared::get_shared_state;
 
-const END_ARGUMENT: u32 = u32::MAX;
 /// Freeing the memory of a large fork takes seconds on an overloaded machine.
 const REPLY_TIMEOUT_MILLIS: u64 = 60_000;
 /// Has room for a control message with five descriptors.
@@ -47,16 +46,16 @@ impl ChildServer {
     }
 
     pub(super) fn request_end(&self) -> io::Result<Reply> {
-        self.send_request(END_ARGUMENT, &[])
+        self.send_request(0, &[])
     }
 
     /// Each request has its own pipe for the reply, which a killed task then cannot leave to another.
-    fn send_request(&self, argument: u32, streams: &[BorrowedFd<'_>]) -> io::Result<Reply> {
+    fn send_request(&self, core_index: u32, streams: &[BorrowedFd<'_>]) -> io::Result<Reply> {
         let (mut reader, writer) = io::pipe()?;
         let reply_stream = writer.as_fd();
         let descriptors = streams.iter().chain([&reply_stream]);
         let descriptors = Vec::from_iter(descriptors.map(AsRawFd::as_raw_fd));
-        send_descriptors(&self.0, &argument.to_ne_bytes(), &descriptors)?;
+        send_descriptors(&self.0, &core_index.to_ne_bytes(), &descriptors)?;
         drop(writer);
         if poll_descriptors([reader.as_raw_fd()], REPLY_TIMEOUT_MILLIS)? == [false] {
             return Err(io::ErrorKind::TimedOut.into());

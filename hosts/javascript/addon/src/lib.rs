@@ -2,9 +2,10 @@
 //!
 //! The module `child_server` of `syncsim-sandbox` is the other end, and describes the requests.
 //! Node must run with `--single-threaded --v8-pool-size=1`, because a fork has no other thread.
-#![cfg(all(target_os = "linux", target_pointer_width = "64"))]
+#![cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
 #![allow(unsafe_code)]
 
+mod huge_pages;
 mod system;
 
 use std::ffi::c_void;
@@ -16,8 +17,6 @@ use self::system::{Request, Usage};
 
 const DESCRIPTOR_VARIABLE: &str = "SYNCSIM_FORK_DESCRIPTOR";
 const STACK_DESCRIPTOR_VARIABLE: &str = "SYNCSIM_STACK_DESCRIPTOR";
-/// The argument of a request that ends the fork. Any other is the core for a new one.
-const END_ARGUMENT: u32 = u32::MAX;
 
 /// The entry point that Node calls when it loads the addon.
 #[unsafe(no_mangle)]
@@ -44,18 +43,19 @@ fn serve_forks() -> io::Result<()> {
     let mut last_fork = Usage::default();
     loop {
         let Request {
-            argument,
+            core_index,
             mut descriptors,
         } = system::receive_request(&socket)?;
         let mut reply = File::from(descriptors.pop().ok_or(io::ErrorKind::InvalidData)?);
         if let Some(process_id) = fork_id.take() {
             last_fork = system::end_process(process_id)?;
         }
-        if let ([stdin, stdout, stderr, ..], ..END_ARGUMENT) = (descriptors.as_slice(), argument) {
-            system::pin_to_core(argument);
+        if let [stdin, stdout, stderr, ..] = descriptors.as_slice() {
+            system::pin_to_core(core_index);
             last_fork = Usage::default();
             fork_id = system::fork_node()?;
             if fork_id.is_none() {
+                huge_pages::skip_current_huge_page();
                 system::replace_standard_streams([stdin, stdout, stderr])?;
                 if let Some(stack_pipe) = descriptors.into_iter().nth(3) {
                     let number = stack_pipe.into_raw_fd().to_string();

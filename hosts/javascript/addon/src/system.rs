@@ -1,6 +1,6 @@
 //! The system calls of the fork server, with the layouts and constants of 64-bit Linux.
 
-use std::ffi::{c_int, c_ulong, c_void};
+use std::ffi::{c_char, c_int, c_ulong, c_void};
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::ptr;
@@ -46,8 +46,12 @@ struct ResourceUsage {
     other_counters: [u64; 13],
 }
 
+/// `uv_default_loop` or `uv_loop_fork`. The first ignores its argument.
+type LoopFunction = unsafe extern "C" fn(usize) -> usize;
+
 unsafe extern "C" {
     safe fn _exit(status: c_int) -> !;
+    fn dlsym(library: *mut c_void, name: *const c_char) -> Option<LoopFunction>;
     fn dup2(source: c_int, target: c_int) -> c_int;
     fn fork() -> c_int;
     safe fn getppid() -> c_int;
@@ -64,13 +68,10 @@ unsafe extern "C" {
         options: c_int,
         usage: &mut ResourceUsage,
     ) -> c_int;
-    // The `node` executable exports these.
-    safe fn uv_default_loop() -> *mut c_void;
-    fn uv_loop_fork(event_loop: *mut c_void) -> c_int;
 }
 
 pub struct Request {
-    pub argument: u32,
+    pub core_index: u32,
     pub descriptors: Vec<OwnedFd>,
 }
 
@@ -102,7 +103,7 @@ pub fn exit_immediately() -> ! {
     _exit(0)
 }
 
-/// V8 marks its heap with `MADV_DONTFORK`.
+/// V8 marks its heap with `MADV_DONTFORK`, unless this library is preloaded.
 pub fn allow_fork_of_all_mappings() -> io::Result<()> {
     for line in std::fs::read_to_string("/proc/self/maps")?.lines() {
         let mut bounds = (line.split([' ', '-'])).map(|text| usize::from_str_radix(text, 16));
@@ -159,7 +160,7 @@ pub fn receive_request(socket: &OwnedFd) -> io::Result<Request> {
     let descriptor_count = control.length.saturating_sub(header_bytes) / size_of::<c_int>();
     let descriptors = control.descriptors.into_iter().take(descriptor_count);
     Ok(Request {
-        argument: u32::from_ne_bytes(argument),
+        core_index: u32::from_ne_bytes(argument),
         // SAFETY: the kernel has just created these descriptors.
         descriptors: Vec::from_iter(descriptors.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) })),
     })
@@ -184,11 +185,23 @@ pub fn fork_node() -> io::Result<Option<c_int>> {
         return Ok(Some(process_id));
     }
     set_parent_death_signal(SIGKILL)?;
-    // SAFETY: this is the loop's thread, and the first use of the loop after the fork.
-    if getppid() != server_id || unsafe { uv_loop_fork(uv_default_loop()) } != 0 {
+    if getppid() != server_id || restart_event_loop().is_none() {
         return Err(io::ErrorKind::Other.into());
     }
     Ok(None)
+}
+
+/// Gives the fork its own `epoll` instance. The functions are looked up, because this library is also
+/// preloaded into a shell script that stands in for `node`.
+fn restart_event_loop() -> Option<()> {
+    // SAFETY: `node` exports these functions of libuv. This is the loop's thread, and the first use of
+    // the loop after the fork.
+    let status = unsafe {
+        let get_default_loop = dlsym(ptr::null_mut(), c"uv_default_loop".as_ptr())?;
+        let fork_loop = dlsym(ptr::null_mut(), c"uv_loop_fork".as_ptr())?;
+        fork_loop(get_default_loop(0)) as c_int
+    };
+    (status == 0).then_some(())
 }
 
 /// Kills and reaps a fork. One that has begun to exit keeps its own status.

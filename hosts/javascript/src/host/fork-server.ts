@@ -7,6 +7,8 @@ import { resolve } from "node:path";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
+import { createSpareContexts } from "./contexts.js";
+
 /** The requests that only this host has. */
 export type ForkRequest =
   { id: number; type: "reset_host" } | { id: number; type: "serve_forks"; descriptor: number };
@@ -27,6 +29,7 @@ function collectGarbage(): void {
 
 /** Returns only in a fork, whose standard streams lead to the runner of its execution. */
 export function serveForks(descriptor: number): void {
+  createSpareContexts();
   collectGarbage();
   process.env[DESCRIPTOR_VARIABLE] = String(descriptor);
   // Loading the addon runs the server.

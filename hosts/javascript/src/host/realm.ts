@@ -4,7 +4,6 @@
  */
 
 import { dirname } from "node:path/posix";
-import * as vm from "node:vm";
 
 import type { Engine } from "../engine.js";
 import { type RealmServices, registerRealm } from "./active-realm.js";
@@ -12,6 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
+import { takeContext } from "./contexts.js";
 import {
   loadCompressionStreams,
   loadCookieJar,
@@ -32,7 +32,7 @@ import { Timers } from "./timers.js";
 import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
 import { createWebCrypto, type WebCrypto } from "./web/crypto.js";
 import { replaceLanguageBuiltins } from "./web/language.js";
-import { defineLazily, installSharedGlobals } from "./web/shared.js";
+import { defineLazily } from "./web/shared.js";
 
 /** The first parameter of the function that the bundler wraps a bundle in. */
 interface BundleImports {
@@ -48,8 +48,7 @@ interface BundleImports {
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
 
 export class Realm implements RealmServices {
-  /** An ordinary global object is several times faster to access than a contextified one. */
-  readonly global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
+  readonly global = takeContext();
   readonly lifetime = new Lifetime();
   readonly timers: Timers;
   readonly disk: Disk;
@@ -72,7 +71,6 @@ export class Realm implements RealmServices {
     this.disk = page?.disk ?? new Disk(runtime);
     this.network = page?.network ?? new Network(runtime, identity);
     this.webCrypto = createWebCrypto(runtime);
-    installSharedGlobals(this.global);
     replaceLanguageBuiltins(this.global, runtime);
     replaceWallClock(this.global, () => runtime);
     this.#installPortableGlobals();

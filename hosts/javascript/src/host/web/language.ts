@@ -121,13 +121,11 @@ function createWebAssembly(): object {
   }) as object;
 }
 
-export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void {
+/** Installs the replacements that depend on no node. */
+export function installPortableBuiltins(global: Global): void {
   installRecentBuiltins(global);
   acceptHostInstances(global);
   global.Error.stackTraceLimit = Error.stackTraceLimit;
-  global.Math.random = () => runtime.random.generateFloat();
-  const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
-  Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
   Object.assign(global, {
     WeakRef: StrongWeakRef,
     FinalizationRegistry: InertFinalizationRegistry,
@@ -135,4 +133,10 @@ export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void 
     structuredClone: (value: unknown, options?: { transfer?: Iterable<unknown> }) =>
       cloneValue(global, value, options?.transfer),
   });
+}
+
+export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void {
+  global.Math.random = () => runtime.random.generateFloat();
+  const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
+  Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
 }

@@ -8,8 +8,6 @@ import { getActiveRuntime } from "../runtime.js";
 export type Listener<Event = object> =
   ((event: Event) => unknown) | { handleEvent(event: Event): unknown };
 
-/** Runs the pending ticks and microtasks. It must not be called from a microtask. */
-const runMicrotasks = Reflect.get(process, "_tickCallback") as () => void;
 
 let isStackEmpty = false;
 let listenerCallCount = 0;
