@@ -14,7 +14,9 @@ fn main() {
     let addon_path = Path::new(&read_variable("OUT_DIR")).join("fork-server.node");
     let has_addon = read_variable("CARGO_CFG_TARGET_OS") == "linux"
         && read_variable("CARGO_CFG_TARGET_ENV") == "gnu"
-        && ["x86_64", "aarch64"].map(OsString::from).contains(&read_variable("CARGO_CFG_TARGET_ARCH"));
+        && ["x86_64", "aarch64"]
+            .map(OsString::from)
+            .contains(&read_variable("CARGO_CFG_TARGET_ARCH"));
     if has_addon {
         compile_addon(&addon_path);
     } else {

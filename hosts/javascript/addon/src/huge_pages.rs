@@ -60,9 +60,22 @@ impl Region {
         let [protection, flags] = [PROT_NONE, RESERVATION_FLAGS].map(c_long::from);
         // SAFETY: a new anonymous mapping replaces no other, and the advice changes no content.
         let start = unsafe {
-            let start = syscall(MAP_CALL, 0_usize, REGION_BYTES, protection, flags, -1_isize, 0_usize);
+            let start = syscall(
+                MAP_CALL,
+                0_usize,
+                REGION_BYTES,
+                protection,
+                flags,
+                -1_isize,
+                0_usize,
+            );
             let start = usize::try_from(start).ok()?;
-            syscall(ADVISE_CALL, start, REGION_BYTES, c_long::from(MADV_HUGEPAGE));
+            syscall(
+                ADVISE_CALL,
+                start,
+                REGION_BYTES,
+                c_long::from(MADV_HUGEPAGE),
+            );
             start
         };
         self.next_address = start;
@@ -126,7 +139,11 @@ pub unsafe extern "C" fn mmap64(
     let address = is_page.then(|| lock_region().allocate_page()).flatten();
     let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
     // SAFETY: guaranteed by the caller.
-    let map = || unsafe { syscall(MAP_CALL, hint, length, protection, flags, descriptor, offset) };
+    let map = || unsafe {
+        syscall(
+            MAP_CALL, hint, length, protection, flags, descriptor, offset,
+        )
+    };
     ptr::with_exposed_provenance_mut(address.unwrap_or_else(|| map() as usize))
 }
 

@@ -2,7 +2,10 @@
 //!
 //! The module `child_server` of `syncsim-sandbox` is the other end, and describes the requests.
 //! Node must run with `--single-threaded --v8-pool-size=1`, because a fork has no other thread.
-#![cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
+#![cfg(all(
+    target_os = "linux",
+    any(target_arch = "x86_64", target_arch = "aarch64")
+))]
 #![allow(unsafe_code)]
 
 mod huge_pages;

@@ -8,8 +8,8 @@ import { dirname, resolve } from "node:path/posix";
 import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
-import { enableAsyncContexts } from "../async-context.js";
 import { readAsset } from "../assets.js";
+import { enableAsyncContexts } from "../async-context.js";
 import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";

@@ -3,11 +3,11 @@
  * of one listener run before the next listener. Node runs them only after the whole dispatch.
  */
 
+import { runMicrotasks } from "../microtasks.js";
 import { getActiveRuntime } from "../runtime.js";
 
 export type Listener<Event = object> =
   ((event: Event) => unknown) | { handleEvent(event: Event): unknown };
-
 
 let isStackEmpty = false;
 let listenerCallCount = 0;
