@@ -91,11 +91,12 @@ impl Region {
         if self.next_address >= self.writable_end {
             let start = self.next_address.next_multiple_of(HUGE_PAGE_BYTES);
             let pointer = ptr::with_exposed_provenance_mut(start);
+            if start + 2 * HUGE_PAGE_BYTES > self.end {
+                return None;
+            }
             // The first write gets a huge page only if all of it is writable.
             // SAFETY: the range is in the unused part of the region.
-            if start + 2 * HUGE_PAGE_BYTES > self.end
-                || unsafe { mprotect(pointer, HUGE_PAGE_BYTES, PROT_READ_WRITE) } != 0
-            {
+            if unsafe { mprotect(pointer, HUGE_PAGE_BYTES, PROT_READ_WRITE) } != 0 {
                 return None;
             }
             self.next_address = start;
