@@ -1,17 +1,16 @@
 //! Shares the started runners of one build between threads.
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 
 use syncsim_runner::{ContainmentLevel, EngineDescription};
 
-use crate::{Build, CoverageMap, Executor, ExecutorError};
+use crate::{Build, Executor, ExecutorError};
 
 /// A build that starts on this host, with its idle runners.
 pub struct ExecutorPool {
     pub build: Build,
     pub description: EngineDescription,
     idle_executors: Mutex<Vec<Executor>>,
-    coverage_map: OnceLock<CoverageMap>,
 }
 
 impl ExecutorPool {
@@ -25,13 +24,7 @@ impl ExecutorPool {
             build,
             description: executor.get_description().clone(),
             idle_executors: Mutex::new(vec![executor]),
-            coverage_map: OnceLock::new(),
         })
-    }
-
-    /// Reads the build's line tables at the first call.
-    pub fn get_coverage_map(&self) -> &CoverageMap {
-        (self.coverage_map).get_or_init(|| CoverageMap::load(&self.build, &self.description))
     }
 
     /// Calls `operation` with a runner that no other thread uses.

@@ -47,16 +47,23 @@ pub trait PlanExecutor {
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError>;
 
-    /// Returns a result for each of `plans`, which may be executed concurrently.
-    fn execute_batch(
-        &mut self,
-        build: BuildRole,
-        plans: &[Plan],
-    ) -> Result<Vec<Option<ExecutionResult>>, GateError> {
-        (plans.iter())
-            .map(|plan| self.execute_plan(build, plan, None))
-            .collect()
+    /// Returns how many more plans could run now without delaying other work.
+    fn count_idle_jobs(&self) -> usize {
+        0
     }
+
+    /// Starts `plans`, for which `execute_plan` may be called later. It changes no result.
+    fn prefetch_plans(&mut self, _build: BuildRole, _plans: &[Plan]) {}
+
+    fn cancel_prefetched_plans(&mut self, _build: BuildRole) {}
+
+    /// Returns how many candidates a shrink on the current build should predict while it waits for `next_plan`.
+    fn count_predictions(&mut self, _next_plan: &Plan) -> usize {
+        0
+    }
+
+    /// Prefetches `next_plan` and `predictions` on the current build, in place of all other plans.
+    fn replace_predictions(&mut self, _next_plan: &Plan, _predictions: &[Plan]) {}
 }
 
 /// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. Returns `None` for a plan

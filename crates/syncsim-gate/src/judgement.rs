@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_runner::failure::{ShrunkFailure, Symptom};
@@ -40,12 +41,13 @@ const MAX_SEARCH_ROUND_COUNT: u32 = 8;
 const MAX_SHRINK_COUNT: u32 = 2;
 /// A plan that passes with less than this share of its edits has shown too little.
 const MIN_REMAINING_EDIT_PERCENT: usize = 25;
-const THOROUGH_PREFIX_LENGTH: usize = 32;
-const THOROUGH_INTERVAL: usize = 16;
+pub const THOROUGH_PREFIX_LENGTH: usize = 32;
+const THOROUGH_INTERVAL: u64 = 16;
 
-/// Returns whether the failing seed with `index`, by ascending seed, is worth a thorough judgement.
-pub fn is_thorough_index(index: usize) -> bool {
-    index < THOROUGH_PREFIX_LENGTH || index.is_multiple_of(THOROUGH_INTERVAL)
+/// Returns whether `seed` is worth a thorough judgement. `index` counts the lower failing seeds, and matters only up to
+/// [`THOROUGH_PREFIX_LENGTH`], so that a seed can be judged before all lower ones have a verdict.
+pub fn is_thorough_seed(seed: Seed, index: usize) -> bool {
+    index < THOROUGH_PREFIX_LENGTH || seed.0.is_multiple_of(THOROUGH_INTERVAL)
 }
 
 pub struct FailingSeed<'a> {
@@ -121,6 +123,7 @@ pub fn judge_seed(
         used_work: 0,
         max_execution_work: 0,
     };
+    judgement.prefetch_on_baseline(seed.plan);
     match Conclusion::from_status(judgement.classify_failure(failure, false)?, None) {
         Some(conclusion) => Ok(conclusion),
         None => judgement.search_masked_failure(seed),
@@ -235,6 +238,7 @@ impl Judgement<'_> {
             {
                 return Ok(Conclusion::Untested);
             }
+            self.prefetch_on_baseline(&plan);
             let result = self.execute_counted(BuildRole::Current, &plan)?;
             match result.map(|result| result.outcome) {
                 Some(Outcome::Pass) => return Ok(Conclusion::Cleared),
@@ -338,6 +342,13 @@ impl Judgement<'_> {
         if plan.steps.len() == step_count {
             remove_edits(plan, witness, self.removed_edit_count + 1);
             self.removed_edit_count += step_count - plan.steps.len();
+        }
+    }
+
+    /// The baseline's result is needed only if the plan has a known failure, so it takes only an idle job slot.
+    fn prefetch_on_baseline(&mut self, plan: &Plan) {
+        if self.executor.has_baseline() && self.executor.count_idle_jobs() > 1 {
+            (self.executor).prefetch_plans(BuildRole::Baseline, std::slice::from_ref(plan));
         }
     }
 

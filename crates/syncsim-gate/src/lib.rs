@@ -14,9 +14,11 @@ mod trigger;
 mod variants;
 
 pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
-pub use self::judgement::{Conclusion, FailingSeed, is_thorough_index, judge_seed};
+pub use self::judgement::{
+    Conclusion, FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed,
+};
 pub use self::known::{KnownFailure, SavedPlanStatus, check_saved_failure};
 pub use self::tally::{FailureStatus, GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 1;
+pub const GATE_VERSION: u32 = 2;

@@ -16,6 +16,8 @@ struct Candidates<'a> {
     absent_on_baseline: Option<&'a Violation>,
     /// In events. Later candidates have no result, which ends the search.
     remaining_work: u64,
+    /// The candidate whose successors the shrinker is predicting.
+    next_plan: Option<Plan>,
 }
 
 impl CandidateExecutor for Candidates<'_> {
@@ -52,7 +54,23 @@ impl CandidateExecutor for Candidates<'_> {
     }
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
+        self.executor.cancel_prefetched_plans(BuildRole::Current);
         self.executor.execute_plan(BuildRole::Current, plan, None)
+    }
+
+    fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
+        let count = match self.remaining_work {
+            0 => 0,
+            _ => self.executor.count_predictions(plan),
+        };
+        self.next_plan = (count > 0).then(|| plan.clone());
+        count
+    }
+
+    fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
+        if let Some(next_plan) = self.next_plan.take() {
+            self.executor.replace_predictions(&next_plan, &plans);
+        }
     }
 }
 
@@ -66,6 +84,7 @@ pub(crate) fn shrink_failure(
             executor,
             absent_on_baseline: None,
             remaining_work: u64::MAX,
+            next_plan: None,
         },
         plan,
     )
@@ -84,6 +103,7 @@ pub(crate) fn shrink_difference(
         executor,
         absent_on_baseline: Some(violation),
         remaining_work: budget,
+        next_plan: None,
     };
     let failure = run_shrinker(candidates, plan)?;
     shrink_failure(executor, &failure.plan)

@@ -50,13 +50,15 @@ impl<'a> VariantSearch<'a> {
             if batch.is_empty() {
                 break;
             }
-            let results = executor.execute_batch(build, &batch)?;
-            for (plan, result) in std::iter::zip(batch, results) {
+            executor.prefetch_plans(build, &batch);
+            for plan in batch {
+                let result = executor.execute_plan(build, &plan, None)?;
                 work += compute_work(result.as_ref());
                 if let Some(result) = result
                     && let Outcome::Fail(violation) = &result.outcome
                     && accept_variant(executor, &plan, violation, result.trace_hash)?
                 {
+                    executor.cancel_prefetched_plans(build);
                     return Ok(Some((plan, result)));
                 }
             }

@@ -1,18 +1,17 @@
 //! Executes shrunk plans and their neighbours, and records what each execution did.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
-use std::time::Instant;
+use std::sync::Arc;
 
-use rayon::prelude::*;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Outcome, Violation};
 use syncsim_core::time::VirtualTime;
-use syncsim_executor::{CoverageMap, ExecutorError, ExecutorPool, PlanSource};
+use syncsim_executor::{CoverageMap, ExecutorError, PlanSource};
 use syncsim_report::problem::SavedPlanStatus;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_task::{Operation, PendingTask, TaskQueue};
 
 use crate::failure_set::{FailureSet, Origin};
 use crate::features::{Feature, list_execution_features};
@@ -38,12 +37,13 @@ pub(crate) struct Neighbour {
 }
 
 /// Gathers the evidence for a build's failures, once for each.
-pub struct Investigator<'a> {
-    pub(crate) pool: &'a ExecutorPool,
-    pub(crate) limits: ExecutionLimits,
+pub struct Investigator {
+    queue: TaskQueue,
+    limits: ExecutionLimits,
     pub(crate) evidence: BTreeMap<Origin, Evidence>,
-    /// Without the lines of an engine's start, whose breakpoints would cost most of the time.
-    coverage_map: OnceLock<CoverageMap>,
+    coverage_map: Arc<CoverageMap>,
+    /// The lines of an engine's start, whose breakpoints would cost most of the time.
+    startup_lines: Option<Vec<usize>>,
 }
 
 /// What a saved plan does on the investigator's build.
@@ -53,41 +53,52 @@ pub struct SavedPlanResult {
     pub failure: Option<ShrunkFailure>,
 }
 
-impl<'a> Investigator<'a> {
-    pub fn new(pool: &'a ExecutorPool, limits: ExecutionLimits) -> Self {
+/// A plan whose execution has started.
+struct Observation {
+    plan: Plan,
+    task: PendingTask,
+}
+
+impl Investigator {
+    /// No evidence is gathered after the deadline of `queue`.
+    pub fn new(queue: TaskQueue, limits: ExecutionLimits) -> Self {
         Self {
-            pool,
+            queue,
             limits,
             evidence: BTreeMap::new(),
-            coverage_map: OnceLock::new(),
+            coverage_map: Arc::default(),
+            startup_lines: None,
         }
     }
 
     pub(crate) fn list_lines(&self) -> &[SourceFrame] {
-        self.coverage_map.get().map_or(&[], CoverageMap::list_lines)
+        self.coverage_map.list_lines()
     }
 
-    /// Executes the first `max_sample_count` samples of `failures`, and starts none after `deadline`.
-    pub fn gather_evidence(
-        &mut self,
-        failures: &FailureSet,
-        max_sample_count: usize,
-        deadline: Option<Instant>,
-    ) {
+    /// Executes the first `max_sample_count` samples of `failures`. They start in order, so a deadline spares the first.
+    pub fn gather_evidence(&mut self, failures: &FailureSet, max_sample_count: usize) {
         let mut samples = failures.list_samples_by_priority();
         samples.truncate(max_sample_count);
         samples.retain(|(origin, _)| !self.evidence.contains_key(origin));
         let Some((_, first_failure)) = samples.first() else {
             return;
         };
-        let map = (self.coverage_map).get_or_init(|| self.create_coverage_map(&first_failure.plan));
-        // Unlike `par_iter`, the bridge starts the samples in order, so a deadline spares the first ones.
-        let evidence: Vec<_> = (samples.iter())
-            .take_while(|_| deadline.is_none_or(|deadline| Instant::now() < deadline))
-            .par_bridge()
-            .filter_map(|(origin, failure)| Some((*origin, self.examine_plan(&failure.plan, map)?)))
-            .collect();
-        self.evidence.extend(evidence);
+        if self.startup_lines.is_none() {
+            let Ok(map) = self.queue.get_coverage_map() else {
+                return;
+            };
+            self.coverage_map = map.clone();
+            self.startup_lines = Some(self.list_startup_lines(&first_failure.plan));
+        }
+        let start_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
+            let observation = self.start_observation(failure.plan.clone());
+            (*origin, observation, self.start_neighbours(&failure.plan))
+        };
+        for (origin, observation, neighbours) in Vec::from_iter(samples.iter().map(start_sample)) {
+            if let Ok(Some(evidence)) = wait_for_evidence(observation, neighbours) {
+                self.evidence.insert(origin, evidence);
+            }
+        }
     }
 
     /// Executes a plan that was saved with another build.
@@ -96,7 +107,7 @@ impl<'a> Investigator<'a> {
         saved: &ShrunkFailure,
     ) -> Result<SavedPlanResult, ExecutorError> {
         let source = PlanSource::Plan(&saved.plan);
-        let attempt = (self.pool).use_executor(|executor| executor.execute(source, self.limits))?;
+        let attempt = self.queue.execute_plan(source, self.limits)?;
         let identify = |violation: &Violation| Symptom::from(violation).remove_line_numbers();
         let mut failure = None;
         let status = match &attempt {
@@ -117,61 +128,81 @@ impl<'a> Investigator<'a> {
         Ok(SavedPlanResult { status, failure })
     }
 
-    fn create_coverage_map(&self, plan: &Plan) -> CoverageMap {
-        let map = self.pool.get_coverage_map();
-        if map.list_lines().is_empty() {
-            return CoverageMap::default();
+    fn list_startup_lines(&self, plan: &Plan) -> Vec<usize> {
+        if self.list_lines().is_empty() {
+            return Vec::new();
         }
         let empty_plan = Plan {
             steps: Vec::new(),
             ..plan.clone()
         };
-        let source = PlanSource::Plan(&empty_plan);
-        let result = (self.pool)
-            .use_executor(|executor| executor.measure_coverage(source, self.limits, map));
+        let result = self.start_observation(empty_plan).task.wait_for_coverage();
         let mut lines = result.map(|(_, lines)| lines).unwrap_or_default();
         lines.retain(|_, time| *time < STARTUP_END);
-        map.exclude_lines(&lines.into_keys().collect())
+        lines.into_keys().collect()
     }
 
-    fn examine_plan(&self, plan: &Plan, map: &CoverageMap) -> Option<Evidence> {
-        let (_, features) = self.observe_execution(plan, map)?;
+    /// Also returns whether each neighbour lacks the creation of an item.
+    fn start_neighbours(&self, plan: &Plan) -> Vec<(Observation, bool)> {
         let step_count = plan.steps.len();
         let indexes = (0..step_count).step_by(step_count.div_ceil(MAX_NEIGHBOUR_COUNT).max(1));
-        let execute_neighbour = |index| {
+        let start_neighbour = |index| {
             let mut plan = plan.clone();
             let step = plan.steps.remove(index);
-            let (symptom, features) = self.observe_execution(&plan, map)?;
-            Some(Neighbour {
-                symptom,
-                features,
-                lacks_creation: (step.action.get_edit()).is_some_and(|edit| edit.target.is_none()),
-            })
+            let lacks_creation = (step.action.get_edit()).is_some_and(|edit| edit.target.is_none());
+            (self.start_observation(plan), lacks_creation)
         };
-        Some(Evidence {
-            features,
-            neighbours: indexes.filter_map(execute_neighbour).collect(),
-        })
+        indexes.map(start_neighbour).collect()
     }
 
-    /// Returns `None` unless `plan` passes or fails.
-    fn observe_execution(
-        &self,
-        plan: &Plan,
-        map: &CoverageMap,
-    ) -> Option<(Option<Symptom>, BTreeSet<Feature>)> {
-        let source = PlanSource::Plan(plan);
-        let result = (self.pool)
-            .use_executor(|executor| executor.measure_coverage(source, self.limits, map));
-        let (Attempt::Completed(report), lines) = result.ok()? else {
-            return None;
+    fn start_observation(&self, plan: Plan) -> Observation {
+        let operation = Operation::MeasureCoverage {
+            excluded_lines: self.startup_lines.clone().unwrap_or_default(),
+        };
+        let task = (self.queue).start_operation(PlanSource::Plan(&plan), self.limits, operation);
+        Observation { plan, task }
+    }
+}
+
+fn wait_for_evidence(
+    observation: Observation,
+    observations: Vec<(Observation, bool)>,
+) -> Result<Option<Evidence>, ExecutorError> {
+    let Some((_, features)) = observation.wait_for_features()? else {
+        return Ok(None);
+    };
+    let mut neighbours = Vec::new();
+    for (observation, lacks_creation) in observations {
+        let result = match observation.wait_for_features() {
+            Err(ExecutorError::InvalidInput(_)) => None,
+            result => result?,
+        };
+        neighbours.extend(result.map(|(symptom, features)| Neighbour {
+            symptom,
+            features,
+            lacks_creation,
+        }));
+    }
+    Ok(Some(Evidence {
+        features,
+        neighbours,
+    }))
+}
+
+type Finding = (Option<Symptom>, BTreeSet<Feature>);
+
+impl Observation {
+    /// Returns `None` unless the plan passes or fails.
+    fn wait_for_features(self) -> Result<Option<Finding>, ExecutorError> {
+        let (Attempt::Completed(report), lines) = self.task.wait_for_coverage()? else {
+            return Ok(None);
         };
         let symptom = match &report.result.outcome {
             Outcome::Pass => None,
             Outcome::Fail(violation) => Some(Symptom::from(&**violation)),
-            Outcome::HarnessError(_) => return None,
+            Outcome::HarnessError(_) => return Ok(None),
         };
-        let features = list_execution_features(plan, &report.result.coverage, &lines);
-        Some((symptom, features))
+        let features = list_execution_features(&self.plan, &report.result.coverage, &lines);
+        Ok(Some((symptom, features)))
     }
 }

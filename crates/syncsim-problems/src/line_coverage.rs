@@ -1,18 +1,16 @@
-//! Measures the line coverage of a campaign's first seeds on one thread, while the campaign runs.
+//! Measures the line coverage of a campaign's first seeds in one job slot, while the campaign runs.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
-use syncsim_executor::{
-    AbortHandle, ExecutedLines, Executor, ExecutorError, ExecutorPool, PlanSource,
-};
+use syncsim_executor::{ExecutedLines, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::line_coverage::{FileCoverage, LineCoverage};
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::source_path::SourceFrame;
+use syncsim_task::{Operation, TaskQueue};
 
 /// One execution of every 50th seed is 1% of a campaign.
 const SAMPLING_INTERVAL: u64 = 50;
@@ -22,18 +20,17 @@ const MAX_SEED_COUNT: u64 = 1_000;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Dropping it ends the measurement.
+/// After it is dropped, no further seed starts.
 pub struct CoverageSampler {
-    pool: Arc<ExecutorPool>,
+    queue: TaskQueue,
     /// For each seed, the lines that no earlier one executed.
     results: Receiver<ExecutedLines>,
-    abort_handle: Arc<OnceLock<AbortHandle>>,
 }
 
 impl CoverageSampler {
     /// `seeds` are all `seed_count` seeds of the campaign.
     pub fn start(
-        pool: Arc<ExecutorPool>,
+        queue: TaskQueue,
         scenario: Scenario,
         seeds: impl Iterator<Item = Seed> + Send + 'static,
         seed_count: u64,
@@ -42,15 +39,13 @@ impl CoverageSampler {
         let sample_size = (seed_count / SAMPLING_INTERVAL).clamp(MIN_SEED_COUNT, MAX_SEED_COUNT);
         let (sender, results) = channel();
         let sampler = Self {
-            pool: pool.clone(),
+            queue: queue.clone(),
             results,
-            abort_handle: Arc::default(),
         };
-        let abort_handle = sampler.abort_handle.clone();
         // Without the thread or a runner, the sample is empty.
         let _ = std::thread::Builder::new().spawn(move || {
             let seeds = seeds.take(sample_size as usize);
-            sample_seeds(&pool, &scenario, seeds, limits, &abort_handle, &sender)
+            sample_seeds(&queue, &scenario, seeds, limits, &sender)
         });
         sampler
     }
@@ -65,40 +60,34 @@ impl CoverageSampler {
             executed_lines.extend(lines);
             seed_count += 1;
         }
-        let files = summarize_files(self.pool.get_coverage_map().list_lines(), &executed_lines);
+        let files = summarize_files(
+            self.queue.get_coverage_map().ok()?.list_lines(),
+            &executed_lines,
+        );
         // A host that forbids breakpoints reports no line at all.
         (!executed_lines.is_empty() && !files.is_empty())
             .then_some(LineCoverage { seed_count, files })
     }
 }
 
-impl Drop for CoverageSampler {
-    fn drop(&mut self) {
-        if let Some(handle) = self.abort_handle.get() {
-            handle.abort();
-        }
-    }
-}
-
 fn sample_seeds(
-    pool: &ExecutorPool,
+    queue: &TaskQueue,
     scenario: &Scenario,
     seeds: impl Iterator<Item = Seed>,
     limits: ExecutionLimits,
-    abort_handle: &OnceLock<AbortHandle>,
     sender: &Sender<ExecutedLines>,
 ) -> Result<(), ExecutorError> {
-    let mut map = pool.get_coverage_map().clone();
-    if map.list_lines().is_empty() {
+    if queue.get_coverage_map()?.list_lines().is_empty() {
         return Ok(());
     }
-    // An aborted executor must not return to the pool.
-    let mut executor = Executor::start(&pool.build, Some(pool.description.containment_level))?;
-    abort_handle.get_or_init(|| executor.get_abort_handle());
+    let mut excluded_lines = Vec::new();
     for seed in seeds {
-        let (_, lines) =
-            executor.measure_coverage(PlanSource::Seed(scenario, seed), limits, &map)?;
-        map = map.exclude_lines(&lines.keys().copied().collect());
+        let operation = Operation::MeasureCoverage {
+            excluded_lines: excluded_lines.clone(),
+        };
+        let task = queue.start_operation(PlanSource::Seed(scenario, seed), limits, operation);
+        let (_, lines) = task.wait_for_coverage()?;
+        excluded_lines.extend(lines.keys());
         if sender.send(lines).is_err() {
             break;
         }

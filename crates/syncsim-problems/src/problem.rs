@@ -53,7 +53,7 @@ struct Members<'a> {
 /// and the steps decide, which merges more bugs.
 pub fn find_problems(
     failures: &FailureSet,
-    investigator: Option<&Investigator<'_>>,
+    investigator: Option<&Investigator>,
 ) -> Vec<FoundProblem> {
     let no_evidence = BTreeMap::new();
     let clusters = cluster_samples(
@@ -115,10 +115,7 @@ fn assign_failures<'a>(failures: &'a FailureSet, clusters: &[Vec<Origin>]) -> Ve
     members
 }
 
-fn describe_problem(
-    members: &Members<'_>,
-    investigator: Option<&Investigator<'_>>,
-) -> FoundProblem {
+fn describe_problem(members: &Members<'_>, investigator: Option<&Investigator>) -> FoundProblem {
     let groups = &members.origins_by_group;
     let rank_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
         let group_size = groups[&failure.get_group_key()].len();

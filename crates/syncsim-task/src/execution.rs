@@ -96,7 +96,10 @@ fn trace_page(
 }
 
 /// Reads the build's line tables, unless the previous call was for the same build. It executes nothing.
-pub fn load_coverage_map(build: &Build, description: &EngineDescription) -> Arc<CoverageMap> {
+pub(crate) fn load_coverage_map(
+    build: &Build,
+    description: &EngineDescription,
+) -> Arc<CoverageMap> {
     type Entry = ((BuildDigest, ContainmentLevel), Arc<CoverageMap>);
     static LATEST_ENTRY: Mutex<Option<Entry>> = Mutex::new(None);
     let key = (build.get_digest(), description.containment_level);

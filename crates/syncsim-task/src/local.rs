@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError};
 use syncsim_runner::{BuildDigest, ContainmentLevel};
 
 use crate::execution::run_task;
-use crate::queue::{JobCounts, OutputReceiver, QueueBackend, TaskQueue};
+use crate::queue::{JobCounts, OutputReceiver, QueueBackend, create_deadline_error};
 use crate::task::{PlanTask, TaskResult};
 
 type ExecutorKey = (BuildDigest, Option<ContainmentLevel>);
@@ -72,12 +73,16 @@ impl LocalPool {
         }
     }
 
-    pub fn create_queue(&self, build: Build, level: Option<ContainmentLevel>) -> TaskQueue {
-        TaskQueue::new(Arc::new(LocalBackend {
+    pub fn create_backend(
+        &self,
+        build: Build,
+        level: Option<ContainmentLevel>,
+    ) -> Arc<dyn QueueBackend> {
+        Arc::new(LocalBackend {
             shared: self.shared.clone(),
             build,
             level,
-        }))
+        })
     }
 
     /// Leaves `job_count` cores to other processes, but keeps one.
@@ -87,7 +92,7 @@ impl LocalPool {
     }
 
     /// Ends every running, waiting and later task with the error `reason`.
-    pub fn abort_tasks(&self, reason: &str) {
+    fn abort_tasks(&self, reason: &str) {
         let mut state = self.shared.lock_state();
         state.abort_reason.get_or_insert_with(|| reason.to_owned());
         state.waiting_tasks.clear();
@@ -130,9 +135,23 @@ impl QueueBackend for LocalBackend {
         drop(state);
         self.shared.has_work.notify_one();
         let guard = CancelOnDrop(self.shared.clone(), id);
-        Box::new(move || {
-            let result = receiver.recv();
-            result.unwrap_or_else(|_| Err(guard.0.lock_state().create_abort_error()))
+        // The mutex only makes the closure `Sync`.
+        let receiver = Mutex::new(receiver);
+        Box::new(move |deadline| {
+            let guard = guard;
+            let receiver = receiver.into_inner().expect("it was never locked");
+            let get_timeout =
+                |deadline: Instant| deadline.saturating_duration_since(Instant::now());
+            match receiver.recv_timeout(deadline.map_or(Duration::MAX, get_timeout)) {
+                Ok(result) => result,
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    if let Some(Some(handle)) = guard.0.lock_state().running_tasks.get(&id) {
+                        handle.abort();
+                    }
+                    Err(create_deadline_error())
+                }
+                Err(_) => Err(guard.0.lock_state().create_abort_error()),
+            }
         })
     }
 

@@ -1,23 +1,36 @@
 //! Starts tasks on one build, and repeats those that a fault of a host has ended.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use syncsim_core::plan::Plan;
-use syncsim_core::result::Violation;
 use syncsim_core::trace::TraceRecord;
-use syncsim_executor::{ExecutedLines, ExecutorError, PlanSource};
+use syncsim_executor::{Build, CoverageMap, ExecutedLines, ExecutorError, PlanSource};
 use syncsim_runner::{
     Attempt, Divergence, EngineDescription, ExecutionLimits, FailedAttempt, HashSeedSensitivity,
 };
 use syncsim_shrink::{Recording, ShrinkOutcome};
 
+use crate::execution::load_coverage_map;
 use crate::task::{Operation, PlanTask, TaskOutput, TaskResult};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
 
-/// Calling it blocks until the task has ended. Dropping it cancels the task.
-pub type OutputReceiver = Box<dyn FnOnce() -> TaskResult + Send>;
+/// Calling it blocks until the task has ended, or until the given deadline ends it. Dropping it cancels the task.
+pub type OutputReceiver = Box<dyn FnOnce(Option<Instant>) -> TaskResult + Send + Sync>;
+
+pub fn create_deadline_error() -> ExecutorError {
+    ExecutorError::Host("the timeout has ended before the execution".to_owned())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskCounts {
+    pub started_count: u64,
+    /// Those that were awaited or canceled.
+    pub ended_count: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct JobCounts {
@@ -37,14 +50,30 @@ pub trait QueueBackend: Send + Sync {
 /// Its methods block, and work on any thread.
 #[derive(Clone)]
 pub struct TaskQueue {
+    shared: Arc<SharedState>,
+    deadline: Option<Instant>,
+}
+
+struct SharedState {
+    build: Build,
     backend: Arc<dyn QueueBackend>,
+    coverage_map: OnceLock<Arc<CoverageMap>>,
+    started_count: AtomicU64,
+    ended_count: AtomicU64,
 }
 
 /// Dropping it cancels the task.
 pub struct PendingTask {
-    backend: Arc<dyn QueueBackend>,
+    queue: TaskQueue,
     task: Arc<PlanTask>,
-    receiver: OutputReceiver,
+    /// `None` once the deadline has passed.
+    receiver: Option<OutputReceiver>,
+}
+
+impl Drop for PendingTask {
+    fn drop(&mut self) {
+        self.queue.shared.ended_count.fetch_add(1, Relaxed);
+    }
 }
 
 /// Evaluates to the fields of the output that an operation has.
@@ -62,15 +91,18 @@ impl PendingTask {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let result = (self.receiver)().and_then(|output| match output.find_killed_attempt() {
-                Some(attempt) => Err(ExecutorError::Host(attempt.message.clone())),
-                None => Ok(output),
+            let receiver = self.receiver.take().ok_or_else(create_deadline_error)?;
+            let result = receiver(self.queue.deadline).and_then(|output| {
+                match output.find_killed_attempt() {
+                    Some(attempt) => Err(ExecutorError::Host(attempt.message.clone())),
+                    None => Ok(output),
+                }
             });
             if attempt_count == MAX_ATTEMPT_COUNT || !matches!(result, Err(ExecutorError::Host(_)))
             {
                 return result;
             }
-            self.receiver = self.backend.start_task(self.task.clone());
+            self.receiver = self.queue.start_attempt(&self.task);
         }
     }
 
@@ -88,6 +120,11 @@ impl PendingTask {
         )
     }
 
+    /// For `CheckHashSeeds`.
+    pub fn wait_for_hash_seeds(self) -> Result<HashSeedSensitivity, ExecutorError> {
+        expect_output!(self.wait_for_output(), TaskOutput::HashSeeds(sensitivity) => sensitivity)
+    }
+
     /// For `MeasureCoverage`.
     pub fn wait_for_coverage(self) -> Result<(Attempt, ExecutedLines), ExecutorError> {
         expect_output!(self.wait_for_output(), TaskOutput::Coverage(attempt, lines) => (attempt, lines))
@@ -95,12 +132,60 @@ impl PendingTask {
 }
 
 impl TaskQueue {
-    pub fn new(backend: Arc<dyn QueueBackend>) -> Self {
-        Self { backend }
+    pub fn new(build: Build, backend: Arc<dyn QueueBackend>) -> Self {
+        let shared = SharedState {
+            build,
+            backend,
+            coverage_map: OnceLock::new(),
+            started_count: AtomicU64::new(0),
+            ended_count: AtomicU64::new(0),
+        };
+        Self {
+            shared: Arc::new(shared),
+            deadline: None,
+        }
+    }
+
+    /// Returns a handle whose tasks end with an error at `deadline`, unless an earlier one applies.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Option<Instant>) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            deadline: self.deadline.into_iter().chain(deadline).min(),
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    pub fn is_past_deadline(&self) -> bool {
+        (self.deadline).is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     pub fn count_jobs(&self) -> JobCounts {
-        self.backend.count_jobs()
+        self.shared.backend.count_jobs()
+    }
+
+    pub fn count_tasks(&self) -> TaskCounts {
+        TaskCounts {
+            ended_count: self.shared.ended_count.load(Relaxed),
+            started_count: self.shared.started_count.load(Relaxed),
+        }
+    }
+
+    /// Returns the lines that the indexes of `MeasureCoverage` stand for.
+    pub fn get_coverage_map(&self) -> Result<&Arc<CoverageMap>, ExecutorError> {
+        let SharedState {
+            build,
+            coverage_map,
+            ..
+        } = &*self.shared;
+        if let Some(map) = coverage_map.get() {
+            return Ok(map);
+        }
+        let description = self.describe_engine()?;
+        Ok(coverage_map.get_or_init(|| load_coverage_map(build, &description)))
     }
 
     pub fn start_operation(
@@ -135,17 +220,6 @@ impl TaskQueue {
         limits: ExecutionLimits,
     ) -> Result<Attempt, ExecutorError> {
         (self.start_operation(source, limits, Operation::Execute)).wait_for_attempt()
-    }
-
-    pub fn check_hash_seeds(
-        &self,
-        source: PlanSource<'_>,
-        limits: ExecutionLimits,
-        violation: &Violation,
-    ) -> Result<HashSeedSensitivity, ExecutorError> {
-        let operation = Operation::CheckHashSeeds(Box::new(violation.clone()));
-        let task = self.start_operation(source, limits, operation);
-        expect_output!(task.wait_for_output(), TaskOutput::HashSeeds(sensitivity) => sensitivity)
     }
 
     pub fn locate_divergence(
@@ -202,10 +276,15 @@ impl TaskQueue {
 
     fn start_task(&self, task: PlanTask) -> PendingTask {
         let task = Arc::new(task);
+        self.shared.started_count.fetch_add(1, Relaxed);
         PendingTask {
-            backend: self.backend.clone(),
-            receiver: self.backend.start_task(task.clone()),
+            queue: self.clone(),
+            receiver: self.start_attempt(&task),
             task,
         }
+    }
+
+    fn start_attempt(&self, task: &Arc<PlanTask>) -> Option<OutputReceiver> {
+        (!self.is_past_deadline()).then(|| self.shared.backend.start_task(task.clone()))
     }
 }

@@ -1,9 +1,9 @@
 //! A campaign's specification together with the build and scenario that it names.
 
-use std::sync::OnceLock;
+use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use syncsim_executor::{Build, CoverageMap, ExecutorError};
+use syncsim_executor::{Build, CoverageMap};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
@@ -15,15 +15,15 @@ use syncsim_report::text::truncate_text;
 use syncsim_runner::{EngineDescription, ExecutionLimits};
 
 use crate::arguments::SpecArguments;
-use crate::engine::{Engine, retry_host_errors};
+use crate::engine::retry_host_errors;
 use crate::error::{CliError, CliResult};
+use crate::task::{DispatchOptions, OwnedQueue};
 
 pub struct CampaignInput {
     pub spec: CampaignSpec,
     pub build: Build,
     pub scenario: Scenario,
     pub description: EngineDescription,
-    engine: OnceLock<Result<Engine, ExecutorError>>,
 }
 
 impl CampaignInput {
@@ -78,7 +78,6 @@ impl CampaignInput {
             build,
             scenario,
             description,
-            engine: OnceLock::from(Ok(engine)),
         })
     }
 
@@ -88,31 +87,27 @@ impl CampaignInput {
             scenario: parse_document(&spec.scenario, "scenario")?,
             description: parse_document(&spec.engine, "engine description")?,
             spec,
-            engine: OnceLock::new(),
         })
     }
 
-    /// Returns the build as it runs on this machine, which may be unable to start it.
-    pub fn get_engine(&self) -> Result<&Engine, ExecutorError> {
-        let level = Some(self.spec.environment.containment_level);
-        let engine = (self.engine).get_or_init(|| Engine::start(self.build.clone(), level));
-        engine.as_ref().map_err(Clone::clone)
+    pub fn create_queue(&self, options: DispatchOptions, deadline: Option<Instant>) -> OwnedQueue {
+        let level = self.spec.environment.containment_level;
+        OwnedQueue::new(options, &self.build, level, deadline)
     }
 
-    /// Returns `None` if this machine cannot measure the build's line coverage.
-    pub fn start_coverage_sampler(&self) -> Option<CoverageSampler> {
-        let engine =
-            CoverageMap::is_supported(&self.build, &self.description).then(|| self.get_engine());
-        let pool = engine?.ok()?.0.clone();
+    /// Returns `None` if the build has no line coverage.
+    pub fn start_coverage_sampler(
+        &self,
+        options: DispatchOptions,
+        deadline: Option<Instant>,
+    ) -> Option<(CoverageSampler, OwnedQueue)> {
+        let queue = CoverageMap::is_supported(&self.build, &self.description)
+            .then(|| self.create_queue(options, deadline))?;
         let CampaignSpec { seeds, limits, .. } = self.spec;
         let scenario = self.scenario.clone();
-        Some(CoverageSampler::start(
-            pool,
-            scenario,
-            seeds.iter(),
-            seeds.count,
-            limits,
-        ))
+        let sampler =
+            CoverageSampler::start(queue.clone(), scenario, seeds.iter(), seeds.count, limits);
+        Some((sampler, queue))
     }
 
     /// Returns once the build and the campaign are saved on a majority of the store nodes.

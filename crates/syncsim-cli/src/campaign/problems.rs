@@ -7,16 +7,17 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use syncsim_core::id::Seed;
-use syncsim_farm::client::FarmClient;
+use syncsim_core::result::Outcome;
+use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{
     CampaignStatus, FailureEntry, FailureGroup, Request, Response, ShrinkState,
 };
 use syncsim_farm::record::ShrinkResult;
 use syncsim_problems::{FailureSet, FoundProblem, Origin, find_problems};
-use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure};
+use syncsim_runner::failure::{Failure, FailureGroupKey, ShrunkFailure};
 
-use super::parse_document;
+use super::input::{CampaignInput, parse_document};
 use super::status::list_ordered_groups;
 use crate::error::CliResult;
 
@@ -148,7 +149,29 @@ pub async fn fetch_failure_entry(
     })
 }
 
-pub fn parse_shrunk_failure(entry: &FailureEntry) -> CliResult<Option<ShrunkFailure>> {
+/// `entry` must have the verdict `fail`.
+pub fn parse_failure(entry: &FailureEntry, input: &CampaignInput) -> CliResult<Failure> {
+    let mut records = entry.results.iter();
+    let result = records.find_map(|record| match &record.outcome {
+        Outcome::Fail(violation) => Some((violation, record.trace_hash)),
+        _ => None,
+    });
+    let (violation, trace_hash) = result.ok_or_else(|| {
+        ClientError::InvalidResponse(format!("failing seed {} has no failing result", entry.seed))
+    })?;
+    Ok(Failure {
+        seed: entry.seed,
+        build: input.spec.build,
+        engine_options: Some(input.build.get_options().clone()),
+        scenario: input.scenario.clone(),
+        violation: (**violation).clone(),
+        trace_hash,
+        shrunk_failure: parse_shrunk_failure(entry)?,
+        problem_members: Default::default(),
+    })
+}
+
+fn parse_shrunk_failure(entry: &FailureEntry) -> CliResult<Option<ShrunkFailure>> {
     match &entry.shrink {
         ShrinkState::Ended(ShrinkResult::Shrunk { shrunk_failure, .. }) => {
             parse_document(shrunk_failure, "shrunk failure").map(Some)

@@ -28,6 +28,8 @@ pub struct CampaignWatcher {
     shrink_rate: RateEstimator,
     announced_signatures: BTreeSet<(Oracle, String)>,
     announced_reasons: BTreeSet<HarnessErrorReason>,
+    /// The gate's conclusions so far, if it runs.
+    pub judged_count: Option<u64>,
 }
 
 impl CampaignWatcher {
@@ -41,6 +43,7 @@ impl CampaignWatcher {
             shrink_rate: RateEstimator::default(),
             announced_signatures: BTreeSet::new(),
             announced_reasons: BTreeSet::new(),
+            judged_count: None,
         }
     }
 
@@ -131,6 +134,12 @@ impl CampaignWatcher {
             ));
         }
         parts.push(format!("{} failed", format_count(counts.fail_count)));
+        if let Some(count) = self.judged_count {
+            parts.push(format!(
+                "{} judged",
+                format_count(count.min(counts.fail_count))
+            ));
+        }
         if counts.harness_error_count > 0 {
             parts.push(format_quantity(counts.harness_error_count, "harness error"));
         }

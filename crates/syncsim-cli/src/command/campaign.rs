@@ -19,9 +19,7 @@ use crate::campaign::{
 };
 use crate::error::{CliResult, ExitStatus};
 use crate::gate::Gate;
-use crate::output::{
-    CampaignRecord, OutputDirectory, ResultWriter, export_campaign, print_summary,
-};
+use crate::output::{Analysis, CampaignRecord, OutputDirectory, print_summary};
 use crate::terminal::{print_result, print_warning};
 
 /// A status that has arrived is printed without problems if the farm then stops answering.
@@ -213,7 +211,7 @@ async fn export_results(
     SignalListener::install()?.exit_on_signal("during the export");
     let status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec).await?;
-    let gate = Gate::load(gate_arguments, &input, &Default::default(), None)?;
+    let gate = Gate::load(gate_arguments, &input, &Default::default())?;
     let record = CampaignRecord::new(
         &input.spec,
         &input.scenario,
@@ -222,13 +220,15 @@ async fn export_results(
     );
     let directory = OutputDirectory::claim(path, record, should_overwrite)?;
     directory.save_inputs(&input.build, &input.scenario)?;
-    let writer = ResultWriter {
+    let farm = client.clone().with_retry_timeout(WAITING_RETRY_TIMEOUT);
+    let analysis = Analysis {
         input: &input,
         directory: &directory,
         gate: gate.as_ref(),
+        farm: Some(&farm),
+        job_count: None,
         deadline,
     };
-    let sampler = input.start_coverage_sampler();
-    let summary = export_campaign(&client, target.campaign, &writer, sampler).await?;
+    let summary = (analysis.export_campaign(&client, target.campaign, Default::default())).await?;
     print_summary(&summary, &directory.path, target.client.json)
 }

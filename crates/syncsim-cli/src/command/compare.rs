@@ -68,7 +68,7 @@ fn write_page(comparison: &Comparison, new: &SavedCampaign, path: &Path) -> CliR
     let new_count =
         (comparison.problems).partition_point(|entry| entry.status <= ProblemStatus::Persisting);
     let (new_paths, old_paths) = paths.split_at(new_count);
-    let mut details = create_plan_details(new_paths, || new.get_engine(), new.record.limits)?;
+    let mut details = create_plan_details(new_paths, new.get_queue(), new.record.limits)?;
     for path in old_paths {
         details.push(PlanDetail::from_failure(
             &load_failure(path)?,

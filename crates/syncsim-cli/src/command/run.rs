@@ -18,8 +18,8 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::Gate;
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
-    CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport,
-    OutputDirectory, ResultWriter, SavedResults, export_campaign, export_single_failure,
+    Analysis, BackgroundTasks, CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME,
+    IntegrityError, LiveReport, OutputDirectory, SavedResults, export_single_failure,
     print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
@@ -57,12 +57,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     keep_released_cpu_timeout(arguments, &mut input.spec);
     let cargo_options = arguments.spec.engine.cargo.to_options();
-    let gate = Gate::load(
-        &arguments.gate,
-        &input,
-        &cargo_options,
-        arguments.workers.jobs,
-    )?;
+    let gate = Gate::load(&arguments.gate, &input, &cargo_options)?;
     let gate = gate.as_ref();
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
     let directory = OutputDirectory::claim(
@@ -82,16 +77,15 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         gate,
         deadline,
     };
-    let writer = ResultWriter {
+    let analysis = Analysis {
         input: &input,
         directory: &directory,
         gate,
+        farm: remote_client.as_ref(),
+        job_count: arguments.workers.jobs,
         deadline,
     };
-    let (summary, _directory) = match (
-        load_current_summary(&writer, remote_client.as_ref()).await?,
-        remote_client,
-    ) {
+    let (summary, _directory) = match (load_current_summary(&analysis).await?, remote_client) {
         (Some(summary), _) => {
             let path = output_path.display();
             print_diagnostic(format_args!(
@@ -143,11 +137,8 @@ fn keep_released_cpu_timeout(arguments: &RunArguments, spec: &mut CampaignSpec) 
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
 /// If the gate is unfinished or has other inputs, it analyzes the saved failures again.
-async fn load_current_summary(
-    writer: &ResultWriter<'_>,
-    remote_client: Option<&FarmClient>,
-) -> CliResult<Option<Summary>> {
-    let directory = writer.directory;
+async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summary>> {
+    let directory = analysis.directory;
     let results = SavedResults::load(&directory.path, &directory.record)
         .and_then(|results| results.check_other_files().map(|()| results));
     let results = match results {
@@ -158,8 +149,8 @@ async fn load_current_summary(
             return Ok(None);
         }
     };
-    let status = match remote_client {
-        Some(client) => find_saved_campaign(client, directory, &writer.input.spec).await?,
+    let status = match analysis.farm {
+        Some(client) => find_saved_campaign(client, directory, &analysis.input.spec).await?,
         None => None,
     };
     // A restored farm may have lost a revision that the summary has.
@@ -167,13 +158,13 @@ async fn load_current_summary(
         return Ok(None);
     }
     let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
-    if saved_digest == writer.gate.map(|gate| &gate.digest)
+    if saved_digest == analysis.gate.map(|gate| &gate.digest)
         && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete)
     {
         return Ok(Some(results.summary));
     }
     SignalListener::install()?.exit_on_signal("during the analysis; the same command resumes it");
-    writer.rewrite_results(results).map(Some)
+    analysis.rewrite_results(results).await.map(Some)
 }
 
 /// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
@@ -210,10 +201,10 @@ impl CampaignRun<'_> {
             }
         };
         let campaign = status.overview.id;
-        let coverage_sampler = self.input.start_coverage_sampler();
         self.client = self.client.with_retry_timeout(WAITING_RETRY_TIMEOUT);
+        let mut tasks = self.create_analysis().start_tasks();
         tokio::select! {
-            result = self.follow_campaign(status) => result?,
+            result = self.follow_campaign(status, &mut tasks) => result?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
             reason = signals.wait_for_interruption(start, timeout) => {
                 self.client = self.client.with_retry_timeout(INTERRUPTED_RETRY_TIMEOUT);
@@ -224,17 +215,23 @@ impl CampaignRun<'_> {
             farm.stop_workers().await;
         }
         signals.exit_on_signal("during the export");
-        let writer = ResultWriter {
-            input: &self.input,
-            directory: &self.directory,
-            gate: self.gate,
-            deadline: self.deadline,
-        };
+        let analysis = self.create_analysis();
         let summary = tokio::select! {
-            summary = export_campaign(&self.client, campaign, &writer, coverage_sampler) => summary?,
+            summary = analysis.export_campaign(&self.client, campaign, tasks) => summary?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
         Ok((summary, self.directory))
+    }
+
+    fn create_analysis(&self) -> Analysis<'_> {
+        Analysis {
+            input: &self.input,
+            directory: &self.directory,
+            gate: self.gate,
+            farm: self.arguments.farm.as_ref().map(|_| &self.client),
+            job_count: self.arguments.workers.jobs,
+            deadline: self.deadline,
+        }
     }
 
     async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
@@ -254,9 +251,13 @@ impl CampaignRun<'_> {
         Ok(status)
     }
 
-    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind, and
-    /// rewrites the report.
-    async fn follow_campaign(&self, mut status: CampaignStatus) -> CliResult<()> {
+    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind, rewrites
+    /// the report and feeds the gate.
+    async fn follow_campaign(
+        &self,
+        mut status: CampaignStatus,
+        tasks: &mut BackgroundTasks,
+    ) -> CliResult<()> {
         let client = &self.client;
         let campaign = status.overview.id;
         let mut watcher = CampaignWatcher::new(client.clone(), &status);
@@ -279,6 +280,8 @@ impl CampaignRun<'_> {
             if self.arguments.farm.is_none() {
                 check_workers_accept_build(&status)?;
             }
+            let analysis = self.create_analysis();
+            watcher.judged_count = analysis.feed_gate(tasks, client, &status).await?;
             status = watcher.poll_status().await?;
         }
         if status.overview.state == CampaignState::Canceled {

@@ -7,13 +7,14 @@ use syncsim_executor::{Build, ExecutorError};
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
+use syncsim_task::TaskQueue;
 
-use crate::engine::Engine;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::visit_failure_files;
 use crate::output::{
     BUILDS_DIRECTORY_NAME, CampaignRecord, IntegrityError, ProblemAnalyzer, SavedResults,
 };
+use crate::task::{DispatchOptions, OwnedQueue};
 
 pub struct SavedCampaign {
     /// Absolute, so that the commands of the page work in any directory.
@@ -21,7 +22,7 @@ pub struct SavedCampaign {
     pub record: CampaignRecord,
     pub summary: Summary,
     failure_paths: Vec<PathBuf>,
-    engine: OnceLock<Result<Engine, ExecutorError>>,
+    queue: OnceLock<Result<OwnedQueue, ExecutorError>>,
 }
 
 impl SavedCampaign {
@@ -50,7 +51,7 @@ impl SavedCampaign {
             summary: results.summary,
             directory,
             record,
-            engine: OnceLock::new(),
+            queue: OnceLock::new(),
         })
     }
 
@@ -60,12 +61,11 @@ impl SavedCampaign {
             let mut failures = FailureSet::default();
             self.add_shrunk_failures(&mut failures, |_| true)?;
             let analyzer = ProblemAnalyzer {
-                get_engine: &|| self.get_engine(),
+                queue: self.get_queue().ok(),
                 limits: self.record.limits,
                 seed_count: self.summary.seed_count,
                 directory: &self.directory,
                 groups: &self.summary.failure_groups,
-                deadline: None,
             };
             self.summary.problems = analyzer.analyze_failures(failures)?.problems;
         }
@@ -91,12 +91,14 @@ impl SavedCampaign {
     }
 
     /// Returns the campaign's build as it runs on this machine, which may be unable to start it.
-    pub fn get_engine(&self) -> Result<&Engine, ExecutorError> {
-        let start_engine = || {
+    pub fn get_queue(&self) -> Result<&TaskQueue, ExecutorError> {
+        let start_queue = || {
             let builds = self.directory.join(BUILDS_DIRECTORY_NAME);
             let build = Build::open(&builds.join(self.record.get_build_name()))?;
-            Engine::start(build, Some(self.record.environment.containment_level))
+            let level = self.record.environment.containment_level;
+            let queue = OwnedQueue::new(DispatchOptions::default(), &build, level, None);
+            queue.describe_engine().map(|_| queue)
         };
-        (self.engine.get_or_init(start_engine).as_ref()).map_err(Clone::clone)
+        (self.queue.get_or_init(start_queue).as_deref()).map_err(Clone::clone)
     }
 }

@@ -39,7 +39,7 @@ pub fn match_problems(
     let mut plans = Vec::new();
     let mut matches = vec![BTreeSet::new(); new.summary.problems.len()];
     if !old.summary.problems.is_empty() {
-        let mut investigator = Investigator::new(new.get_engine()?, new.record.limits);
+        let mut investigator = Investigator::new(new.get_queue()?.clone(), new.record.limits);
         plans = execute_old_plans(old, &investigator)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
             matches = cluster_with_old_plans(new, &plans, &mut investigator)?;
@@ -127,13 +127,13 @@ fn remove_refuted_matches(
     new: &SavedCampaign,
     matches: &mut [BTreeSet<usize>],
 ) -> CliResult<()> {
-    let Ok(engine) = old.get_engine() else {
+    let Ok(queue) = old.get_queue() else {
         print_warning(
             "the old build does not run on this machine, so a persisting problem rests on clustering alone",
         );
         return Ok(());
     };
-    let investigator = Investigator::new(engine, old.record.limits);
+    let investigator = Investigator::new(queue.clone(), old.record.limits);
     let matches = matches.par_iter_mut().enumerate();
     (matches.filter(|(_, old_indexes)| !old_indexes.is_empty())).try_for_each(
         |(index, old_indexes)| {
@@ -217,10 +217,7 @@ fn list_plan_files(summary: &Summary, index: usize) -> Vec<(&str, u64)> {
         .collect()
 }
 
-fn execute_old_plans(
-    old: &SavedCampaign,
-    investigator: &Investigator<'_>,
-) -> CliResult<Vec<OldPlan>> {
+fn execute_old_plans(old: &SavedCampaign, investigator: &Investigator) -> CliResult<Vec<OldPlan>> {
     let list_files = |index| {
         list_plan_files(&old.summary, index)
             .into_iter()
@@ -257,7 +254,7 @@ fn load_shrunk_failure(campaign: &SavedCampaign, file: &str) -> CliResult<Option
 fn cluster_with_old_plans(
     new: &SavedCampaign,
     plans: &[OldPlan],
-    investigator: &mut Investigator<'_>,
+    investigator: &mut Investigator,
 ) -> CliResult<Vec<BTreeSet<usize>>> {
     let mut failures = FailureSet::default();
     let mut example_origins = Vec::new();
@@ -282,7 +279,7 @@ fn cluster_with_old_plans(
         }
     }
     // A deadline would make the exit status depend on the speed of this machine.
-    investigator.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT, None);
+    investigator.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT);
     let clusters = find_problems(&failures, Some(investigator));
     let find_old_problems = |example: Option<Origin>| {
         let has_example =

@@ -14,7 +14,7 @@ use crate::terminal::print_warning;
 pub struct Baseline {
     pub build: Build,
     /// That of the campaign, unless only one of the two builds is wasm.
-    pub containment_level: Option<ContainmentLevel>,
+    pub containment_level: ContainmentLevel,
 }
 
 impl Baseline {
@@ -62,10 +62,10 @@ impl Baseline {
         };
         let containment_level = (build.is_wasm() == input.build.is_wasm())
             .then_some(input.spec.environment.containment_level);
-        retry_host_errors(|| Executor::start(&build, containment_level))?;
+        let executor = retry_host_errors(|| Executor::start(&build, containment_level))?;
         Ok(Self {
             build,
-            containment_level,
+            containment_level: executor.get_description().containment_level,
         })
     }
 }

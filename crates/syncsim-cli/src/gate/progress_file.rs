@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use syncsim_farm::id::Digest;
 use syncsim_gate::Conclusion;
 
-use super::compute_digest;
 use crate::error::{CliError, CliResult};
 use crate::output::write_file_atomically;
 
@@ -22,15 +21,14 @@ struct Line {
     checksum: Digest,
 }
 
-/// It is never synced, because a lost or damaged line is only computed again.
-pub struct ProgressFile<'a> {
-    path: &'a Path,
+/// It is never synced and a failed write is ignored, because a lost or damaged line is only computed again.
+pub struct ProgressFile {
     file: File,
 }
 
-impl<'a> ProgressFile<'a> {
+impl ProgressFile {
     /// Also returns the conclusions of the intact lines, by key.
-    pub fn open(path: &'a Path) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
+    pub fn open(path: &Path) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
         let mut conclusions = BTreeMap::new();
         let lines = File::open(path)
             .into_iter()
@@ -50,13 +48,18 @@ impl<'a> ProgressFile<'a> {
             .append(true)
             .open(path)
             .map_err(CliError::from_io("open", path))?;
-        Ok((Self { path, file }, conclusions))
+        Ok((Self { file }, conclusions))
     }
 
-    pub fn save_conclusion(&mut self, key: Digest, conclusion: &Conclusion) -> CliResult<()> {
-        (self.file.write_all(&encode_line(key, conclusion)))
-            .map_err(CliError::from_io("write", self.path))
+    pub fn save_conclusion(&mut self, key: Digest, conclusion: &Conclusion) {
+        _ = self.file.write_all(&encode_line(key, conclusion));
     }
+}
+
+pub fn compute_digest(value: &impl Serialize) -> Digest {
+    Digest::from_content(
+        &serde_json::to_vec(value).expect("the gate's inputs have a JSON encoding"),
+    )
 }
 
 fn encode_line(key: Digest, conclusion: &Conclusion) -> Vec<u8> {

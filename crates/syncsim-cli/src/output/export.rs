@@ -7,8 +7,7 @@ use std::io::{BufReader, BufWriter, Seek, Write};
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
-use syncsim_core::result::Outcome;
-use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{CampaignState, FailureEntry};
 use syncsim_farm::verdict::Verdict;
@@ -26,8 +25,10 @@ use super::provenance::write_provenance;
 use super::results::{FailureCollector, ResultWriter};
 use super::summary::create_summary;
 use super::verdicts::{VerdictTally, write_verdicts};
-use crate::campaign::{CampaignInput, check_identity, fetch_failure_entry, parse_shrunk_failure};
+use crate::campaign::{CampaignInput, check_identity, fetch_failure_entry, parse_failure};
 use crate::error::{CliError, CliResult};
+use crate::gate::GateRun;
+use crate::task::OwnedQueue;
 
 /// How often the export starts again because a verdict was revised while it was read.
 const MAX_EXPORT_ROUND_COUNT: u32 = 5;
@@ -46,7 +47,8 @@ pub async fn export_campaign(
     client: &FarmClient,
     campaign: CampaignId,
     writer: &ResultWriter<'_>,
-    coverage_sampler: Option<CoverageSampler>,
+    gate: Option<GateRun>,
+    coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
 ) -> CliResult<Summary> {
     let ResultWriter {
         input, directory, ..
@@ -74,7 +76,7 @@ pub async fn export_campaign(
         if tally.revision != status.overview.revision {
             continue;
         }
-        let analyzer = GroupAnalyzer::new(input, directory);
+        let analyzer = GroupAnalyzer::new(input, directory, writer.queue);
         let summary = Summary {
             complete: status.overview.state == CampaignState::Complete
                 && verdicts.pending_count == 0,
@@ -88,13 +90,13 @@ pub async fn export_campaign(
                 .into_groups()
                 .map(|group| analyzer.analyze_harness_error_group(group))
                 .collect(),
-            line_coverage: coverage_sampler.and_then(CoverageSampler::finish),
+            line_coverage: coverage_sampler.and_then(|(sampler, _queue)| sampler.finish()),
             ..create_summary(input, &status)
         };
         files.push(harness_errors_file);
         spool.rewind().map_err(spool_error())?;
         let verdicts = BufReader::new(spool.get_ref());
-        return writer.write_results(summary, tally.failures, verdicts, files);
+        return writer.write_results(summary, tally.failures, gate, verdicts, files);
     }
     Err(CliError::Incomplete(format!(
         "verdicts of campaign {campaign} were revised during each of {MAX_EXPORT_ROUND_COUNT} exports; export it again"
@@ -173,26 +175,7 @@ fn stage_failure_file(
     if !matches!(entry.verdict, Verdict::Fail(_)) {
         return remove_path(&path).map(|()| None);
     }
-    let result = entry
-        .results
-        .iter()
-        .find_map(|record| match &record.outcome {
-            Outcome::Fail(violation) => Some((violation, record.trace_hash)),
-            _ => None,
-        });
-    let (violation, trace_hash) = result.ok_or_else(|| {
-        ClientError::InvalidResponse(format!("failing seed {} has no failing result", entry.seed))
-    })?;
-    let failure = Failure {
-        seed: entry.seed,
-        build: input.spec.build,
-        engine_options: Some(input.build.get_options().clone()),
-        scenario: input.scenario.clone(),
-        violation: (**violation).clone(),
-        trace_hash,
-        shrunk_failure: parse_shrunk_failure(entry)?,
-        problem_members: Default::default(),
-    };
+    let failure = parse_failure(entry, input)?;
     let mut file = AtomicFile::create(&path)?;
     file.write_bytes(failure.to_json().as_bytes())?;
     Ok(Some((failure, file.start_writeback()?)))

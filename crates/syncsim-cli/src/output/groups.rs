@@ -1,14 +1,12 @@
-//! Executes one failure of each group on this machine, under other hash seeds, and traces nondeterminism.
+//! Executes one failure of each group under other hash seeds, and traces nondeterminism.
 //!
-//! None of this changes a verdict. If the build does not run here, the report says so instead.
+//! None of this changes a verdict. If the build does not run, the report says so instead.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rayon::prelude::*;
 use syncsim_core::result::HarnessErrorReason;
 use syncsim_core::trace::Checkpoints;
-use syncsim_executor::{PlanSource, locate_divergence};
+use syncsim_executor::PlanSource;
 use syncsim_farm::message::CampaignSpec;
 use syncsim_report::group::CollectedGroup;
 use syncsim_report::html::{DiagramError, PlanDetail};
@@ -16,15 +14,16 @@ use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
 use syncsim_report::text::format_quantity;
 use syncsim_runner::failure::Failure;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
+use syncsim_task::{Operation, PendingTask, TaskQueue};
 
 use super::directory::OutputDirectory;
 use super::harness_error::{CollectedHarnessErrors, HarnessErrorCause};
 use super::paths::get_relative_hang_path;
 use super::paths::{SCENARIO_FILE_NAME, get_relative_failure_path};
 use crate::campaign::CampaignInput;
-use crate::engine::Engine;
-use crate::error::{CliError, CliResult};
+use crate::error::CliResult;
 use crate::replay::DIVERGENCE_ATTEMPT_COUNT;
+use crate::task::run_with_progress;
 use crate::terminal::quote_path;
 
 /// Bounds the time of the export.
@@ -35,36 +34,36 @@ const ANALYSIS_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct GroupAnalyzer<'a> {
     input: &'a CampaignInput,
     directory: &'a OutputDirectory,
-    start: Instant,
+    queue: TaskQueue,
 }
 
 impl<'a> GroupAnalyzer<'a> {
-    pub fn new(input: &'a CampaignInput, directory: &'a OutputDirectory) -> Self {
+    pub fn new(
+        input: &'a CampaignInput,
+        directory: &'a OutputDirectory,
+        queue: &TaskQueue,
+    ) -> Self {
         Self {
             input,
             directory,
-            start: Instant::now(),
+            queue: queue.with_deadline(Some(Instant::now() + ANALYSIS_TIMEOUT)),
         }
-    }
-
-    fn get_engine(&self) -> CliResult<&Engine> {
-        if self.start.elapsed() > ANALYSIS_TIMEOUT {
-            let message = format!("the groups before it took more than {ANALYSIS_TIMEOUT:?}");
-            return Err(CliError::Incomplete(message));
-        }
-        Ok(self.input.get_engine()?)
     }
 
     pub fn analyze_failure_groups(
         &self,
         groups: Vec<CollectedGroup>,
     ) -> (Vec<FailureGroup>, Vec<PlanDetail>) {
-        // Unlike `par_iter`, the bridge starts the groups in order, so a timeout spares the first ones.
-        let checks: BTreeMap<usize, _> = (groups.iter().take(MAX_CHECKED_GROUP_COUNT).enumerate())
-            .par_bridge()
-            .map(|(index, group)| (index, self.check_hash_seeds(&group.smallest_failure)))
-            .collect();
-        let checks = checks.into_values().chain(std::iter::repeat(None));
+        // The tasks start in order, so a timeout spares the first groups.
+        let checks = run_with_progress("Checking other hash seeds", &self.queue, || {
+            let checked_groups = groups.iter().take(MAX_CHECKED_GROUP_COUNT);
+            let tasks =
+                checked_groups.map(|group| self.start_hash_seed_check(&group.smallest_failure));
+            Vec::from_iter(
+                (Vec::from_iter(tasks).into_iter()).map(|task| task?.wait_for_hash_seeds().ok()),
+            )
+        });
+        let checks = checks.into_iter().chain(std::iter::repeat(None));
         let details = (groups.iter())
             .map(|group| {
                 PlanDetail::from_failure(&group.smallest_failure, DiagramError::NotRequested)
@@ -108,14 +107,11 @@ impl<'a> GroupAnalyzer<'a> {
         }
     }
 
-    fn check_hash_seeds(&self, failure: &Failure) -> Option<HashSeedSensitivity> {
+    fn start_hash_seed_check(&self, failure: &Failure) -> Option<PendingTask> {
         let shrunk = failure.shrunk_failure.as_ref()?;
+        let operation = Operation::CheckHashSeeds(Box::new(shrunk.violation.clone()));
         let source = PlanSource::Plan(&shrunk.plan);
-        let limits = self.input.spec.limits;
-        self.get_engine()
-            .ok()?
-            .use_executor(|executor| executor.check_hash_seeds(source, limits, &shrunk.violation))
-            .ok()
+        Some((self.queue).start_operation(source, self.input.spec.limits, operation))
     }
 
     /// Adds the window of the saved results' divergence, and the first differing event if it recurs.
@@ -124,27 +120,19 @@ impl<'a> GroupAnalyzer<'a> {
         group: &mut HarnessErrorGroup,
         checkpoints: Option<[Checkpoints; 2]>,
     ) -> CliResult<()> {
-        let engine = self.get_engine()?;
         let CampaignInput { spec, scenario, .. } = self.input;
+        let source = PlanSource::Seed(scenario, group.seed);
         if let Some([first, second]) = checkpoints
-            && let Ok(plan) =
-                engine.use_executor(|executor| executor.generate_plan(scenario, group.seed))
+            && let Ok(plan) = self.queue.resolve_plan(source)
         {
             group.message += &format!(
                 "\nThey diverged {}.",
                 first.find_divergence_window(&second, plan.barrier)
             );
         }
-        let source = PlanSource::Seed(scenario, group.seed);
-        let containment_level = spec.environment.containment_level;
-        let divergence = locate_divergence(
-            &engine.build,
-            Some(containment_level),
-            source,
-            spec.limits,
-            DIVERGENCE_ATTEMPT_COUNT,
-        );
-        group.divergence = divergence?;
+        group.divergence = run_with_progress("Tracing nondeterminism", &self.queue, || {
+            (self.queue).locate_divergence(source, spec.limits, DIVERGENCE_ATTEMPT_COUNT)
+        })?;
         Ok(())
     }
 
@@ -161,7 +149,7 @@ impl<'a> GroupAnalyzer<'a> {
                 "the difference was in a reduced plan, and the seed's own plan had one trace in {DIVERGENCE_ATTEMPT_COUNT} attempts"
             ),
             Ok(()) => format!(
-                "the difference did not recur in {DIVERGENCE_ATTEMPT_COUNT} traced attempts on this machine"
+                "the difference did not recur in {DIVERGENCE_ATTEMPT_COUNT} traced attempts on one machine"
             ),
             Err(error) => format!("the seed was not traced, because {error}"),
         };

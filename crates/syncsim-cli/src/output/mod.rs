@@ -1,5 +1,6 @@
 //! The output directory of a campaign.
 
+mod analysis;
 mod deletion;
 mod directory;
 mod export;
@@ -22,8 +23,9 @@ mod summary;
 mod summary_text;
 mod verdicts;
 
+pub use self::analysis::{Analysis, BackgroundTasks};
 pub use self::directory::{DEFAULT_PARENT_DIRECTORY, OutputDirectory};
-pub use self::export::{export_campaign, export_single_failure};
+pub use self::export::export_single_failure;
 pub use self::file::{
     AtomicFile, TEMPORARY_FILE_PREFIX, remove_path, sync_tree, try_lock_exclusively,
     write_file_atomically,
@@ -38,7 +40,6 @@ pub use self::plan_details::create_plan_details;
 pub use self::problems::ProblemAnalyzer;
 pub use self::protection::check_output_path;
 pub use self::record::CampaignRecord;
-pub use self::results::ResultWriter;
 pub use self::saved_build::{open_saved_build, save_build};
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};
 pub use self::summary_text::print_summary;

@@ -1,52 +1,60 @@
-//! Traces the simplest plan of each problem on this machine, for the diagrams of a page.
+//! Traces the simplest plan of each problem for the diagrams of a page.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use rayon::prelude::*;
 use syncsim_executor::ExecutorError;
 use syncsim_report::explanation::StepExplainer;
 use syncsim_report::html::{DiagramError, PlanDetail};
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::failure::Failure;
+use syncsim_task::TaskQueue;
 
-use crate::engine::Engine;
 use crate::error::CliResult;
 use crate::input::load_failure;
 use crate::replay::draw_failure;
+use crate::task::{map_concurrently, run_with_progress};
 
 /// Bounds the size of the page. Later problems have their steps and states.
 const MAX_DIAGRAM_COUNT: usize = 50;
 /// After this time no further plan is traced, so that a slow engine cannot hold back its results.
 const TRACING_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns a detail for each failure file of `paths`. Their build is that of `get_engine`.
-pub fn create_plan_details<'a>(
+/// Returns a detail for each failure file of `paths`. Their build is that of `queue`.
+pub fn create_plan_details(
     paths: &[PathBuf],
-    get_engine: impl Fn() -> Result<&'a Engine, ExecutorError> + Sync,
+    queue: Result<&TaskQueue, ExecutorError>,
     limits: ExecutionLimits,
 ) -> CliResult<Vec<PlanDetail>> {
-    let start = Instant::now();
-    let create_detail = |index, failure: Failure| {
-        let shrunk = match &failure.shrunk_failure {
-            Some(shrunk) if index < MAX_DIAGRAM_COUNT => shrunk,
-            _ => return PlanDetail::from_failure(&failure, DiagramError::Limit(MAX_DIAGRAM_COUNT)),
+    let deadline = Instant::now() + TRACING_TIMEOUT;
+    let queue = queue.map(|queue| queue.with_deadline(Some(deadline)));
+    let draw_detail = |path: &PathBuf| {
+        let failure = load_failure(path)?;
+        let Some(shrunk) = &failure.shrunk_failure else {
+            return Ok(PlanDetail::from_failure(&failure, DiagramError::NotShrunk));
         };
-        if start.elapsed() > TRACING_TIMEOUT {
-            return PlanDetail::from_failure(&failure, DiagramError::Timeout(TRACING_TIMEOUT));
-        }
         let mut explainer = StepExplainer::default();
-        let diagram = (get_engine().map_err(Into::into))
-            .and_then(|engine| draw_failure(engine, shrunk, limits, &mut explainer))
-            .map_err(|error| DiagramError::Execution {
-                message: error.to_string(),
+        let diagram = (queue.clone().map_err(Into::into))
+            .and_then(|queue| draw_failure(&queue, shrunk, limits, &mut explainer))
+            .map_err(|error| match Instant::now() >= deadline {
+                true => DiagramError::Timeout(TRACING_TIMEOUT),
+                false => DiagramError::Execution {
+                    message: error.to_string(),
+                },
             });
-        PlanDetail::new(shrunk, explainer, diagram)
+        Ok(PlanDetail::new(shrunk, explainer, diagram))
     };
-    // Unlike `par_iter`, the bridge starts the plans in order, so a timeout spares the first ones.
-    let details = (paths.iter().enumerate().par_bridge())
-        .map(|(index, path)| Ok((index, create_detail(index, load_failure(path)?))))
-        .collect::<CliResult<BTreeMap<_, _>>>()?;
-    Ok(details.into_values().collect())
+    let (drawn_paths, other_paths) = paths.split_at(paths.len().min(MAX_DIAGRAM_COUNT));
+    let draw_details = || map_concurrently(drawn_paths, draw_detail);
+    let details = match &queue {
+        Ok(queue) => run_with_progress("Drawing diagrams", queue, draw_details),
+        Err(_) => draw_details(),
+    };
+    let create_detail = |path: &PathBuf| {
+        let error = DiagramError::Limit(MAX_DIAGRAM_COUNT);
+        Ok(PlanDetail::from_failure(&load_failure(path)?, error))
+    };
+    (details
+        .into_iter()
+        .chain(other_paths.iter().map(create_detail)))
+    .collect()
 }

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Violation;
-use syncsim_executor::ExecutorError;
 use syncsim_gate::Conclusion;
 use syncsim_problems::{
     FailureSet, FoundProblem, Investigator, Origin, create_problem_id, create_title, find_problems,
@@ -17,13 +16,14 @@ use syncsim_report::problem::{FailureStatus, KnownFailures, Problem};
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::{Failure, FailureGroupKey};
+use syncsim_task::TaskQueue;
 
 use super::file::AtomicFile;
 use super::paths::{get_relative_failure_path, get_relative_masked_path};
-use crate::engine::Engine;
 use crate::error::CliResult;
 use crate::gate::GateResult;
 use crate::input::{load_failure, visit_failure_files};
+use crate::task::run_with_progress;
 use crate::terminal::quote_path;
 
 /// A sample costs about five executions of a shrunk plan.
@@ -60,14 +60,13 @@ impl ProblemAnalysis {
 }
 
 pub struct ProblemAnalyzer<'a> {
-    pub get_engine: &'a dyn Fn() -> Result<&'a Engine, ExecutorError>,
+    /// `None` if the build does not run.
+    pub queue: Option<&'a TaskQueue>,
     pub limits: ExecutionLimits,
     pub seed_count: u64,
     /// The output directory.
     pub directory: &'a Path,
     pub groups: &'a [FailureGroup],
-    /// The end of `--timeout`.
-    pub deadline: Option<Instant>,
 }
 
 impl ProblemAnalyzer<'_> {
@@ -111,18 +110,17 @@ impl ProblemAnalyzer<'_> {
         &self,
         sets: &BTreeMap<FailureStatus, FailureSet>,
     ) -> CliResult<ProblemAnalysis> {
-        let has_failures = sets.values().any(|failures| !failures.is_empty());
-        let engine = has_failures.then(|| (self.get_engine)().ok()).flatten();
-        let mut investigator = engine.map(|engine| Investigator::new(engine, self.limits));
+        let deadline = Some(Instant::now() + EVIDENCE_TIMEOUT);
+        let mut investigator =
+            (self.queue).map(|queue| Investigator::new(queue.with_deadline(deadline), self.limits));
         let sample_count =
             (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
-        let deadline = (self.deadline.into_iter())
-            .chain([Instant::now() + EVIDENCE_TIMEOUT])
-            .min();
         let mut found = Vec::new();
         for (&status, failures) in sets {
-            if let Some(investigator) = &mut investigator {
-                investigator.gather_evidence(failures, sample_count as usize, deadline);
+            if let Some((investigator, queue)) = investigator.as_mut().zip(self.queue) {
+                run_with_progress("Grouping the failures into problems", queue, || {
+                    investigator.gather_evidence(failures, sample_count as usize)
+                });
             }
             let problems = find_problems(failures, investigator.as_ref()).into_iter();
             found.extend(

@@ -13,6 +13,7 @@ use syncsim_report::junit::write_junit_report;
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
+use syncsim_task::TaskQueue;
 
 use super::deletion::delete_masked_failures;
 use super::directory::OutputDirectory;
@@ -25,7 +26,7 @@ use super::problems::ProblemAnalyzer;
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::CampaignInput;
 use crate::error::{CliError, CliResult};
-use crate::gate::Gate;
+use crate::gate::GateRun;
 use crate::input::visit_failure_files;
 
 /// What the analysis keeps of a stream of failures.
@@ -53,14 +54,17 @@ impl FailureCollector {
 pub struct ResultWriter<'a> {
     pub input: &'a CampaignInput,
     pub directory: &'a OutputDirectory,
-    pub gate: Option<&'a Gate>,
-    /// The end of `--timeout`.
-    pub deadline: Option<Instant>,
+    /// Executes the campaign's build for the analysis.
+    pub queue: &'a TaskQueue,
 }
 
 impl ResultWriter<'_> {
     /// Analyzes a complete campaign again, without its farm.
-    pub fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
+    pub fn rewrite_results(
+        &self,
+        results: SavedResults<'_>,
+        gate: Option<GateRun>,
+    ) -> CliResult<Summary> {
         let mut collector = FailureCollector::default();
         let paths = results.list_failure_paths();
         visit_failure_files(&paths, |failure| collector.add_failure(&failure))?;
@@ -69,6 +73,7 @@ impl ResultWriter<'_> {
         self.write_results(
             results.summary,
             collector,
+            gate,
             BufReader::new(verdicts),
             Vec::new(),
         )
@@ -79,39 +84,34 @@ impl ResultWriter<'_> {
         &self,
         mut summary: Summary,
         collector: FailureCollector,
+        gate: Option<GateRun>,
         verdicts: impl BufRead,
         mut files: Vec<AtomicFile>,
     ) -> CliResult<Summary> {
         let Self {
-            input, directory, ..
+            input,
+            directory,
+            queue,
         } = *self;
         let start = Instant::now();
-        let judge_failures = |gate: &Gate| {
-            let progress_path = directory.path.join(GATE_PROGRESS_FILE_NAME);
-            let failures =
-                (collector.seeds.iter()).map(|&seed| (seed, directory.get_failure_path(seed)));
-            gate.judge_failures(
-                input,
-                &Vec::from_iter(failures),
-                &progress_path,
-                self.deadline,
-            )
+        let judge_failures = |gate: GateRun| {
+            let paths = (collector.seeds.iter()).map(|&seed| directory.get_failure_path(seed));
+            gate.judge_failures(&Vec::from_iter(paths), summary.revision)
         };
-        let gate_result = (self.gate.filter(|_| summary.complete))
+        let gate_result = (gate.filter(|_| summary.complete))
             .map(judge_failures)
             .transpose()?;
         if gate_result.is_some() {
             summary.total_seconds += start.elapsed().as_secs_f64();
         }
-        let (groups, group_details) = GroupAnalyzer::new(input, directory)
+        let (groups, group_details) = GroupAnalyzer::new(input, directory, queue)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
         let analyzer = ProblemAnalyzer {
-            get_engine: &|| input.get_engine(),
+            queue: Some(queue),
             limits: input.spec.limits,
             seed_count: input.spec.seeds.count,
             directory: &directory.path,
             groups: &groups,
-            deadline: self.deadline,
         };
         let analysis = match gate_result {
             Some(result) => analyzer.analyze_judged_failures(result)?,
@@ -128,7 +128,7 @@ impl ResultWriter<'_> {
         let problem_files = analysis.problems.iter().map(|it| &it.failure_file);
         let paths = Vec::from_iter(problem_files.map(|file| directory.path.join(file)));
         let details = ReportDetails {
-            problems: create_plan_details(&paths, || input.get_engine(), input.spec.limits)?,
+            problems: create_plan_details(&paths, Ok(queue), input.spec.limits)?,
             groups: group_details,
             verdicts: verdict_index,
             replay_options: format_replay_options(&input.spec),

@@ -13,13 +13,13 @@ use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::explanation::StepExplainer;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_task::TaskQueue;
 
 pub use self::filter::TraceFilter;
 pub use self::shrink_progress::ShrinkProgress;
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};
 pub use self::text::{format_divergence, format_finding, format_replay, format_replay_line};
 pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};
-use crate::engine::Engine;
 use crate::error::{CliError, CliResult};
 
 /// A longer plan is not printed; `trace` shows it.
@@ -27,18 +27,16 @@ pub const MAX_EXPLAINED_STEP_COUNT: usize = 200;
 
 /// Traces a shrunk plan into a diagram and into `explainer`.
 pub fn draw_failure(
-    engine: &Engine,
+    queue: &TaskQueue,
     shrunk: &ShrunkFailure,
     limits: ExecutionLimits,
     explainer: &mut StepExplainer,
 ) -> CliResult<Diagram> {
     let mut timeline = Timeline::new(&shrunk.plan, &shrunk.violation);
-    let attempt = engine.use_executor(|executor| {
-        executor.trace(PlanSource::Plan(&shrunk.plan), limits, &mut |record| {
-            timeline.add_record(&record);
-            explainer.add_record(&record);
-            ControlFlow::Continue(())
-        })
+    let attempt = queue.trace_plan(PlanSource::Plan(&shrunk.plan), limits, &mut |record| {
+        timeline.add_record(&record);
+        explainer.add_record(&record);
+        ControlFlow::Continue(())
     })?;
     match attempt {
         Some(Attempt::Completed(report)) if report.result.trace_hash == shrunk.trace_hash => {

@@ -36,7 +36,6 @@ pub struct QueueStatus {
     pub job_count: u64,
     /// The farm's job slots that had no lease at the latest reply, less the tasks added since.
     pub idle_job_count: u64,
-    pub pending_task_count: usize,
 }
 
 struct Task {
@@ -54,7 +53,7 @@ struct State {
     next_index: TaskIndex,
     /// That of the latest reply.
     generation: Option<u64>,
-    status: QueueStatus,
+    status: Option<QueueStatus>,
     error: Option<QueueError>,
 }
 
@@ -118,7 +117,9 @@ impl QueueClient {
             };
             state.tasks.insert(index, task);
             state.unsent_tasks.insert(index);
-            state.status.idle_job_count = state.status.idle_job_count.saturating_sub(1);
+            if let Some(status) = &mut state.status {
+                status.idle_job_count = status.idle_job_count.saturating_sub(1);
+            }
             self.has_changes.notify_one();
         }
         PendingOutput {
@@ -128,12 +129,9 @@ impl QueueClient {
         }
     }
 
-    pub fn get_status(&self) -> QueueStatus {
-        let state = self.lock_state();
-        QueueStatus {
-            pending_task_count: state.tasks.len(),
-            ..state.status.clone()
-        }
+    /// Returns `None` until the leader has answered.
+    pub fn get_status(&self) -> Option<QueueStatus> {
+        self.lock_state().status.clone()
     }
 
     /// Ends every pending and later task with `error`, unless an earlier error has.
@@ -178,9 +176,11 @@ impl QueueClient {
                 Err(error) => return error,
             };
             let mut state = self.lock_state();
-            state.status.scheduling = response.scheduling;
-            state.status.job_count = response.job_count;
-            state.status.idle_job_count = response.idle_job_count;
+            state.status = Some(QueueStatus {
+                scheduling: response.scheduling,
+                job_count: response.job_count,
+                idle_job_count: response.idle_job_count,
+            });
             for (index, output) in response.outputs {
                 released_tasks.push(index);
                 state.unsent_tasks.remove(&index);

@@ -49,6 +49,16 @@ pub struct FailureEntry {
     pub machines: EvidenceMachines,
 }
 
+impl FailureEntry {
+    pub fn is_failure(&self) -> bool {
+        matches!(self.verdict, Verdict::Fail(_))
+    }
+
+    pub fn is_shrunk(&self) -> bool {
+        matches!(self.shrink, ShrinkState::Ended(ShrinkResult::Shrunk { .. }))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShrinkState {

@@ -1,0 +1,108 @@
+//! Executes the gate's plans as tasks of two queues.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::ExecutionResult;
+use syncsim_executor::PlanSource;
+use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::protocol::RunnerError;
+use syncsim_shrink::Recording;
+use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
+
+pub struct QueueExecutor {
+    contract: Contract,
+    current: CandidateRunner,
+    baseline: Option<CandidateRunner>,
+}
+
+impl QueueExecutor {
+    pub fn new(
+        contract: Contract,
+        limits: ExecutionLimits,
+        current: TaskQueue,
+        baseline: Option<TaskQueue>,
+    ) -> Self {
+        Self {
+            contract,
+            current: CandidateRunner::new(current, limits),
+            baseline: baseline.map(|queue| CandidateRunner::new(queue, limits)),
+        }
+    }
+
+    /// Returns an executor on the same queues, for another thread.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(
+            self.contract.clone(),
+            self.current.limits,
+            self.current.queue.clone(),
+            self.baseline.as_ref().map(|runner| runner.queue.clone()),
+        )
+    }
+
+    pub fn count_jobs(&self) -> JobCounts {
+        self.current.queue.count_jobs()
+    }
+
+    pub fn resolve_plan(&self, source: PlanSource<'_>) -> Result<Plan, GateError> {
+        Ok(self.current.queue.resolve_plan(source)?)
+    }
+
+    fn get_runner(&mut self, role: BuildRole) -> &mut CandidateRunner {
+        match role {
+            BuildRole::Current => &mut self.current,
+            BuildRole::Baseline => {
+                (self.baseline.as_mut()).expect("the gate has checked `has_baseline`")
+            }
+        }
+    }
+}
+
+impl PlanExecutor for QueueExecutor {
+    fn get_contract(&self) -> Contract {
+        self.contract.clone()
+    }
+
+    fn has_baseline(&self) -> bool {
+        self.baseline.is_some()
+    }
+
+    fn execute_plan(
+        &mut self,
+        role: BuildRole,
+        plan: &Plan,
+        mut recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        let runner = self.get_runner(role);
+        let limits = runner.limits;
+        let mut first_attempt = runner.make_attempt(plan, limits, recording.as_deref_mut())?;
+        if first_attempt.is_none() {
+            return Ok(None);
+        }
+        retry_failed_attempts(limits, |limits| match first_attempt.take() {
+            Some(attempt) => Ok(attempt),
+            None => (runner.make_attempt(plan, limits, recording.as_deref_mut())?)
+                .ok_or_else(|| RunnerError::Host("a runner has refused the plan".to_owned())),
+        })
+    }
+
+    fn count_idle_jobs(&self) -> usize {
+        self.count_jobs().idle_count
+    }
+
+    fn prefetch_plans(&mut self, role: BuildRole, plans: &[Plan]) {
+        self.get_runner(role).prefetch_plans(plans);
+    }
+
+    fn cancel_prefetched_plans(&mut self, role: BuildRole) {
+        self.get_runner(role).cancel_plans();
+    }
+
+    fn count_predictions(&mut self, next_plan: &Plan) -> usize {
+        self.current.count_predictions(next_plan)
+    }
+
+    fn replace_predictions(&mut self, next_plan: &Plan, predictions: &[Plan]) {
+        self.current.replace_predictions(next_plan, predictions);
+    }
+}

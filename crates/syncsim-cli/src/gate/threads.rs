@@ -1,0 +1,186 @@
+//! Judges failing seeds on background threads, as they arrive. A thread executes nothing: it waits for tasks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use syncsim_executor::PlanSource;
+use syncsim_farm::id::Digest;
+use syncsim_gate::{
+    Conclusion, FailingSeed, GateError, KnownFailure, SavedPlanStatus, check_saved_failure,
+    judge_seed,
+};
+use syncsim_runner::failure::Failure;
+
+use super::executor::QueueExecutor;
+use super::known_failures::SavedFailure;
+use super::progress_file::ProgressFile;
+use crate::error::CliResult;
+use crate::task::map_concurrently;
+
+/// A judgement has one task at a time, mostly. With two for each job slot, no slot waits for a round trip.
+const THREAD_COUNT_PER_JOB: usize = 2;
+const MAX_THREAD_COUNT: usize = 2_048;
+/// How many committed files are checked at once.
+const FILE_BATCH_COUNT: usize = 256;
+/// How often the number of job slots is read again.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub type FileCheck = Result<(SavedPlanStatus, Option<KnownFailure>), GateError>;
+
+pub struct SeedJob {
+    /// The digest of everything that the conclusion depends on.
+    pub key: Digest,
+    pub failure: Failure,
+    pub is_thorough: bool,
+}
+
+/// What the threads have found, for the command's thread.
+pub enum GateEvent {
+    /// One for each committed file. After an error among them, no seed is judged.
+    FilesChecked(Vec<FileCheck>),
+    SeedJudged(Digest, Result<Conclusion, GateError>),
+}
+
+enum Message {
+    AddSeed(Box<SeedJob>),
+    EndSeed(Digest, Result<Conclusion, GateError>),
+    Stop,
+}
+
+/// After it is dropped, no further seed starts.
+pub struct GateThreads {
+    sender: mpsc::Sender<Message>,
+    pub events: mpsc::Receiver<GateEvent>,
+    submitted_keys: BTreeSet<Digest>,
+}
+
+impl GateThreads {
+    /// Also returns the conclusions that `progress_path` has, by key. The threads add theirs to that file.
+    pub fn start(
+        executor: QueueExecutor,
+        saved_failures: Arc<[SavedFailure]>,
+        progress_path: &Path,
+    ) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
+        let (progress_file, saved_conclusions) = ProgressFile::open(progress_path)?;
+        let (sender, messages) = mpsc::channel();
+        let (event_sender, events) = mpsc::channel();
+        let coordinator = Coordinator {
+            executor,
+            sender: sender.clone(),
+            messages,
+            event_sender,
+            progress_file,
+        };
+        std::thread::spawn(move || coordinator.run_judgements(&saved_failures));
+        let threads = Self {
+            sender,
+            events,
+            submitted_keys: saved_conclusions.keys().copied().collect(),
+        };
+        Ok((threads, saved_conclusions))
+    }
+
+    /// Ignores a key that was submitted or saved before.
+    pub fn submit_seed(&mut self, job: SeedJob) {
+        if self.submitted_keys.insert(job.key) {
+            _ = self.sender.send(Message::AddSeed(Box::new(job)));
+        }
+    }
+
+    /// Lets a seed whose judgement has failed be submitted again.
+    pub fn forget_seed(&mut self, key: &Digest) {
+        self.submitted_keys.remove(key);
+    }
+}
+
+impl Drop for GateThreads {
+    fn drop(&mut self) {
+        _ = self.sender.send(Message::Stop);
+    }
+}
+
+struct Coordinator {
+    executor: QueueExecutor,
+    sender: mpsc::Sender<Message>,
+    messages: mpsc::Receiver<Message>,
+    event_sender: mpsc::Sender<GateEvent>,
+    progress_file: ProgressFile,
+}
+
+impl Coordinator {
+    fn run_judgements(mut self, saved_failures: &[SavedFailure]) {
+        let Some(known_failures) = self.check_files(saved_failures) else {
+            return;
+        };
+        let mut waiting_jobs = VecDeque::new();
+        let mut thread_count = 0;
+        loop {
+            match self.messages.recv_timeout(POLL_INTERVAL) {
+                Ok(Message::AddSeed(job)) => waiting_jobs.push_back(job),
+                Ok(Message::EndSeed(key, result)) => {
+                    thread_count -= 1;
+                    if let Ok(conclusion) = &result {
+                        self.progress_file.save_conclusion(key, conclusion);
+                    }
+                    _ = self.event_sender.send(GateEvent::SeedJudged(key, result));
+                }
+                Ok(Message::Stop) => return,
+                Err(_) => {}
+            }
+            let job_count = self.executor.count_jobs().total_count;
+            while thread_count < (job_count * THREAD_COUNT_PER_JOB).clamp(1, MAX_THREAD_COUNT)
+                && let Some(job) = waiting_jobs.pop_front()
+            {
+                self.start_judgement(job, known_failures.clone());
+                thread_count += 1;
+            }
+        }
+    }
+
+    fn check_files(&self, saved_failures: &[SavedFailure]) -> Option<Arc<[KnownFailure]>> {
+        let executor = &self.executor;
+        let check_file = |saved: &SavedFailure| {
+            let executor = &mut executor.create_sibling();
+            check_saved_failure(executor, &saved.failure, &saved.problem_members)
+        };
+        let batches = saved_failures.chunks(FILE_BATCH_COUNT);
+        let checks = Vec::from_iter(batches.flat_map(|batch| map_concurrently(batch, check_file)));
+        let known_failures = (checks.iter())
+            .filter_map(|check| check.clone().map(|(_, known)| known).transpose())
+            .collect::<Result<_, _>>();
+        _ = self.event_sender.send(GateEvent::FilesChecked(checks));
+        known_failures.ok()
+    }
+
+    fn start_judgement(&self, job: Box<SeedJob>, known_failures: Arc<[KnownFailure]>) {
+        let mut executor = self.executor.create_sibling();
+        let (sender, key) = (self.sender.clone(), job.key);
+        let judge_job = move || {
+            let failure = &job.failure;
+            let source = PlanSource::Seed(&failure.scenario, failure.seed);
+            let seed = FailingSeed {
+                plan: &executor.resolve_plan(source)?,
+                violation: &failure.violation,
+                shrunk_failure: failure.shrunk_failure.as_ref(),
+                is_thorough: job.is_thorough,
+            };
+            judge_seed(&mut executor, &seed, &known_failures)
+        };
+        let thread = std::thread::Builder::new().spawn(move || {
+            let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(judge_job));
+            let result =
+                result.unwrap_or_else(|_| Err(create_host_error("the judgement panicked")));
+            _ = sender.send(Message::EndSeed(key, result));
+        });
+        if let Err(error) = thread {
+            let error = create_host_error(&format!("cannot start a thread: {error}"));
+            _ = self.sender.send(Message::EndSeed(key, Err(error)));
+        }
+    }
+}
+
+fn create_host_error(message: &str) -> GateError {
+    syncsim_executor::ExecutorError::Host(message.to_owned()).into()
+}

@@ -1,0 +1,115 @@
+//! Starts what executes plans beside a campaign: the gate, the line coverage and the analysis of failures.
+
+use std::time::{Duration, Instant};
+
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::CampaignStatus;
+use syncsim_problems::CoverageSampler;
+use syncsim_report::summary::Summary;
+
+use super::directory::OutputDirectory;
+use super::export::export_campaign;
+use super::integrity::SavedResults;
+use super::paths::GATE_PROGRESS_FILE_NAME;
+use super::results::ResultWriter;
+use crate::campaign::CampaignInput;
+use crate::error::CliResult;
+use crate::gate::{FailureFeed, Gate, GateRun};
+use crate::task::{DispatchOptions, OwnedQueue};
+
+/// For this long after `--timeout`, shrunk plans are still executed for the problems and their diagrams.
+const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+pub struct Analysis<'a> {
+    pub input: &'a CampaignInput,
+    pub directory: &'a OutputDirectory,
+    pub gate: Option<&'a Gate>,
+    /// A shared farm. Without one, plans run on `job_count` cores of this machine.
+    pub farm: Option<&'a FarmClient>,
+    pub job_count: Option<u32>,
+    /// The end of `--timeout`.
+    pub deadline: Option<Instant>,
+}
+
+/// What has started before the export.
+#[derive(Default)]
+pub struct BackgroundTasks {
+    coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
+    gate: Option<(GateRun, FailureFeed)>,
+}
+
+impl Analysis<'_> {
+    pub fn start_tasks(&self) -> BackgroundTasks {
+        let options = DispatchOptions::from_farm(self.farm, Some(1));
+        BackgroundTasks {
+            coverage_sampler: self.input.start_coverage_sampler(options, self.deadline),
+            gate: None,
+        }
+    }
+
+    /// Starts the gate at the first failure, and gives it the failures that are shrunk. Returns its count of conclusions.
+    pub async fn feed_gate(
+        &self,
+        tasks: &mut BackgroundTasks,
+        client: &FarmClient,
+        status: &CampaignStatus,
+    ) -> CliResult<Option<u64>> {
+        if tasks.gate.is_none() && status.overview.counts.fail_count > 0 {
+            let run = self.start_gate(DispatchOptions::from_farm(self.farm, self.job_count))?;
+            tasks.gate = run.map(|run| (run, FailureFeed::new()));
+        }
+        let Some((run, feed)) = &mut tasks.gate else {
+            return Ok(None);
+        };
+        if let (None, Some(scheduling)) = (self.farm, &status.scheduling) {
+            run.dispatcher.reserve_local_jobs(scheduling.lease_count);
+        }
+        (feed.submit_new_failures(client, status, self.input, run)).await?;
+        Ok(Some(run.count_conclusions() as u64))
+    }
+
+    pub async fn export_campaign(
+        &self,
+        client: &FarmClient,
+        campaign: CampaignId,
+        tasks: BackgroundTasks,
+    ) -> CliResult<Summary> {
+        let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
+        let start_sampler = || (self.input).start_coverage_sampler(options.clone(), self.deadline);
+        let sampler = tasks.coverage_sampler.or_else(start_sampler);
+        let gate = match tasks.gate {
+            Some((run, _)) => Some(run),
+            None => self.start_gate(options.clone())?,
+        };
+        let queue = self.create_queue(options);
+        export_campaign(client, campaign, &self.create_writer(&queue), gate, sampler).await
+    }
+
+    /// Analyzes a complete campaign again, from its output directory.
+    pub async fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
+        let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
+        let gate = self.start_gate(options.clone())?;
+        let queue = self.create_queue(options);
+        self.create_writer(&queue).rewrite_results(results, gate)
+    }
+
+    fn start_gate(&self, options: DispatchOptions) -> CliResult<Option<GateRun>> {
+        let path = self.directory.path.join(GATE_PROGRESS_FILE_NAME);
+        let start_run = |gate: &Gate| gate.start_run(self.input, &path, options, self.deadline);
+        self.gate.map(start_run).transpose()
+    }
+
+    fn create_queue(&self, options: DispatchOptions) -> OwnedQueue {
+        let deadline = self.deadline.map(|time| time + ANALYSIS_GRACE_PERIOD);
+        self.input.create_queue(options, deadline)
+    }
+
+    fn create_writer<'a>(&'a self, queue: &'a OwnedQueue) -> ResultWriter<'a> {
+        ResultWriter {
+            input: self.input,
+            directory: self.directory,
+            queue,
+        }
+    }
+}

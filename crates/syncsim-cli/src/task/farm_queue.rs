@@ -1,0 +1,179 @@
+//! Runs the tasks of one build on a farm's workers.
+
+use std::sync::{Arc, Mutex, Once};
+use std::time::{Duration, Instant};
+
+use syncsim_executor::{Build, ExecutorError};
+use syncsim_farm::client::{FarmClient, QueueClient, QueueError};
+use syncsim_farm::id::generate_random_u64;
+use syncsim_farm::message::{BuildKey, Environment, Payload};
+use syncsim_report::text::escape_control_characters;
+use syncsim_runner::ContainmentLevel;
+use syncsim_task::{
+    JobCounts, OutputReceiver, PlanTask, QueueBackend, TaskResult, create_deadline_error,
+};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+
+use crate::terminal::print_warning;
+
+/// A new leader has heard from every worker within this time.
+const MISSING_WORKERS_TIMEOUT: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) struct FarmQueue {
+    client: FarmClient,
+    runtime: Handle,
+    build: Build,
+    queue: Arc<QueueClient>,
+    fallback: Option<Arc<dyn QueueBackend>>,
+    /// It has one task from the queue's first use on.
+    exchanges: Mutex<JoinSet<()>>,
+    start: Once,
+    missing_workers_since: Mutex<Option<Instant>>,
+    warning: Once,
+}
+
+/// Blocks on any thread, including one that drives a runtime.
+fn block_on<T>(runtime: &Handle, future: impl Future<Output = T>) -> T {
+    tokio::task::block_in_place(|| runtime.block_on(future))
+}
+
+impl FarmQueue {
+    pub fn new(
+        client: FarmClient,
+        runtime: Handle,
+        build: Build,
+        containment_level: ContainmentLevel,
+        fallback: Option<Arc<dyn QueueBackend>>,
+    ) -> Arc<Self> {
+        let key = BuildKey {
+            digest: build.get_digest(),
+            environment: Environment {
+                platform: build.get_platform().into(),
+                containment_level,
+            },
+        };
+        Arc::new(Self {
+            queue: QueueClient::new(client.clone(), key, generate_random_u64()),
+            client,
+            runtime,
+            build,
+            fallback,
+            exchanges: Mutex::default(),
+            start: Once::new(),
+            missing_workers_since: Mutex::default(),
+            warning: Once::new(),
+        })
+    }
+
+    pub fn close_queue(&self) {
+        self.start.call_once(|| {});
+        (self.queue).abort_tasks(QueueError::Aborted("the command has ended".to_owned()));
+        let exchanges = std::mem::take(&mut *self.exchanges.lock().expect("no holder panics"));
+        if !exchanges.is_empty() {
+            drop(exchanges);
+            let close =
+                async { tokio::time::timeout(CLOSE_TIMEOUT, self.queue.close_queue()).await };
+            // Otherwise the leader removes the queue once it has been silent.
+            _ = block_on(&self.runtime, close);
+        }
+    }
+
+    fn start_exchanges(&self) {
+        let (client, queue, build) = (self.client.clone(), self.queue.clone(), self.build.clone());
+        let run_exchanges = async move {
+            match client.upload_build(build.get_bytes()).await {
+                Ok(_) => queue.run_exchanges().await,
+                Err(error) => queue.abort_tasks(error.into()),
+            }
+        };
+        (self.exchanges.lock().expect("no holder panics")).spawn_on(run_exchanges, &self.runtime);
+    }
+
+    /// Returns why no worker can run the build, if that has lasted for a while.
+    fn find_missing_workers(&self) -> Option<String> {
+        let status = self.queue.get_status()?;
+        let scheduling = status.scheduling;
+        let has_holder = scheduling.ready_worker_count + scheduling.preparing_worker_count > 0;
+        let reason = match status.job_count {
+            0 => Some("the farm has no worker".to_owned()),
+            _ => (scheduling.rejection_reason.filter(|_| !has_holder))
+                .map(|reason| format!("no worker can run the build: {reason}")),
+        };
+        let mut since = self.missing_workers_since.lock().expect("no holder panics");
+        *since = reason.as_ref().map(|_| since.unwrap_or_else(Instant::now));
+        reason.filter(|_| since.is_some_and(|time| time.elapsed() >= MISSING_WORKERS_TIMEOUT))
+    }
+
+    /// Returns the backend that replaces the farm now, if any.
+    fn find_fallback(&self) -> Option<&Arc<dyn QueueBackend>> {
+        let reason = self.find_missing_workers()?;
+        let consequence = match self.fallback {
+            Some(_) => "meanwhile, plans run on this machine",
+            None => "waiting for one",
+        };
+        self.warning.call_once(|| {
+            let reason = escape_control_characters(&reason);
+            print_warning(format_args!("{reason}; {consequence}"));
+        });
+        self.fallback.as_ref()
+    }
+
+    fn start_on_farm(self: &Arc<Self>, task: Arc<PlanTask>) -> OutputReceiver {
+        let output = match Payload::encode(&task) {
+            Ok(input) => self.queue.add_task(input),
+            Err(error) => {
+                return Box::new(move |_| Err(ExecutorError::InvalidInput(error.to_string())));
+            }
+        };
+        let queue = self.clone();
+        Box::new(move |deadline| {
+            let mut output = Box::pin(output.wait_for_output());
+            loop {
+                let next_poll = Instant::now() + POLL_INTERVAL;
+                let end = deadline.map_or(next_poll, |deadline| deadline.min(next_poll));
+                let wait = async { tokio::time::timeout_at(end.into(), &mut output).await };
+                if let Ok(result) = block_on(&queue.runtime, wait) {
+                    return decode_output(result);
+                } else if Some(end) == deadline {
+                    return Err(create_deadline_error());
+                } else if let Some(fallback) = queue.find_fallback() {
+                    drop(output);
+                    return fallback.start_task(task)(deadline);
+                }
+            }
+        })
+    }
+}
+
+fn decode_output(result: Result<Payload, QueueError>) -> TaskResult {
+    let output = result.map_err(|error| ExecutorError::Host(error.to_string()))?;
+    (output.decode()).map_err(|error| ExecutorError::Host(error.to_string()))?
+}
+
+/// The receivers of its tasks keep the queue.
+pub(super) struct FarmBackend(pub Arc<FarmQueue>);
+
+impl QueueBackend for FarmBackend {
+    fn start_task(&self, task: Arc<PlanTask>) -> OutputReceiver {
+        let queue = &self.0;
+        queue.start.call_once(|| queue.start_exchanges());
+        match queue.find_fallback() {
+            Some(fallback) => fallback.start_task(task),
+            None => queue.start_on_farm(task),
+        }
+    }
+
+    fn count_jobs(&self) -> JobCounts {
+        if let Some(fallback) = self.0.find_fallback() {
+            return fallback.count_jobs();
+        }
+        let status = self.0.queue.get_status().unwrap_or_default();
+        JobCounts {
+            total_count: status.job_count as usize,
+            idle_count: status.idle_job_count as usize,
+        }
+    }
+}
