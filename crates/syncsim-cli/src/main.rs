@@ -12,6 +12,7 @@ mod input;
 mod local_farm;
 mod output;
 mod replay;
+mod runtime;
 mod task;
 mod terminal;
 

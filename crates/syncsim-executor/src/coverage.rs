@@ -13,7 +13,7 @@ use syncsim_runner::{Attempt, ContainmentLevel, EngineDescription, ExecutionLimi
 
 use crate::build::FileContent;
 use crate::executor::create_settings;
-use crate::symbols::{Origin, Tables};
+use crate::symbols::{Origin, Tables, find_unqualified_name};
 use crate::{Build, Executor, ExecutorError, PlanSource};
 
 /// Vendored crates, and those of the SDK that an engine calls. Like other dependencies, they count by function.
@@ -171,20 +171,6 @@ fn list_coverage_files(build: &Build) -> impl Iterator<Item = (usize, &FileConte
         None => vec![(0, COVERAGE_FILE_NAME.to_owned())],
     };
     (paths.into_iter()).filter_map(|(index, path)| Some((index, build.find_file(&path)?)))
-}
-
-/// Returns `name` without its path and type arguments, which an inlined copy of a function lacks or varies.
-fn find_unqualified_name(name: &str) -> Option<String> {
-    let mut depth = 0_i32;
-    let is_outside_brackets = |character: &char| {
-        depth += i32::from(*character == '<');
-        let is_outside = depth == 0;
-        depth -= i32::from(*character == '>' && depth > 0);
-        is_outside
-    };
-    let path: String = name.chars().filter(is_outside_brackets).collect();
-    let mut segments = path.rsplit("::");
-    (segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))).map(str::to_owned)
 }
 
 impl Executor {

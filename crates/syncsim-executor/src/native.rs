@@ -152,4 +152,8 @@ impl TaskRunner for NativeRunner {
     fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
         self.symbolizer.resolve_backtrace(termination)
     }
+
+    fn find_function(&mut self, location: &str) -> Result<Option<String>, ExecutorError> {
+        self.symbolizer.find_function(location)
+    }
 }

@@ -23,7 +23,8 @@ const MIN_PREFETCH_CPU_MICROS: u64 = 10_000;
 /// The inner error means that the original or the shrunk plan gave no result, or that every
 /// attempt of a candidate was killed.
 pub(crate) type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
-pub(crate) type Interruption = Result<FailedAttempt, ExecutorError>;
+/// Why a shrink ends without an outcome: a failed attempt, or an error.
+pub type Interruption = Result<FailedAttempt, ExecutorError>;
 
 /// The caller's side of a running shrink.
 pub trait ShrinkControl {
@@ -108,7 +109,7 @@ impl Executor {
     }
 }
 
-pub(crate) fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
+pub fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
     result.map(Ok).or_else(|interruption| interruption.map(Err))
 }
 
@@ -222,7 +223,7 @@ impl CandidateExecutor for Candidates<'_> {
 
 /// Returns `None` only for a plan that would be a harness error as a seed. Rejecting one after a
 /// single timeout or a kill would make the shrunk plan depend on the host.
-fn retry_candidate(
+pub fn retry_candidate(
     limits: ExecutionLimits,
     make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, ExecutorError>,
 ) -> Result<Option<ExecutionResult>, Interruption> {

@@ -3,13 +3,14 @@
 //! The frames become part of a result, so they may depend only on the build and the plan.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
-use syncsim_runner::composition::get_part_runner_path;
+use syncsim_runner::composition::{Composition, get_part_runner_path};
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_runner::remote::split_remote_address;
-use syncsim_runner::source_path::SourceFrame;
+use syncsim_runner::source_path::{SourceFrame, shorten_locations};
 use syncsim_runner::termination::{Termination, TerminationCause};
 
 use crate::build::FileContent;
@@ -44,6 +45,7 @@ pub struct Symbolizer {
     build: Build,
     /// By the part whose runner they describe. `None` is the build's own.
     tables: BTreeMap<Option<usize>, Tables>,
+    functions_by_location: BTreeMap<String, Option<String>>,
 }
 
 pub struct Tables {
@@ -67,6 +69,7 @@ impl Symbolizer {
         Self {
             build: build.clone(),
             tables: BTreeMap::new(),
+            functions_by_location: BTreeMap::new(),
         }
     }
 
@@ -74,7 +77,32 @@ impl Symbolizer {
     fn load_tables(&mut self, termination: &Termination) -> Result<&Tables, ExecutorError> {
         let remote_address =
             (termination.backtrace.first()).and_then(|&it| split_remote_address(it));
-        let part_index = remote_address.map(|(part_index, _)| part_index);
+        self.load_part_tables(remote_address.map(|(part_index, _)| part_index))
+    }
+
+    /// Returns the function that contains `location`, in the build's runner or else in that of its newest part.
+    pub fn find_function(&mut self, location: &str) -> Result<Option<String>, ExecutorError> {
+        if let Some(function) = self.functions_by_location.get(location) {
+            return Ok(function.clone());
+        }
+        let composition =
+            Composition::from_metadata(self.build.get_metadata()).and_then(Result::ok);
+        let versions = composition
+            .iter()
+            .flat_map(|composition| &composition.versions);
+        let mut function = self.load_part_tables(None)?.find_function(location);
+        for part_index in versions.flat_map(|version| version.list_parts()) {
+            if function.is_none() {
+                function = self
+                    .load_part_tables(Some(part_index))?
+                    .find_function(location);
+            }
+        }
+        (self.functions_by_location).insert(location.to_owned(), function.clone());
+        Ok(function)
+    }
+
+    fn load_part_tables(&mut self, part_index: Option<usize>) -> Result<&Tables, ExecutorError> {
         if !self.tables.contains_key(&part_index) {
             let part_runner =
                 part_index.and_then(|index| self.build.find_file(&get_part_runner_path(index)));
@@ -203,6 +231,22 @@ impl Tables {
         }
     }
 
+    /// A closure counts as part of the function around it, and the name has no path, which inlining would change.
+    fn find_function(&self, location: &str) -> Option<String> {
+        let location = shorten_locations(location);
+        let is_location = |other: &str| {
+            let other = shorten_locations(other);
+            Path::new(&other).ends_with(&location) || Path::new(&location).ends_with(&other)
+        };
+        let find_name = |address| {
+            let mut frames = (self.resolve_address(address).into_iter())
+                .skip_while(|(_, frame)| !frame.location.as_deref().is_some_and(is_location));
+            frames.find_map(|(_, frame)| find_unqualified_name(&frame.function))
+        };
+        let addresses = self.list_engine_statement_addresses().into_iter();
+        addresses.filter_map(find_name).min()
+    }
+
     pub fn list_function_addresses(&self) -> impl Iterator<Item = u64> {
         self.functions.iter().map(|(address, _)| *address)
     }
@@ -288,6 +332,20 @@ impl Tables {
     }
 }
 
+/// Returns `name` without its path and type arguments, which an inlined copy of a function lacks or varies.
+pub(crate) fn find_unqualified_name(name: &str) -> Option<String> {
+    let mut depth = 0_i32;
+    let is_outside_brackets = |character: &char| {
+        depth += i32::from(*character == '<');
+        let is_outside = depth == 0;
+        depth -= i32::from(*character == '>' && depth > 0);
+        is_outside
+    };
+    let path: String = name.chars().filter(is_outside_brackets).collect();
+    let mut segments = path.rsplit("::");
+    (segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))).map(str::to_owned)
+}
+
 fn append_statement_addresses(
     dwarf: &gimli::Dwarf<Reader>,
     header: gimli::UnitHeader<Reader>,
@@ -301,7 +359,7 @@ fn append_statement_addresses(
     let is_engine_directory = |value: &gimli::AttributeValue<Reader>| {
         let name = dwarf.attr_string(&unit, value.clone());
         name.is_ok_and(|name| {
-            let path = std::path::Path::new(&*directory).join(&*String::from_utf8_lossy(&name));
+            let path = Path::new(&*directory).join(&*String::from_utf8_lossy(&name));
             classify_frame("", Some(&format!("{}/", path.display()))) == Origin::Engine
         })
     };

@@ -62,8 +62,8 @@ pub trait PlanExecutor {
         0
     }
 
-    /// Prefetches `next_plan` and `predictions` on the current build, in place of all other plans.
-    fn replace_predictions(&mut self, _next_plan: &Plan, _predictions: &[Plan]) {}
+    /// Prefetches that plan and `predictions`, in place of all other plans.
+    fn replace_predictions(&mut self, _predictions: &[Plan]) {}
 }
 
 /// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. Returns `None` for a plan
@@ -103,7 +103,7 @@ pub(crate) enum Comparison {
 
 /// Ignores line numbers, which differ between builds.
 pub(crate) fn has_same_symptom(first: &Violation, second: &Violation) -> bool {
-    Symptom::identify(first) == Symptom::identify(second)
+    Symptom::from(first).matches_other_build(&second.into())
 }
 
 pub(crate) fn compare_result(result: Option<&ExecutionResult>, expected: &Violation) -> Comparison {

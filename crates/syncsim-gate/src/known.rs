@@ -38,10 +38,8 @@ impl KnownFailure {
         let own_symptom = Symptom::from(&self.failure.violation);
         let symptom = Symptom::from(violation);
         symptom == own_symptom
-            || (self.signatures.iter().map(FailureSignature::get_symptom)).any(|member| {
-                member != own_symptom
-                    && member.remove_line_numbers() == symptom.remove_line_numbers()
-            })
+            || (self.signatures.iter().map(FailureSignature::get_symptom))
+                .any(|member| member != own_symptom && member.matches_other_build(&symptom))
     }
 
     /// Returns true if each kind of step in `failure` occurs in some member, and it has all faults of one member.

@@ -16,8 +16,6 @@ struct Candidates<'a> {
     absent_on_baseline: Option<&'a Violation>,
     /// In events. Later candidates have no result, which ends the search.
     remaining_work: u64,
-    /// The candidate whose successors the shrinker is predicting.
-    next_plan: Option<Plan>,
 }
 
 impl CandidateExecutor for Candidates<'_> {
@@ -59,18 +57,14 @@ impl CandidateExecutor for Candidates<'_> {
     }
 
     fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
-        let count = match self.remaining_work {
+        match self.remaining_work {
             0 => 0,
             _ => self.executor.count_predictions(plan),
-        };
-        self.next_plan = (count > 0).then(|| plan.clone());
-        count
+        }
     }
 
     fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
-        if let Some(next_plan) = self.next_plan.take() {
-            self.executor.replace_predictions(&next_plan, &plans);
-        }
+        self.executor.replace_predictions(&plans);
     }
 }
 
@@ -84,7 +78,6 @@ pub(crate) fn shrink_failure(
             executor,
             absent_on_baseline: None,
             remaining_work: u64::MAX,
-            next_plan: None,
         },
         plan,
     )
@@ -103,7 +96,6 @@ pub(crate) fn shrink_difference(
         executor,
         absent_on_baseline: Some(violation),
         remaining_work: budget,
-        next_plan: None,
     };
     let failure = run_shrinker(candidates, plan)?;
     shrink_failure(executor, &failure.plan)

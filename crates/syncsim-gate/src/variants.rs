@@ -95,11 +95,38 @@ fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
         variant.steps.remove(index);
         variant
     });
+    let shortened = (1..=MAX_VARIED_STEP_COUNT).map_while(|count| remove_last_edits(plan, count));
+    let shortened = shortened.flat_map(|variant| [start_at_once(&variant), variant]);
     let key = RandomKey::from_seed(plan.seed).derive_named("variants");
     let random =
         (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)));
-    (shifted.chain(reduced).chain(random))
+    (shifted.chain(reduced).chain(shortened).chain(random))
         .filter(move |variant| variant != plan && variant.validate().is_ok())
+}
+
+/// The steps after the last edit follow the last remaining one as closely, because a fault is often aimed at an edit.
+fn remove_last_edits(plan: &Plan, count: usize) -> Option<Plan> {
+    let is_edit = |step: &Step| step.action.get_edit().is_some();
+    let mut edit_indexes = (0..plan.steps.len())
+        .rev()
+        .filter(|&index| is_edit(&plan.steps[index]));
+    let last_index = edit_indexes.clone().next()?;
+    let remaining_index = edit_indexes.nth(count)?;
+    let shift = plan.steps[last_index].at.0 - plan.steps[remaining_index].at.0;
+    let mut variant = plan.clone();
+    (variant.steps[last_index..].iter_mut()).for_each(|step| step.at.0 -= shift);
+    let mut indexes = 0..;
+    (variant.steps).retain(|step| indexes.next() <= Some(remaining_index) || !is_edit(step));
+    variant.steps.sort_by_key(|step| step.at);
+    Some(variant)
+}
+
+/// At time 0 no client is connected yet, so an edit cannot reach the backend before a fault.
+fn start_at_once(plan: &Plan) -> Plan {
+    let mut variant = plan.clone();
+    let shift = plan.steps.first().map_or(0, |step| step.at.0);
+    (variant.steps.iter_mut()).for_each(|step| step.at.0 -= shift);
+    variant
 }
 
 fn change_skip_count(step: &mut Step, compute_count: impl FnOnce(u32) -> u32) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use syncsim_core::plan::Plan;
-use syncsim_core::result::{Outcome, Violation};
+use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualTime;
 use syncsim_executor::{CoverageMap, ExecutorError, PlanSource};
 use syncsim_report::problem::SavedPlanStatus;
@@ -108,12 +108,14 @@ impl Investigator {
     ) -> Result<SavedPlanResult, ExecutorError> {
         let source = PlanSource::Plan(&saved.plan);
         let attempt = self.queue.execute_plan(source, self.limits)?;
-        let identify = |violation: &Violation| Symptom::from(violation).remove_line_numbers();
+        let saved_symptom = Symptom::from(&saved.violation);
         let mut failure = None;
         let status = match &attempt {
             Attempt::Completed(report) => match &report.result.outcome {
                 Outcome::Pass => SavedPlanStatus::Fixed,
-                Outcome::Fail(violation) if identify(violation) == identify(&saved.violation) => {
+                Outcome::Fail(violation)
+                    if saved_symptom.matches_other_build(&(&**violation).into()) =>
+                {
                     failure = Some(ShrunkFailure {
                         violation: (**violation).clone(),
                         trace_hash: report.result.trace_hash,

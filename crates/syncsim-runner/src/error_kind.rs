@@ -13,7 +13,29 @@ use crate::stack::parse_stack;
 
 /// The kinds of a process that has ended. Their details are the end of its output.
 const PROCESS_KIND_PREFIXES: [&str; 2] = ["the process ", "the child process "];
+/// The kind of an error that Rust code has returned, before its location.
+const RETURNED_ERROR_PREFIX: &str = "error at ";
 const PYTHON_FRAME_PREFIX: &str = "File \"";
+
+/// A returned error has no backtrace. This adds the frame of its location, from which the kind gets the function.
+pub(crate) fn add_error_frame<E>(
+    violation: &mut Violation,
+    find_function: impl FnOnce(&str) -> Result<Option<String>, E>,
+) -> Result<(), E> {
+    if violation.oracle == Oracle::EngineError
+        && let Some(location) = violation.kind.strip_prefix(RETURNED_ERROR_PREFIX)
+        && let Some(function) = find_function(location)?
+    {
+        (violation.details).insert(0, format!("{function} at {location}"));
+    }
+    Ok(())
+}
+
+/// Returns the kind of a returned error as a build without line tables or an earlier release has it.
+pub(crate) fn remove_error_function(kind: &str) -> Option<String> {
+    let (_, location) = (kind.strip_prefix(RETURNED_ERROR_PREFIX)?).split_once(" in ")?;
+    Some(format!("{RETURNED_ERROR_PREFIX}{location}"))
+}
 
 /// Returns `CAUSE (EXCEPTION) at FUNCTION in FILE:LINE` with the parts that `violation` reveals. A kind that has them
 /// already, or that the engine has chosen, is returned unchanged.

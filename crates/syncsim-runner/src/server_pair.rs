@@ -95,4 +95,9 @@ impl<R: TaskRunner> TaskRunner for ServerPair<R> {
         (self.servers[self.latest_index].as_mut())
             .map_or_else(Vec::new, |server| server.resolve_backtrace(termination))
     }
+
+    fn find_function(&mut self, location: &str) -> Result<Option<String>, RunnerError> {
+        (self.servers[self.latest_index].as_mut())
+            .map_or(Ok(None), |server| server.find_function(location))
+    }
 }

@@ -14,6 +14,7 @@ use super::protocol::{
     TaskOutput, TaskRequest, TaskSettings,
 };
 use super::{Attempt, ContainmentLevel, EngineDescription};
+use crate::error_kind::add_error_frame;
 use crate::source_path::SourceFrame;
 use crate::termination::{Termination, TerminationCause};
 
@@ -42,6 +43,11 @@ pub trait TaskRunner: Send {
 
     fn resolve_backtrace(&mut self, _termination: &Termination) -> Vec<SourceFrame> {
         Vec::new()
+    }
+
+    /// Returns the function that contains `location`, which is `file:line`, if the runner has line tables.
+    fn find_function(&mut self, _location: &str) -> Result<Option<String>, RunnerError> {
+        Ok(None)
     }
 }
 
@@ -301,6 +307,11 @@ fn run_task(
     };
     let timeout_millis = request.settings.limits.handler_timeout_millis;
     let mut termination = runner.run_task(request, &mut stream)?;
+    if let Some(Ok(TaskOutput::Result(result))) = &mut stream.output
+        && let Outcome::Fail(violation) = &mut result.outcome
+    {
+        add_error_frame(violation, |location| runner.find_function(location))?;
+    }
     termination.convert_version_1_hang(timeout_millis);
     Ok(EndedTask {
         termination,

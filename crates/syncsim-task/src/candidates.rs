@@ -13,11 +13,15 @@ const MIN_PREDICTION_CPU_MICROS: u64 = 10_000;
 /// Further candidates are too improbable to gain anything.
 const MAX_PREDICTION_COUNT: usize = 64;
 
+type AttemptResult = Result<Attempt, ExecutorError>;
+
 pub struct CandidateRunner {
     pub queue: TaskQueue,
     /// Those of a plan's first attempt.
     pub limits: ExecutionLimits,
     prefetched_tasks: Vec<(Plan, PendingTask)>,
+    /// The candidate whose successors a shrink is predicting.
+    next_plan: Option<Plan>,
     /// The size of the latest prediction.
     prediction_count: usize,
     /// Of the latest attempts.
@@ -30,6 +34,7 @@ impl CandidateRunner {
             queue,
             limits,
             prefetched_tasks: Vec::new(),
+            next_plan: None,
             prediction_count: 0,
             mean_cpu_micros: 0,
         }
@@ -58,18 +63,39 @@ impl CandidateRunner {
             return 0;
         }
         let job_count = self.queue.count_jobs().idle_count + self.prefetched_tasks.len();
+        self.next_plan = Some(next_plan.clone());
         job_count.saturating_sub(1).min(MAX_PREDICTION_COUNT)
     }
 
-    /// Starts `next_plan` and `predictions`, and cancels all other plans.
-    pub fn replace_predictions(&mut self, next_plan: &Plan, predictions: &[Plan]) {
-        (self.prefetched_tasks).retain(|(plan, _)| plan == next_plan || predictions.contains(plan));
-        self.prefetch_plans([next_plan].into_iter().chain(predictions));
+    /// Starts the plan of the latest `count_predictions` and `predictions`, and cancels all other plans.
+    pub fn replace_predictions(&mut self, predictions: &[Plan]) {
+        let next_plan = self.next_plan.take();
+        let next_plan = next_plan.as_ref();
+        (self.prefetched_tasks)
+            .retain(|(plan, _)| Some(plan) == next_plan || predictions.contains(plan));
+        self.prefetch_plans(next_plan.into_iter().chain(predictions));
         self.prediction_count = predictions.len();
     }
 
-    /// Returns `None` if the build does not support `plan`. Only a completed attempt fills `recording`.
-    pub fn make_attempt(
+    /// Makes the first attempt, and returns a function that yields it and then makes further ones. Returns `None` if the
+    /// build does not support `plan`. Only a completed attempt fills `recording`.
+    pub fn start_attempts(
+        &mut self,
+        plan: &Plan,
+        mut recording: Option<&mut Recording>,
+    ) -> Result<Option<impl FnMut(ExecutionLimits) -> AttemptResult>, ExecutorError> {
+        let mut first_attempt = self.make_attempt(plan, self.limits, recording.as_deref_mut())?;
+        let is_supported = first_attempt.is_some();
+        Ok(
+            is_supported.then_some(move |limits| match first_attempt.take() {
+                Some(attempt) => Ok(attempt),
+                None => (self.make_attempt(plan, limits, recording.as_deref_mut())?)
+                    .ok_or_else(|| ExecutorError::Host("a runner has refused the plan".to_owned())),
+            }),
+        )
+    }
+
+    pub(crate) fn make_attempt(
         &mut self,
         plan: &Plan,
         limits: ExecutionLimits,

@@ -7,6 +7,7 @@ mod candidates;
 mod execution;
 mod local;
 mod queue;
+mod shrink;
 mod task;
 
 pub use self::candidates::CandidateRunner;
@@ -16,4 +17,5 @@ pub use self::queue::{
     JobCounts, OutputReceiver, PendingTask, QueueBackend, TaskCounts, TaskQueue,
     create_deadline_error,
 };
+pub use self::shrink::resume_shrink_on_queue;
 pub use self::task::{Operation, PlanTask, TaskOutput, TaskPlan, TaskResult};

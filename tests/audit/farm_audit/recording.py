@@ -12,6 +12,7 @@ from .history import Json
 from .local_farm import LocalFarm
 from .program import run_syncsim
 from .request_probes import RequestProber, read_build_chunks
+from .task_team import TASK_TEAM, TaskTeam
 from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node, upload_build, upload_builds
 from .thread_group import ThreadGroup
 from .workloads import Workload, build_audit_engine, select_scenario
@@ -23,13 +24,18 @@ class Recorder(ThreadGroup):
         self._evidence = evidence
         self._farm_directory = farm_directory
         self._seed = seed
-        for team in (*TEAMS, COMMAND_TEAM):
+        for team in (*TEAMS, COMMAND_TEAM, TASK_TEAM):
             if not self._get_config_file(team).exists():
                 run_syncsim("farm", "add-team", farm_directory, team)
 
     def record_history(
         self, workloads: dict[str, Workload], duration_seconds: float, farm: LocalFarm | None
     ) -> None:
+        evidence = self._evidence
+        task_config_file = self._get_config_file(TASK_TEAM)
+        task_team = TaskTeam(
+            evidence.directory / "tasks", task_config_file, evidence.probes, self._seed
+        )
         if farm:
             for name in farm.stores:
                 farm.start_node(name)
@@ -46,7 +52,6 @@ class Recorder(ThreadGroup):
         threads.append(self.start_thread(flooding_team.flood_queue))
         threads += self._start_probes(teams[0])
         threads += self._start_request_probes(campaigns)
-        evidence = self._evidence
         command_team = CommandTeam(
             evidence.directory / "commands",
             self._get_config_file(COMMAND_TEAM),
@@ -56,6 +61,7 @@ class Recorder(ThreadGroup):
             self._seed,
         )
         threads.append(self.start_thread(partial(command_team.run_campaigns, self.stop)))
+        threads.append(self.start_thread(partial(task_team.run_commands, self.stop)))
         if farm:
             # Without workers the queue fills up, however fast the machine is.
             while not flooding_team.has_flooded.wait(0.1) and not self.abort.is_set():

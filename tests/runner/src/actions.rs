@@ -82,6 +82,22 @@ pub fn perform_action(action: &str) -> String {
     }
 }
 
+pub fn return_error(action: &str) -> syncsim::EngineResult<()> {
+    match action {
+        "fail_to_parse" => parse_number(action).map(drop),
+        "fail_in_closure" => find_note(black_box(None)).map(drop),
+        _ => Ok(()),
+    }
+}
+
+fn parse_number(text: &str) -> syncsim::EngineResult<u32> {
+    Ok(text.parse()?)
+}
+
+fn find_note(note: Option<u32>) -> syncsim::EngineResult<u32> {
+    note.ok_or_else(|| syncsim::EngineError::new("no note"))
+}
+
 fn spin_with_calls() -> ! {
     #[inline(never)]
     fn sum_terms(count: u64) -> u64 {

@@ -72,6 +72,7 @@ impl Engine for MisbehavingEngine {
                 || !context.list_files().is_empty()
                 || context.scan_prefix(b"").next().is_some())
         {
+            actions::return_error(action)?;
             if action == "crash_in_simulator" {
                 actions::crash_in_simulator(context);
             }

@@ -2,12 +2,13 @@
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Args;
 use syncsim_core::id::{NodeId, Seed};
 use syncsim_report::trace_text::DEFAULT_MAX_PAYLOAD_BYTES;
 
-use super::value::{parse_event_range, parse_node, parse_seed};
+use super::value::{parse_duration, parse_event_range, parse_node, parse_seed};
 use super::{EngineArguments, JobArgument, ScenarioArgument};
 
 pub const REPLAY_EXAMPLES: &str = "\
@@ -18,6 +19,7 @@ Examples:
   syncsim replay nightly/failures/17.json              The shrunk plan, on the saved build
   syncsim replay nightly/failures/17.json --original   The seed's whole plan
   syncsim replay nightly/failures/17.json --engine .   The shrunk plan, on a fix
+  syncsim replay nightly/failures/17.json --farm farm  On a worker, as for another platform's build
   syncsim replay regressions --engine .                Every failure file of a directory
   syncsim replay --seed 17 --scenario quick";
 
@@ -46,6 +48,12 @@ pub struct PlanArguments {
     /// Do not apply the engine options that the failure file records
     #[arg(long, conflicts_with = "seed")]
     pub ignore_saved_options: bool,
+    /// Execute on the workers of this farm: a client configuration file, or a farm's directory
+    #[arg(long, value_name = "CONFIG")]
+    pub farm: Option<PathBuf>,
+    /// Stop after this time and exit with status 4; the same `shrink` command continues
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
     #[command(flatten)]
     pub scenario: ScenarioArgument,
     #[command(flatten)]
@@ -58,7 +66,7 @@ pub struct ReplayArguments {
     #[arg(long)]
     pub original: bool,
     /// Print a debugger command that stops at this event index, instead of replaying
-    #[arg(long, value_name = "INDEX", conflicts_with = "json")]
+    #[arg(long, value_name = "INDEX", conflicts_with_all = ["json", "farm"])]
     pub debug_event: Option<u64>,
     /// Print the result as JSON
     #[arg(long)]

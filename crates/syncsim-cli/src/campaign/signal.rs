@@ -1,11 +1,48 @@
-//! The signals that ask a command to stop.
+//! The signals and the timeout that ask a command to stop.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::terminal::print_error;
+
+/// Ends the process after `--timeout`, unless it is dropped before. It is for phases that have nothing to save.
+pub struct Watchdog {
+    _sender: mpsc::Sender<()>,
+}
+
+impl Watchdog {
+    pub fn start(
+        timeout: Option<Duration>,
+        grace_period: Duration,
+        consequence: &'static str,
+    ) -> Option<Self> {
+        let timeout = timeout?;
+        let (_sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || {
+            let result = receiver.recv_timeout(timeout.saturating_add(grace_period));
+            if result == Err(RecvTimeoutError::Timeout) {
+                exit_as_incomplete(format!("{}; {consequence}", describe_timeout(timeout)));
+            }
+        });
+        Some(Self { _sender })
+    }
+}
+
+fn describe_timeout(timeout: Duration) -> String {
+    format!(
+        "--timeout {} has ended",
+        humantime::format_duration(timeout)
+    )
+}
+
+fn exit_as_incomplete(message: String) -> ! {
+    print_error(&CliError::Incomplete(message));
+    syncsim_executor::delete_own_extractions();
+    std::process::exit(ExitStatus::Incomplete as i32);
+}
 
 /// Once it is installed, SIGINT and SIGTERM no longer end the process by themselves.
 pub struct SignalListener {
@@ -38,11 +75,7 @@ impl SignalListener {
     pub fn exit_on_signal(mut self, activity: &'static str) {
         tokio::spawn(async move {
             let name = self.wait_for_signal().await;
-            print_error(&CliError::Incomplete(format!(
-                "interrupted by {name} {activity}"
-            )));
-            syncsim_executor::delete_own_extractions();
-            std::process::exit(ExitStatus::Incomplete as i32);
+            exit_as_incomplete(format!("interrupted by {name} {activity}"));
         });
     }
 
@@ -56,7 +89,7 @@ impl SignalListener {
         tokio::select! {
             name = self.wait_for_signal() => format!("interrupted by {name}"),
             () = tokio::time::sleep_until(deadline.into()), if timeout.is_some() => {
-                format!("--timeout {} has ended", humantime::format_duration(deadline - start))
+                describe_timeout(deadline - start)
             }
         }
     }

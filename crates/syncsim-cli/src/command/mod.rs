@@ -19,11 +19,9 @@ mod trace;
 use clap::CommandFactory;
 
 use crate::arguments::{Arguments, Command};
-use crate::error::{CliError, CliResult, ExitStatus};
+use crate::error::{CliResult, ExitStatus};
+use crate::runtime::{CLIENT_THREAD_COUNT, create_runtime};
 use crate::terminal::print_line;
-
-/// A client needs few threads: they only serve its connections, signals and child processes.
-const CLIENT_THREAD_COUNT: usize = 2;
 
 pub fn run_command(command: Command) -> CliResult<ExitStatus> {
     match command {
@@ -52,13 +50,7 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
 
 /// Runs `future` on this thread, which may block, and spawned tasks on `thread_count` others.
 fn block_on<T>(thread_count: usize, future: impl Future<Output = CliResult<T>>) -> CliResult<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .build()
-        .map_err(|error| {
-            CliError::Incomplete(format!("cannot start {thread_count} threads: {error}"))
-        })?;
+    let runtime = create_runtime(thread_count)?;
     let result = runtime.block_on(future);
     // Dropping the runtime would wait for blocking tasks, such as a worker's executions.
     runtime.shutdown_background();

@@ -1,6 +1,7 @@
 //! `syncsim replay`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -8,6 +9,7 @@ use syncsim_report::summary::NOTHING_CHECKED_MESSAGE;
 use syncsim_report::text::{format_count, format_quantity};
 
 use crate::arguments::ReplayArguments;
+use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::{list_failure_files, load_failure};
 use crate::output::{
@@ -37,6 +39,11 @@ struct DirectoryReport {
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+    let _watchdog = Watchdog::start(
+        arguments.plan.timeout,
+        Duration::ZERO,
+        "the replay is incomplete",
+    );
     if let Some(directory) = arguments
         .plan
         .path
@@ -62,9 +69,12 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
         "create a directory in",
         &std::env::temp_dir(),
     ))?;
-    let command = subject.engine.use_executor(|executor| {
-        executor.prepare_debugging(subject.get_plan_source(), event_index, directory.path())
-    })?;
+    let command = subject
+        .engine
+        .get_local_engine()?
+        .use_executor(|executor| {
+            executor.prepare_debugging(subject.get_plan_source(), event_index, directory.path())
+        })?;
     let command: Vec<String> = command
         .iter()
         .map(|argument| {

@@ -11,7 +11,7 @@ use syncsim_report::text::{escape_control_characters, format_count, format_quant
 use crate::arguments::RunArguments;
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT,
-    describe_group, find_campaign,
+    Watchdog, describe_group, find_campaign,
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
@@ -25,7 +25,9 @@ use crate::output::{
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
 /// How long the export after an interruption retries the farm.
-const INTERRUPTED_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const INTERRUPTED_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the engine's build may outlast `--timeout`. One that ends in time leaves a summary.
+const LOADING_GRACE_PERIOD: Duration = Duration::from_millis(4500);
 /// How long a local farm may take to confirm a campaign, if `--timeout` leaves it less.
 const LOCAL_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -54,10 +56,13 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         .map(|connection| connection.config.farm.cluster_id);
     let remote_client = connection.map(|connection| connection.client);
     protect_local_farms(arguments.output_directory.as_deref());
+    let consequence = "the engine was not built and started yet";
+    let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence);
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     keep_released_cpu_timeout(arguments, &mut input.spec);
     let cargo_options = arguments.spec.engine.cargo.to_options();
     let gate = Gate::load(&arguments.gate, &input, &cargo_options)?;
+    drop(watchdog);
     let gate = gate.as_ref();
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
     let directory = OutputDirectory::claim(

@@ -1,6 +1,7 @@
 //! `syncsim shrink`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{ExecutionResult, Outcome};
@@ -11,6 +12,7 @@ use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
+use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path};
 use crate::replay::{
@@ -21,6 +23,11 @@ use crate::terminal::{print_diagnostic, print_line};
 const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
 
 pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
+    let _watchdog = Watchdog::start(
+        arguments.plan.timeout,
+        Duration::ZERO,
+        "the same command continues the search",
+    );
     let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
     let path = match (&arguments.output, &subject.saved_failure) {
         (Some(path), Some((input_path, _))) if path == input_path => path.clone(),
@@ -117,17 +124,20 @@ fn shrink_failure(
             (previous.plan.clone(), ShrinkState::default())
         }
         _ => {
-            let plan =
-                engine.use_executor(|executor| executor.resolve_plan(subject.get_plan_source()))?;
+            let plan = engine.resolve_plan(subject.get_plan_source())?;
             let state = ShrinkState::from_original_result(&plan, original_result);
             (plan, state)
         }
     };
     let mut progress = ShrinkProgress::new(path, &engine.build, &plan, job_count);
     let state = progress.load_state().unwrap_or(initial_state);
-    let shrunk = extract_shrunk_failure(engine.use_executor(|executor| {
-        executor.resume_shrink(&plan, subject.limits, OPTIONS, state, &mut progress)
-    })?)?;
+    let shrunk = extract_shrunk_failure(engine.resume_shrink(
+        &plan,
+        subject.limits,
+        OPTIONS,
+        state,
+        &mut progress,
+    )?)?;
     progress.remove_state();
     let shorter_previous =
         previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
@@ -136,11 +146,7 @@ fn shrink_failure(
 
 fn shrink_hang(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
     let source = subject.get_plan_source();
-    extract_shrunk_failure(
-        subject
-            .engine
-            .use_executor(|executor| executor.shrink_hang(source, subject.limits))?,
-    )
+    extract_shrunk_failure(subject.engine.shrink_hang(source, subject.limits)?)
 }
 
 fn extract_shrunk_failure(

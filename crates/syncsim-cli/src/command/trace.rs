@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use syncsim_core::result::Outcome;
 use syncsim_report::explanation::NumberedSteps;
@@ -11,6 +12,7 @@ use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
 
 use crate::arguments::TraceArguments;
+use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::replay::{Replay, ReplayJson, SubjectLoader, TraceFilter};
 use crate::terminal::check_stdout_result;
@@ -19,42 +21,40 @@ const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 /// A plan that fails as expected gives exit status 0, so that pipelines work under `pipefail`.
 pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
+    let _watchdog = Watchdog::start(
+        arguments.plan.timeout,
+        Duration::ZERO,
+        "the trace is incomplete",
+    );
     let subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
-    let steps =
-        match subject.get_shrunk_failure() {
-            Some(shrunk) => NumberedSteps::new(&shrunk.plan),
-            None => NumberedSteps::new(&subject.engine.use_executor(|executor| {
-                executor.generate_plan(&subject.scenario, subject.seed)
-            })?),
-        };
+    let source = subject.get_plan_source();
+    let steps = NumberedSteps::new(&subject.engine.resolve_plan(source)?);
     let mut filter = TraceFilter::new(&arguments.filters);
     let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
     let mut decoder = StreamDecoder::default();
     let mut write_result = Ok(());
-    let attempt = subject.engine.use_executor_with_output(true, |executor| {
-        executor.trace(subject.get_plan_source(), subject.limits, &mut |record| {
-            let decoded_payload = decoder.decode_record(&record);
-            if filter.select_record(&record) {
-                write_result = match arguments.json {
-                    true => write_trace_json(&record, &steps, &mut writer),
-                    false => writeln!(
-                        writer,
-                        "{}",
-                        TraceLine {
-                            record: &record,
-                            steps: &steps,
-                            max_payload_bytes: arguments.max_payload_bytes,
-                            decoded_payload: decoded_payload.as_deref(),
-                        }
-                    ),
-                };
-            }
-            if write_result.is_err() || filter.is_exhausted(&record) {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        })
+    let attempt = (subject.engine).trace_plan(source, subject.limits, &mut |record| {
+        let decoded_payload = decoder.decode_record(&record);
+        if filter.select_record(&record) {
+            write_result = match arguments.json {
+                true => write_trace_json(&record, &steps, &mut writer),
+                false => writeln!(
+                    writer,
+                    "{}",
+                    TraceLine {
+                        record: &record,
+                        steps: &steps,
+                        max_payload_bytes: arguments.max_payload_bytes,
+                        decoded_payload: decoded_payload.as_deref(),
+                    }
+                ),
+            };
+        }
+        if write_result.is_err() || filter.is_exhausted(&record) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
     })?;
     let replay = attempt.map(|attempt| Replay::from_attempt(&subject, attempt));
     if let Some(replay) = &replay {

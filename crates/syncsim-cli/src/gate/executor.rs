@@ -6,7 +6,6 @@ use syncsim_core::result::ExecutionResult;
 use syncsim_executor::PlanSource;
 use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::protocol::RunnerError;
 use syncsim_shrink::Recording;
 use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
 
@@ -71,19 +70,14 @@ impl PlanExecutor for QueueExecutor {
         &mut self,
         role: BuildRole,
         plan: &Plan,
-        mut recording: Option<&mut Recording>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
         let runner = self.get_runner(role);
         let limits = runner.limits;
-        let mut first_attempt = runner.make_attempt(plan, limits, recording.as_deref_mut())?;
-        if first_attempt.is_none() {
-            return Ok(None);
+        match runner.start_attempts(plan, recording)? {
+            Some(make_attempt) => retry_failed_attempts(limits, make_attempt),
+            None => Ok(None),
         }
-        retry_failed_attempts(limits, |limits| match first_attempt.take() {
-            Some(attempt) => Ok(attempt),
-            None => (runner.make_attempt(plan, limits, recording.as_deref_mut())?)
-                .ok_or_else(|| RunnerError::Host("a runner has refused the plan".to_owned())),
-        })
     }
 
     fn count_idle_jobs(&self) -> usize {
@@ -102,7 +96,7 @@ impl PlanExecutor for QueueExecutor {
         self.current.count_predictions(next_plan)
     }
 
-    fn replace_predictions(&mut self, next_plan: &Plan, predictions: &[Plan]) {
-        self.current.replace_predictions(next_plan, predictions);
+    fn replace_predictions(&mut self, predictions: &[Plan]) {
+        self.current.replace_predictions(predictions);
     }
 }

@@ -16,7 +16,7 @@ use super::results::ResultWriter;
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
 use crate::gate::{FailureFeed, Gate, GateRun};
-use crate::task::{DispatchOptions, OwnedQueue};
+use crate::task::{DispatchOptions, Fallback, OwnedQueue};
 
 /// For this long after `--timeout`, shrunk plans are still executed for the problems and their diagrams.
 const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -37,6 +37,13 @@ pub struct Analysis<'a> {
 pub struct BackgroundTasks {
     coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
     gate: Option<(GateRun, FailureFeed)>,
+}
+
+fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
+    DispatchOptions {
+        fallback: Fallback::WithoutFreeWorkers,
+        ..options
+    }
 }
 
 impl Analysis<'_> {
@@ -76,7 +83,8 @@ impl Analysis<'_> {
         tasks: BackgroundTasks,
     ) -> CliResult<Summary> {
         let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
-        let start_sampler = || (self.input).start_coverage_sampler(options.clone(), self.deadline);
+        let start_sampler =
+            || (self.input).start_coverage_sampler(limit_waiting(options.clone()), self.deadline);
         let sampler = tasks.coverage_sampler.or_else(start_sampler);
         let gate = match tasks.gate {
             Some((run, _)) => Some(run),
@@ -102,7 +110,7 @@ impl Analysis<'_> {
 
     fn create_queue(&self, options: DispatchOptions) -> OwnedQueue {
         let deadline = self.deadline.map(|time| time + ANALYSIS_GRACE_PERIOD);
-        self.input.create_queue(options, deadline)
+        self.input.create_queue(limit_waiting(options), deadline)
     }
 
     fn create_writer<'a>(&'a self, queue: &'a OwnedQueue) -> ResultWriter<'a> {

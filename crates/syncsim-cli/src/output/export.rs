@@ -62,7 +62,7 @@ pub async fn export_campaign(
         let mut harness_errors_file =
             AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;
         let write_line = |line: &[u8]| spool.write_all(line).map_err(spool_error());
-        let verdicts = write_verdicts(client, campaign, input.spec.seeds, write_line).await?;
+        let verdicts = write_verdicts(client, &status, write_line).await?;
         let mut files = write_provenance(client, &status, directory).await?;
         let tally = write_failures(
             client,
@@ -121,7 +121,7 @@ async fn write_failures(
                 .spec
                 .seeds
                 .get_index(entry.seed)
-                .is_some_and(|index| verdicts.has_verdict[index as usize])
+                .is_some_and(|index| verdicts.has_verdict.get(index as usize) == Some(&true))
         });
         for failure in &write_failure_files(&page.entries, input, directory)? {
             tally.failures.add_failure(failure);

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm::client::{ClientError, FarmClient};
-use syncsim_farm::id::{CampaignId, SeedRange};
-use syncsim_farm::message::VerdictEntry;
+use syncsim_farm::message::{CampaignStatus, VerdictEntry};
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::html::{VerdictClass, VerdictIndex};
 
@@ -15,6 +14,8 @@ use super::problems::ProblemAnalysis;
 use crate::error::CliResult;
 
 const VERDICT_LINE_VERSION: u32 = 1;
+/// If more seeds are pending, none of them gets a line, because writing millions would outlast `--timeout`.
+const MAX_PENDING_LINE_COUNT: u64 = 100_000;
 
 #[derive(Serialize, Deserialize)]
 struct VerdictLine<'a> {
@@ -63,7 +64,7 @@ pub struct VerdictTally {
     pub harness_error_count: u64,
     pub pending_count: u64,
     pub verified_count: u64,
-    /// Whether each seed, by index, was written with a verdict.
+    /// Whether each seed, by index, was written with a verdict. The last ones may be missing.
     pub has_verdict: Vec<bool>,
 }
 
@@ -80,25 +81,35 @@ impl VerdictTally {
     }
 }
 
-/// Writes one line for each of `seeds`. It is an error if the farm skips or repeats a seed.
+/// Writes one line for each seed, or one for each run of pending seeds if those are many. It is an error if the farm
+/// skips or repeats a seed.
 pub async fn write_verdicts(
     client: &FarmClient,
-    campaign: CampaignId,
-    seeds: SeedRange,
+    status: &CampaignStatus,
     mut write_line: impl FnMut(&[u8]) -> CliResult<()>,
 ) -> CliResult<VerdictTally> {
+    let (campaign, seeds) = (status.overview.id, status.spec.seeds);
+    let omits_pending_seeds = status.overview.counts.pending_count > MAX_PENDING_LINE_COUNT;
+    let listed_count =
+        (status.recorded_seed_count.filter(|_| omits_pending_seeds)).unwrap_or(seeds.count);
     let request_page = |first| {
         let client = client.clone();
         tokio::spawn(async move { client.list_verdicts(campaign, first).await })
     };
+    let is_listed = |seed: &Seed| {
+        seeds
+            .get_index(*seed)
+            .is_none_or(|index| index < listed_count)
+    };
     let mut tally = VerdictTally::default();
     let mut line = Vec::new();
+    let mut omitted_count = 0;
     let mut expected_seeds = seeds.iter();
     let mut pending_page = Some(request_page(seeds.first));
     while let Some(task) = pending_page {
         let page = task.await.expect("listing verdicts does not panic")?;
         // The farm reads the next page while this one is formatted.
-        pending_page = page.next.map(request_page);
+        pending_page = page.next.filter(is_listed).map(request_page);
         for entry in &page.entries {
             if expected_seeds.next() != Some(entry.seed) {
                 return Err(ClientError::InvalidResponse(format!(
@@ -108,15 +119,34 @@ pub async fn write_verdicts(
                 .into());
             }
             tally.add_entry(entry);
+            if omits_pending_seeds && entry.verdict.is_none() {
+                omitted_count += 1;
+                continue;
+            }
+            write_omission(std::mem::take(&mut omitted_count), &mut write_line)?;
             encode_line(&VerdictLine::from(entry), &mut line);
             write_line(&line)?;
         }
     }
-    match expected_seeds.next() {
-        Some(seed) => {
-            Err(ClientError::InvalidResponse(format!("the verdicts end before seed {seed}")).into())
-        }
-        None => Ok(tally),
+    if let Some(seed) = expected_seeds.next().filter(is_listed) {
+        return Err(
+            ClientError::InvalidResponse(format!("the verdicts end before seed {seed}")).into(),
+        );
+    }
+    let unlisted_count = seeds.count - tally.has_verdict.len() as u64;
+    tally.pending_count += unlisted_count;
+    write_omission(omitted_count + unlisted_count, &mut write_line)?;
+    Ok(tally)
+}
+
+/// The line is the bare number. `copy_verdicts_with_problems` drops it.
+fn write_omission(
+    seed_count: u64,
+    write_line: &mut impl FnMut(&[u8]) -> CliResult<()>,
+) -> CliResult<()> {
+    match seed_count {
+        0 => Ok(()),
+        _ => write_line(format!("{seed_count}\n").as_bytes()),
     }
 }
 
@@ -141,6 +171,8 @@ pub fn copy_verdicts_with_problems(
         if line.contains(r#""verdict":"pass""#) {
             verdict_index.add_verdict(VerdictClass::Pass);
             writer.write_all(line.as_bytes())?;
+        } else if let Ok(omitted_count) = line.trim_end().parse::<u64>() {
+            verdict_index.add_verdicts(VerdictClass::Pending, omitted_count);
         } else {
             let mut verdict: VerdictLine<'_> = serde_json::from_str(&line)?;
             let index = analysis.problem_indexes.get(&verdict.seed).copied();

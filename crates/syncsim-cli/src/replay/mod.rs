@@ -1,5 +1,6 @@
-//! Executes one plan on this machine, for `replay`, `shrink`, `trace`, `check` and the report.
+//! Executes one plan, for `replay`, `shrink`, `trace`, `check` and the report.
 
+mod engine;
 mod filter;
 mod shrink_progress;
 mod subject;

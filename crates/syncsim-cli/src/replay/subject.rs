@@ -13,9 +13,10 @@ use syncsim_report::text::join_items;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
 use syncsim_runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
 
+use super::engine::SubjectEngine;
 use crate::arguments::PlanArguments;
 use crate::confinement::protect_local_farms;
-use crate::engine::{Engine, collect_engine_options};
+use crate::engine::collect_engine_options;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, SavedVerdict, find_saved_verdict};
@@ -25,7 +26,7 @@ type EngineKey = (BuildDigest, Option<ContainmentLevel>);
 type BuildKey = (BuildDigest, EngineOptions);
 
 pub struct ReplaySubject {
-    pub engine: Arc<Engine>,
+    pub engine: Arc<SubjectEngine>,
     pub limits: ExecutionLimits,
     pub seed: Seed,
     pub scenario: Scenario,
@@ -88,7 +89,7 @@ pub struct SubjectLoader<'a> {
     /// The build of `--engine`.
     given_build: Option<Build>,
     builds: Mutex<BTreeMap<BuildKey, Build>>,
-    engines: Mutex<BTreeMap<EngineKey, Arc<Engine>>>,
+    engines: Mutex<BTreeMap<EngineKey, Arc<SubjectEngine>>>,
 }
 
 impl<'a> SubjectLoader<'a> {
@@ -122,7 +123,11 @@ impl<'a> SubjectLoader<'a> {
         }
         Ok(ReplaySubject {
             scenario: arguments.scenario.load_scenario()?,
-            engine: Arc::new(arguments.engine.start_engine()?),
+            engine: Arc::new(SubjectEngine::start(
+                arguments.engine.load_build()?,
+                arguments.engine.containment.map(Into::into),
+                arguments.farm.as_deref(),
+            )?),
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
             seed: arguments.seed.unwrap_or_default(),
             saved_failure: None,
@@ -159,8 +164,8 @@ impl<'a> SubjectLoader<'a> {
         let engine = match engines.get(&(digest, containment_level)) {
             Some(engine) => engine.clone(),
             None => Arc::new(
-                Engine::start(build, containment_level)
-                    .map_err(|error| self.add_option_advice(error.into(), path, &failure))?,
+                SubjectEngine::start(build, containment_level, self.arguments.farm.as_deref())
+                    .map_err(|error| self.add_option_advice(error, path, &failure))?,
             ),
         };
         engines.insert((digest, containment_level), engine.clone());

@@ -11,7 +11,6 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{
     ExecutionResult, Fingerprint, HarnessError, HarnessErrorReason, Oracle, Outcome, OutcomeKind,
 };
-use syncsim_executor::locate_divergence;
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
 use syncsim_runner::hang::retry_after_hang;
@@ -75,17 +74,15 @@ impl<'a> Replay<'a> {
             .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
         let mut explainer = StepExplainer::default();
         let mut execute_first = |limits| {
-            engine.use_executor_with_output(should_explain, |executor| {
-                explainer = StepExplainer::default();
-                if explained_plan.is_none() {
-                    return executor.execute(source, limits);
-                }
-                let attempt = executor.trace(source, limits, &mut |record| {
-                    explainer.add_record(&record);
-                    ControlFlow::Continue(())
-                })?;
-                Ok(attempt.expect("the trace was not ended early"))
-            })
+            explainer = StepExplainer::default();
+            if explained_plan.is_none() {
+                return engine.execute_plan(source, limits, should_explain);
+            }
+            let attempt = engine.trace_plan(source, limits, &mut |record| {
+                explainer.add_record(&record);
+                ControlFlow::Continue(())
+            })?;
+            Ok(attempt.expect("the trace was not ended early"))
         };
         // A saved hang has had its second attempt.
         let first_attempt = match subject.is_hang() {
@@ -96,9 +93,8 @@ impl<'a> Replay<'a> {
         if (subject.is_saved_build() != Some(true) || subject.is_hang())
             && !matches!(replay.outcome, Outcome::HarnessError(_))
         {
-            replay.compare_with_attempt(engine.use_executor(|executor| {
-                retry_after_hang(limits, |limits| executor.execute(source, limits))
-            })?);
+            let execute_second = |limits| engine.execute_plan(source, limits, false);
+            replay.compare_with_attempt(retry_after_hang(limits, execute_second)?);
         }
         if let Some(plan) = explained_plan {
             let witness = match &replay.outcome {
@@ -108,14 +104,8 @@ impl<'a> Replay<'a> {
             replay.steps = explainer.explain_steps(plan, witness);
         }
         if should_explain && replay.has_mismatch() {
-            let containment_level = Some(engine.description.containment_level);
-            replay.divergence = locate_divergence(
-                &engine.build,
-                containment_level,
-                source,
-                limits,
-                DIVERGENCE_ATTEMPT_COUNT,
-            )?;
+            replay.divergence =
+                engine.locate_divergence(source, limits, DIVERGENCE_ATTEMPT_COUNT)?;
         }
         Ok(replay)
     }

@@ -1,5 +1,6 @@
 //! Runs the tasks of one build on a farm's workers.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
 
@@ -19,15 +20,31 @@ use crate::terminal::print_warning;
 
 /// A new leader has heard from every worker within this time.
 const MISSING_WORKERS_TIMEOUT: Duration = Duration::from_secs(4);
+const BUSY_WORKERS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// When the plans of a farm's queue run on this machine instead.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Fallback {
+    #[default]
+    Never,
+    /// While no worker can run the build.
+    WithoutWorkers,
+    /// Also once the workers have taken no task for a while. It suits the few plans that hold back a report.
+    WithoutFreeWorkers,
+}
 
 pub(super) struct FarmQueue {
     client: FarmClient,
     runtime: Handle,
     build: Build,
     queue: Arc<QueueClient>,
-    fallback: Option<Arc<dyn QueueBackend>>,
+    fallback: Fallback,
+    local_backend: Arc<dyn QueueBackend>,
+    /// When the queue last had a lease or an output.
+    progress_time: Mutex<Instant>,
+    is_starved: AtomicBool,
     /// It has one task from the queue's first use on.
     exchanges: Mutex<JoinSet<()>>,
     start: Once,
@@ -46,7 +63,8 @@ impl FarmQueue {
         runtime: Handle,
         build: Build,
         containment_level: ContainmentLevel,
-        fallback: Option<Arc<dyn QueueBackend>>,
+        fallback: Fallback,
+        local_backend: Arc<dyn QueueBackend>,
     ) -> Arc<Self> {
         let key = BuildKey {
             digest: build.get_digest(),
@@ -61,6 +79,9 @@ impl FarmQueue {
             runtime,
             build,
             fallback,
+            local_backend,
+            progress_time: Mutex::new(Instant::now()),
+            is_starved: AtomicBool::new(false),
             exchanges: Mutex::default(),
             start: Once::new(),
             missing_workers_since: Mutex::default(),
@@ -84,7 +105,7 @@ impl FarmQueue {
     fn start_exchanges(&self) {
         let (client, queue, build) = (self.client.clone(), self.queue.clone(), self.build.clone());
         let run_exchanges = async move {
-            match client.upload_build(build.get_bytes()).await {
+            match client.upload_blobs(build.list_blobs()).await {
                 Ok(_) => queue.run_exchanges().await,
                 Err(error) => queue.abort_tasks(error.into()),
             }
@@ -109,16 +130,32 @@ impl FarmQueue {
 
     /// Returns the backend that replaces the farm now, if any.
     fn find_fallback(&self) -> Option<&Arc<dyn QueueBackend>> {
-        let reason = self.find_missing_workers()?;
+        let reason = match self.is_starved.load(Relaxed) {
+            true => "the farm's workers are busy".to_owned(),
+            false => self.find_missing_workers()?,
+        };
         let consequence = match self.fallback {
-            Some(_) => "meanwhile, plans run on this machine",
-            None => "waiting for one",
+            Fallback::Never => "waiting for one",
+            _ => "meanwhile, plans run on this machine",
         };
         self.warning.call_once(|| {
             let reason = escape_control_characters(&reason);
             print_warning(format_args!("{reason}; {consequence}"));
         });
-        self.fallback.as_ref()
+        (self.fallback != Fallback::Never).then_some(&self.local_backend)
+    }
+
+    fn check_progress(&self, has_output: bool, task_start: Instant) {
+        let mut progress_time = self.progress_time.lock().expect("no holder panics");
+        let has_lease =
+            || (self.queue.get_status()).is_some_and(|it| it.scheduling.lease_count > 0);
+        if has_output || has_lease() {
+            *progress_time = Instant::now();
+        } else if self.fallback == Fallback::WithoutFreeWorkers
+            && task_start.max(*progress_time).elapsed() >= BUSY_WORKERS_TIMEOUT
+        {
+            self.is_starved.store(true, Relaxed);
+        }
     }
 
     fn start_on_farm(self: &Arc<Self>, task: Arc<PlanTask>) -> OutputReceiver {
@@ -128,14 +165,19 @@ impl FarmQueue {
                 return Box::new(move |_| Err(ExecutorError::InvalidInput(error.to_string())));
             }
         };
-        let queue = self.clone();
+        let (queue, start) = (self.clone(), Instant::now());
         Box::new(move |deadline| {
             let mut output = Box::pin(output.wait_for_output());
             loop {
-                let next_poll = Instant::now() + POLL_INTERVAL;
+                let next_poll = match queue.find_fallback() {
+                    Some(_) => Instant::now(),
+                    None => Instant::now() + POLL_INTERVAL,
+                };
                 let end = deadline.map_or(next_poll, |deadline| deadline.min(next_poll));
                 let wait = async { tokio::time::timeout_at(end.into(), &mut output).await };
-                if let Ok(result) = block_on(&queue.runtime, wait) {
+                let result = block_on(&queue.runtime, wait);
+                queue.check_progress(result.is_ok(), start);
+                if let Ok(result) = result {
                     return decode_output(result);
                 } else if Some(end) == deadline {
                     return Err(create_deadline_error());

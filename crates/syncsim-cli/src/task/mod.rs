@@ -12,6 +12,7 @@ use syncsim_farm::client::FarmClient;
 use syncsim_runner::ContainmentLevel;
 use syncsim_task::{LocalPool, TaskQueue};
 
+pub use self::farm_queue::Fallback;
 use self::farm_queue::{FarmBackend, FarmQueue};
 pub use self::progress::{map_concurrently, run_with_progress};
 use crate::confinement::warn_if_unconfined;
@@ -23,8 +24,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct DispatchOptions {
     /// Its requests run on the runtime that is current when a dispatcher is created.
     pub farm: Option<FarmClient>,
-    /// Whether plans run on this machine while no worker of the farm can run their build.
-    pub has_local_fallback: bool,
+    pub fallback: Fallback,
     /// The local job count. The default is the number of cores.
     pub job_count: Option<u32>,
 }
@@ -45,7 +45,7 @@ impl DispatchOptions {
     pub fn from_farm(farm: Option<&FarmClient>, job_count: Option<u32>) -> Self {
         Self {
             farm: farm.cloned(),
-            has_local_fallback: true,
+            fallback: Fallback::WithoutWorkers,
             job_count,
         }
     }
@@ -109,8 +109,15 @@ impl Dispatcher {
         let Some((client, runtime)) = self.options.farm.clone().zip(self.runtime.clone()) else {
             return TaskQueue::new(build.clone(), local_backend);
         };
-        let fallback = self.options.has_local_fallback.then_some(local_backend);
-        let queue = FarmQueue::new(client, runtime, build.clone(), level, fallback);
+        let fallback = self.options.fallback;
+        let queue = FarmQueue::new(
+            client,
+            runtime,
+            build.clone(),
+            level,
+            fallback,
+            local_backend,
+        );
         (self.farm_queues.lock().expect("no holder panics")).push(queue.clone());
         TaskQueue::new(build.clone(), Arc::new(FarmBackend(queue)))
     }

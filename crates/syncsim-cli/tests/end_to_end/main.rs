@@ -27,6 +27,7 @@ mod released_data;
 mod replay;
 mod report;
 mod run;
+mod task_queues;
 mod trace;
 mod upgrade;
 mod workers;

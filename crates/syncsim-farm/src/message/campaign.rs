@@ -225,6 +225,9 @@ pub struct CampaignStatus {
     /// Whether the farm has any machine or revision of the campaign to list.
     #[serde(default, with = "since_version_3")]
     pub has_provenance: bool,
+    /// Only this many of the first seeds can have a record.
+    #[serde(default, with = "since_version_3")]
+    pub recorded_seed_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

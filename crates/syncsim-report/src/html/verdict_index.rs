@@ -34,15 +34,19 @@ pub struct VerdictIndex {
 impl VerdictIndex {
     /// Adds the next seed.
     pub fn add_verdict(&mut self, class: VerdictClass) {
+        self.add_verdicts(class, 1);
+    }
+
+    pub fn add_verdicts(&mut self, class: VerdictClass, seed_count: u64) {
         if self.runs.len() == MAX_RUN_COUNT {
-            self.omitted_seed_count += 1;
+            self.omitted_seed_count += seed_count;
             return;
         }
         let next_code = self.codes.len();
         let code = *self.codes.entry(class).or_insert(next_code);
         match self.runs.last_mut() {
-            Some((last_code, length)) if *last_code == code => *length += 1,
-            _ => self.runs.push((code, 1)),
+            Some((last_code, length)) if *last_code == code => *length += seed_count,
+            _ => self.runs.push((code, seed_count)),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::result::{Oracle, Violation};
 
 use super::ShrunkFailure;
-use crate::error_kind::refine_error_kind;
+use crate::error_kind::{refine_error_kind, remove_error_function};
 
 /// The oracle and the failure kind.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +25,14 @@ impl From<&Violation> for Symptom {
 }
 
 impl Symptom {
-    /// Returns the symptom of `violation` as it would be after an unrelated edit of the engine's source.
-    pub fn identify(violation: &Violation) -> Self {
-        Self::from(violation).remove_line_numbers()
+    /// Returns whether two builds have one symptom. Line numbers differ after any edit of the source, and the function
+    /// of a returned error counts only if both have one.
+    pub fn matches_other_build(&self, other: &Self) -> bool {
+        let [first, second] = [self, other].map(|symptom| symptom.remove_line_numbers().kind);
+        self.oracle == other.oracle
+            && (first == second
+                || remove_error_function(&first).as_ref() == Some(&second)
+                || remove_error_function(&second) == Some(first))
     }
 
     /// Returns false for a wrong state, which most bugs can cause.

@@ -143,6 +143,9 @@ impl Rows {
 impl Transaction<'_> {
     /// Writes the row back, and completes the campaign if nothing is pending.
     pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
+        if !campaign.overview.state.has_ended() && campaign.overview.counts.pending_count == 0 {
+            self.request_deferred_shrinks(&mut campaign)?;
+        }
         let CampaignOverview { state, counts, .. } = campaign.overview;
         if !state.has_ended() {
             campaign.overview.state = CampaignState::Running;

@@ -41,6 +41,8 @@ pub enum CampaignData {
     BlockStates,
     HangCounts,
     Revisions,
+    /// For each symptom, the failing seeds that may get one of the last shrink tasks.
+    DeferredShrinks = 16,
 }
 
 /// Enough of a digest to make a collision infeasible.

@@ -17,6 +17,7 @@ mod query;
 mod record;
 pub(crate) mod rows;
 mod seed;
+mod shrink_budget;
 pub(crate) mod staging;
 pub(crate) mod submission;
 pub(crate) mod transaction;

@@ -49,6 +49,11 @@ impl Rows {
         let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
         let (failure_groups, harness_error_groups) = self.list_groups(id)?;
         Ok(CampaignStatus {
+            recorded_seed_count: Some(
+                ((campaign.block_end - get_block_index(campaign.seeds.first))
+                    * key::BLOCK_SEED_COUNT)
+                    .min(campaign.seeds.count),
+            ),
             overview: campaign.overview,
             spec: self.get_spec(id)?,
             verdict_seconds: campaign.decided_at_unix_millis.map(to_seconds),

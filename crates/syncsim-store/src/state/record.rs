@@ -203,7 +203,9 @@ impl Transaction<'_> {
             Some(location) if before.verdict.is_none() => self.rows.count_hang(id, location)?,
             _ => false,
         };
-        if is_new_failure || is_early_hang {
+        if is_new_failure {
+            self.request_or_defer_shrink(campaign, state)?;
+        } else if is_early_hang {
             campaign.request_shrink(&mut state.detail);
         }
         if before.verdict.is_some() && before.verdict != state.slot.verdict {

@@ -6,6 +6,8 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
+use syncsim_farm::message::ExchangeRequest;
+use syncsim_farm::record::RecordBatch;
 
 use crate::backend::ExchangeEvent;
 
@@ -13,6 +15,11 @@ const HISTORY_VERSION: u32 = 1;
 
 pub(super) struct HistoryFile {
     file: File,
+}
+
+/// The farm does not save the batches of task queues.
+fn list_saved_batches(request: &ExchangeRequest) -> impl Iterator<Item = &RecordBatch> {
+    (request.batches.iter()).filter(|batch| !batch.campaign.is_queue())
 }
 
 impl HistoryFile {
@@ -27,14 +34,14 @@ impl HistoryFile {
         let (request, mut line) = match event {
             ExchangeEvent::Sent(request) => (
                 request,
-                json!({"event": "sent", "batches": request.batches}),
+                json!({"event": "sent", "batches": Vec::from_iter(list_saved_batches(request))}),
             ),
             ExchangeEvent::Confirmed(request, log_id) => {
                 (request, json!({"event": "confirmed", "log_id": log_id}))
             }
             ExchangeEvent::Failed(request) => (request, json!({"event": "failed"})),
         };
-        if request.batches.is_empty() {
+        if list_saved_batches(request).next().is_none() {
             return;
         }
         let time = SystemTime::now()

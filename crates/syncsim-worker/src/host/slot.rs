@@ -1,4 +1,4 @@
-//! A job slot: one thread with one executor.
+//! A job slot: one thread with the executors of its latest two builds.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
@@ -107,6 +107,7 @@ impl Slot {
             let mut slot = SlotThread {
                 shrink_host,
                 executor: None,
+                previous_executor: None,
                 core_claim: None,
             };
             slot.serve_messages(receiver);
@@ -160,6 +161,8 @@ pub(super) fn start_executor(
 struct SlotThread {
     shrink_host: Arc<ShrinkHost>,
     executor: Option<(BuildKey, Executor)>,
+    /// The gate alternates between a build and its baseline.
+    previous_executor: Option<(BuildKey, Executor)>,
     core_claim: Option<CoreClaim>,
 }
 
@@ -172,7 +175,10 @@ impl SlotThread {
                     let output = self.run_job(&job, &build, &hangs, &cancellation);
                     _ = sender.send(output);
                 }
-                Message::ReleaseBuild(key) => _ = self.executor.take_if(|(held, _)| *held == key),
+                Message::ReleaseBuild(key) => {
+                    self.executor.take_if(|(held, _)| *held == key);
+                    self.previous_executor.take_if(|(held, _)| *held == key);
+                }
             }
         }
     }
@@ -191,6 +197,7 @@ impl SlotThread {
     fn set_core_claim(&mut self, core_claim: Option<CoreClaim>) {
         if core_claim.is_some() != self.core_claim.is_some() {
             self.executor = None;
+            self.previous_executor = None;
         }
         self.core_claim = core_claim;
     }
@@ -204,7 +211,12 @@ impl SlotThread {
     ) -> JobOutput {
         let started_at = Instant::now();
         let key = BuildKey::from(&*job.spec);
-        self.executor.take_if(|(held, _)| *held != key);
+        if self.executor.as_ref().is_none_or(|(held, _)| *held != key) {
+            let executor = self.previous_executor.take_if(|(held, _)| *held == key);
+            if let Some(previous) = std::mem::replace(&mut self.executor, executor) {
+                self.previous_executor = Some(previous);
+            }
+        }
         if self.core_claim.is_none() && job.seeds.count >= MIN_PINNED_SEED_COUNT {
             self.set_core_claim(CoreClaim::acquire());
         }

@@ -47,6 +47,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a request beyond a limit is rejected": probes.check_limits,
     "output directories and exit statuses match the verdicts": outputs.check_exports,
     "commands behave as documented": probes.check_commands,
+    "the gate, replays, traces and shrinks on workers equal local ones": probes.check_tasks,
 }
 
 # These apply to each side of a restore, since that takes the farm back in time.

@@ -27,6 +27,10 @@ def check_commands(history: History) -> Iterator[str]:
     return _check_topic(history, "commands", is_required=True)
 
 
+def check_tasks(history: History) -> Iterator[str]:
+    return _check_topic(history, "tasks", is_required=True)
+
+
 def check_builds(history: History) -> Iterator[str]:
     return _check_topic(history, "builds", is_required=False)
 

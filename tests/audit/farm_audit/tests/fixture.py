@@ -23,7 +23,7 @@ SPEC = {
 PASSED = [7, "pass", "aa", 2]
 FAILED = [8, "fail:model", "bb", 2]
 PENDING = [8, None, None, 0]
-PROBE_TOPICS = ("roles", "limits", "commands", "resends", "stops", "builds")
+PROBE_TOPICS = ("roles", "limits", "commands", "resends", "stops", "builds", "tasks")
 
 
 def create_overview(state: str = "complete", **changed_counts: int) -> Json:

@@ -59,6 +59,6 @@ class ProbeTest(CheckTestCase):
 
     def test_no_probe(self) -> None:
         self.history.probes.clear()
-        for topic in ("roles", "limits", "commands", "resends"):
+        for topic in ("roles", "limits", "commands", "resends", "tasks"):
             with self.subTest(topic):
                 self.assert_violation(getattr(probes, f"check_{topic}"), "no probe")

@@ -9,6 +9,7 @@ use syncsim_generator::generate_plan;
 use syncsim_reference::ReferenceEngine;
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
+use syncsim_runner::failure::Symptom;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
@@ -41,6 +42,27 @@ fn crashes_are_engine_errors_at_their_source_line() {
             assert_eq!(other_violation.kind, violation.kind);
         }
     }
+}
+
+#[test]
+fn returned_errors_of_one_file_have_different_symptoms() {
+    let [first, second] = [
+        ("fail_to_parse", "error at parse_number in "),
+        ("fail_in_closure", "error at find_note in "),
+    ]
+    .map(|(action, prefix)| {
+        let mut executor = start_executor(&format!("action={action}"), Full);
+        let violation = get_violation(execute_every_way(&mut executor, 1));
+        assert!(violation.kind.starts_with(prefix), "{violation:#?}");
+        let symptom = Symptom::from(&violation);
+        let released_symptom = Symptom {
+            kind: violation.kind.replace(prefix, "error at "),
+            ..symptom.clone()
+        };
+        assert!(released_symptom.matches_other_build(&symptom));
+        symptom
+    });
+    assert!(!first.matches_other_build(&second));
 }
 
 #[test]

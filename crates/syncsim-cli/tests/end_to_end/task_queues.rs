@@ -1,0 +1,129 @@
+//! The gate, `replay`, `trace` and `shrink` on a farm's workers.
+
+use rustix::process::Signal;
+
+use crate::problems::{KNOWN_BUG, create_known_failures, format_run};
+use crate::workers::{start_store, start_worker};
+use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
+
+const GATE_OPTIONS: &str = "--known-failures known --baseline first";
+const FALLBACK_WARNING: &str = "plans run on this machine";
+
+fn format_gated_run(output_directory: &str) -> String {
+    let run = format_run(
+        &format!("{KNOWN_BUG},long_insertion_dropped"),
+        output_directory,
+    );
+    format!("{run} {GATE_OPTIONS}")
+}
+
+#[test]
+fn gate_on_workers_resumes_after_lost_processes_with_the_local_results() {
+    let workspace = Workspace::new();
+    create_known_failures(&workspace);
+    let expected = workspace.run_json_command(&format_gated_run("local"), 1);
+    let _guard = start_store(&workspace);
+    let lost_worker = start_worker(&workspace, "a");
+    let _worker = start_worker(&workspace, "b");
+    let run = format_gated_run("out").replace("--jobs 2", "--farm farm");
+
+    let mut command = workspace.start_command(&run);
+    let progress_path = workspace.get_path("out/gate_progress.jsonl");
+    wait_until(|| {
+        std::fs::read(&progress_path)
+            .ok()?
+            .ends_with(b"\n")
+            .then_some(())
+    });
+    send_signal(command.get_process_id(), Signal::KILL);
+    command.wait_for_exit(None);
+    let mut command = workspace.start_command(&run);
+    drop(lost_worker);
+    let output = command.wait_for_exit(Some(1));
+
+    assert_contains(&output, "saved conclusion");
+    assert!(!output.contains(FALLBACK_WARNING), "{output}");
+    let summary = workspace.read_json("out/summary.json");
+    assert_eq!(summary["known_failures"], expected["known_failures"]);
+    assert_eq!(
+        workspace.read_verdicts("out"),
+        workspace.read_verdicts("local")
+    );
+}
+
+#[test]
+fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    let _guard = start_store(&workspace);
+
+    // Without a worker, nothing is executed.
+    let output = workspace.run_command(&format!("replay {path} --farm farm --timeout 1s"), 4);
+    assert_eq!(output.stdout, "");
+
+    let _workers = ["a", "b"].map(|name| start_worker(&workspace, name));
+    for (command, status) in [
+        (format!("replay {path}"), 1),
+        (format!("replay {path} --original --json"), 1),
+        (
+            format!("replay {path} --engine reference --ignore-saved-options"),
+            0,
+        ),
+        ("replay out/failures".to_owned(), 1),
+        (format!("trace {path} --original"), 0),
+        // Its trace has several pages.
+        (
+            "trace --seed 1 --scenario release --events 60000..60020 --json".to_owned(),
+            0,
+        ),
+        (format!("shrink {path} --output shrunk.json --json"), 0),
+    ] {
+        let [expected, actual] = ["", "--farm farm"].map(|option| {
+            _ = std::fs::remove_file(workspace.get_path("shrunk.json"));
+            workspace
+                .run_command(&format!("{command} {option}"), status)
+                .stdout
+        });
+        assert_ne!(expected, "", "{command}");
+        assert_eq!(actual, expected, "{command}");
+    }
+}
+
+#[test]
+fn export_from_a_farm_without_workers_judges_on_this_machine() {
+    let workspace = Workspace::new();
+    create_known_failures(&workspace);
+    let _guard = start_store(&workspace);
+    let worker = start_worker(&workspace, "a");
+    let run = format_run(KNOWN_BUG, "out").replace("--jobs 2", "--farm farm");
+    let summary = workspace.run_json_command(&run, 1);
+    drop(worker);
+    let campaign = summary["campaign_id"].as_str().unwrap();
+    let export = format!("campaign export {campaign} --farm farm --output-directory export");
+    workspace.run_command(&format!("{export} {GATE_OPTIONS}"), 0);
+}
+
+#[test]
+fn limited_shrinks_go_to_different_symptoms() {
+    let workspace = Workspace::new();
+    let run = format_run("duplicate_applied,retry_loop,echo_resurrects_note", "out");
+    let summary = workspace.run_json_command(&format!("{run} --max-shrink-count 3"), 1);
+    let groups = summary["failure_groups"].as_array().unwrap().iter();
+    let shrunk_groups = groups.filter(|group| !group["step_count"].is_null());
+    let kinds =
+        std::collections::BTreeSet::from_iter(shrunk_groups.map(|group| group["kind"].as_str()));
+    assert_eq!(
+        (summary["shrunk_count"].as_u64(), kinds.len()),
+        (Some(3), 3)
+    );
+}
+
+#[test]
+fn timeout_writes_no_line_for_millions_of_pending_seeds() {
+    let workspace = Workspace::new();
+    let run = "run --scenario small.toml --jobs 2 --seed-count 10000000 --timeout 1s --output-directory out";
+    let summary = workspace.run_json_command(run, 4);
+    let pass_count = summary["pass_count"].as_u64().unwrap();
+    assert_eq!(summary["pending_count"], 10_000_000 - pass_count);
+    assert_eq!(workspace.read_verdicts("out").len() as u64, pass_count);
+}

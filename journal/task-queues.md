@@ -1,0 +1,35 @@
+# Task queues
+
+The gate, the evidence for problems, hash-seed checks, diagrams and line coverage all executed plans on the machine of the command,
+after the last shrink. A night with 1,000 workers then waited for one small CI machine, and a build of another platform was not
+analyzed at all.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| The gate is part of the campaign: the store creates a durable task for each shrunk failure | It needs no client | The known failures and the baseline can change without a new campaign (`campaign export`, a second `run`). A worker needs two builds for one lease, but build distribution and confinement are decided for one. It does nothing for `replay --farm` or the evidence. |
+| One task judges a whole seed on a worker, and lives in the leader's memory | Few messages | The same two builds. A lost worker or leader loses minutes. A variant search of 400 plans and a shrink stay on one core. |
+| **One task is one operation on one plan; the client runs the search** | One mechanism for every use. A lost task costs one execution. Searches spread over machines. | A round trip for each execution, and the gate pauses while no client runs. |
+
+These were compared on paper only. The third won because the others need it too, for `replay --farm` and the evidence.
+
+## Design
+
+- **The scheduler does not know queues.** The leader presents a queue as a campaign whose seeds are task indexes, through the events
+  that the state machine already sends. Fair shares, confinement, the chunk tree, lease expiry and the choice of a healthy machine for
+  a rerun apply unchanged. A second scheduler would have had to repeat each.
+- **Nothing is written to the log.** After a leader change the client sees another `generation` and submits its pending tasks again.
+  The queue's ID is a hash of the team, the client's key and the build, so it is the same, and the new leader adopts running leases.
+- **A killed execution is a failed attempt, and a timeout is an output.** The first needs another machine, which only the leader can
+  choose. The second needs the search's rule (`syncsim_runner::retry`), which must not depend on where the plan ran.
+- **Local runs use the same tasks** on a pool of threads, without the local farm. That takes the cores that the farm's leases leave.
+
+## What went wrong
+
+- The simulation found a panic in its first 60 seeds: a queue was removed and created again under its ID while workers still held its
+  leases, whose release then subtracted from a fresh counter. A campaign that a discard reopens had the same fault.
+- An export of a finished campaign took three minutes in the test of the operations page. Its tasks waited behind the team's running
+  campaign until each phase's limit of one minute. The analysis now runs on the command's machine after 10 s without a lease.
+- "Every 16th failing seed is judged thoroughly" needs all lower verdicts, so nothing could be judged early. It is now every seed that
+  is a multiple of 16. The first 32 failing seeds are judged again if lower ones appear.
