@@ -19,7 +19,8 @@ These were compared on paper only. The third won because the others need it too,
 - **The scheduler does not know queues.** The leader presents a queue as a campaign whose seeds are task indexes, through the events
   that the state machine already sends. Fair shares, confinement, the chunk tree, lease expiry and the choice of a healthy machine for
   a rerun apply unchanged. A second scheduler would have had to repeat each.
-- **Nothing is written to the log.** After a leader change the client sees another `generation` and submits its pending tasks again.
+- **Only conclusions are written to the log,** one row for each failing seed, so that a CI job that has lost its directory continues.
+  After a leader change the client sees another `generation` and submits its pending tasks again.
   The queue's ID is a hash of the team, the client's key and the build, so it is the same, and the new leader adopts running leases.
 - **A killed execution is a failed attempt, and a timeout is an output.** The first needs another machine, which only the leader can
   choose. The second needs the search's rule (`syncsim_runner::retry`), which must not depend on where the plan ran.

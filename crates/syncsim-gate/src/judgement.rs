@@ -37,6 +37,9 @@ const DIFFERENCE_BUDGET: u64 = 300_000;
 /// this many of them fail there, for at most `MAX_SEARCH_ROUND_COUNT` budgets.
 const CONCLUSIVE_FAILURE_COUNT: u32 = 150;
 const MAX_SEARCH_ROUND_COUNT: u32 = 8;
+/// A shrink among the plans that the baseline passes selects those that depend on the exact timing of a changed protocol.
+/// Few of their variants fail even on the current build. So such a plan must be conclusive within this many budgets.
+const SELECTED_SEARCH_ROUND_COUNT: u32 = 2;
 /// The most further shrinks of one seed that end in a known failure.
 const MAX_SHRINK_COUNT: u32 = 2;
 /// A plan that passes with less than this share of its edits has shown too little.
@@ -124,10 +127,20 @@ pub fn judge_seed(
         max_execution_work: 0,
     };
     judgement.prefetch_on_baseline(seed.plan);
-    match Conclusion::from_status(judgement.classify_failure(failure, false)?, None) {
+    match Conclusion::from_status(judgement.classify_failure(failure, Source::Seed)?, None) {
         Some(conclusion) => Ok(conclusion),
         None => judgement.search_masked_failure(seed),
     }
+}
+
+/// Where a shrunk failure comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Seed,
+    /// A plan that was masked, and fails on the baseline too or cannot run there.
+    MaskedPlan,
+    /// A plan that was shrunk while the baseline passed it.
+    Difference,
 }
 
 struct Judgement<'a> {
@@ -155,10 +168,13 @@ impl Judgement<'_> {
     fn classify_failure(
         &mut self,
         failure: &ShrunkFailure,
-        is_masked: bool,
+        source: Source,
     ) -> Result<FailureStatus, GateError> {
-        let comparison = self.compare_with_baseline(failure)?;
-        if is_masked && self.contains_known_trigger(failure, comparison)? {
+        let may_be_timing = source == Source::Difference
+            && !self.has_equal_traces
+            && (self.list_covering_files(&failure.violation).next()).is_some();
+        let comparison = self.compare_with_baseline(failure, may_be_timing)?;
+        if source != Source::Seed && self.contains_known_trigger(failure, comparison)? {
             return Ok(FailureStatus::Known);
         }
         let mut files = self.list_covering_files(&failure.violation);
@@ -172,8 +188,13 @@ impl Judgement<'_> {
         })
     }
 
-    /// Returns `SameFailure` also if only a variant of the plan fails alike on the baseline.
-    fn compare_with_baseline(&mut self, failure: &ShrunkFailure) -> Result<Comparison, GateError> {
+    /// Returns `SameFailure` also if only a variant of the plan fails alike on the baseline, or if it
+    /// `may_be_timing` and the search is not conclusive.
+    fn compare_with_baseline(
+        &mut self,
+        failure: &ShrunkFailure,
+        may_be_timing: bool,
+    ) -> Result<Comparison, GateError> {
         if !self.executor.has_baseline() {
             return Ok(Comparison::NoResult);
         }
@@ -194,7 +215,11 @@ impl Judgement<'_> {
         let mut search = VariantSearch::new(&failure.plan);
         let mut control_search = VariantSearch::new(&failure.plan);
         let mut control_failure_count = 0;
-        for _ in 0..MAX_SEARCH_ROUND_COUNT {
+        let (round_count, inconclusive_comparison) = match may_be_timing {
+            true => (SELECTED_SEARCH_ROUND_COUNT, Comparison::SameFailure),
+            false => (MAX_SEARCH_ROUND_COUNT, Comparison::OtherResult),
+        };
+        for _ in 0..round_count {
             if search
                 .find_failing_variant(self.executor, BuildRole::Baseline, fails_with_other_trace)?
                 .is_some()
@@ -209,10 +234,10 @@ impl Judgement<'_> {
                 .find_failing_variant(self.executor, BuildRole::Current, is_conclusive)?
                 .is_some()
             {
-                break;
+                return Ok(Comparison::OtherResult);
             }
         }
-        Ok(Comparison::OtherResult)
+        Ok(inconclusive_comparison)
     }
 
     fn search_masked_failure(&mut self, seed: &FailingSeed<'_>) -> Result<Conclusion, GateError> {
@@ -222,8 +247,10 @@ impl Judgement<'_> {
         loop {
             let step_count = plan.steps.len();
             let is_original = step_count == seed.plan.steps.len();
-            if let Some(failure) = self.shrink_unless_known(&plan, &violation, is_original)? {
-                let status = self.classify_failure(&failure, true)?;
+            if let Some((failure, source)) =
+                self.shrink_unless_known(&plan, &violation, is_original)?
+            {
+                let status = self.classify_failure(&failure, source)?;
                 if let Some(conclusion) = Conclusion::from_status(status, Some(&failure)) {
                     return Ok(conclusion);
                 }
@@ -287,7 +314,7 @@ impl Judgement<'_> {
         plan: &Plan,
         violation: &Violation,
         is_original: bool,
-    ) -> Result<Option<ShrunkFailure>, GateError> {
+    ) -> Result<Option<(ShrunkFailure, Source)>, GateError> {
         let comparison = match self.executor.has_baseline() {
             true => compare_result(
                 self.execute_counted(BuildRole::Baseline, plan)?.as_ref(),
@@ -297,8 +324,8 @@ impl Judgement<'_> {
         };
         let is_suspect = match comparison {
             Comparison::SameFailure => false,
-            Comparison::OtherResult if self.has_equal_traces => true,
-            _ => self.is_thorough && !is_original,
+            Comparison::OtherResult => true,
+            Comparison::NoResult => self.is_thorough && !is_original,
         };
         let is_covered = self.list_covering_files(violation).next().is_some()
             || self.related_symptoms.contains(&violation.into());
@@ -307,12 +334,13 @@ impl Judgement<'_> {
         }
         self.shrink_count += 1;
         let budget = DIFFERENCE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
-        match comparison {
-            Comparison::OtherResult if self.has_equal_traces => {
-                shrink_difference(self.executor, plan, violation, budget).map(Some)
-            }
-            _ => shrink_failure(self.executor, plan).map(Some),
-        }
+        Ok(Some(match comparison {
+            Comparison::OtherResult => (
+                shrink_difference(self.executor, plan, violation, budget)?,
+                Source::Difference,
+            ),
+            _ => (shrink_failure(self.executor, plan)?, Source::MaskedPlan),
+        }))
     }
 
     /// Applies the first of these that removes a step. The first two use at most half of the budget.

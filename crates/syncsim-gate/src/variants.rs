@@ -97,11 +97,21 @@ fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
     });
     let shortened = (1..=MAX_VARIED_STEP_COUNT).map_while(|count| remove_last_edits(plan, count));
     let shortened = shortened.flat_map(|variant| [start_at_once(&variant), variant]);
+    // A fault that waits for a retry must begin before it, however the timer's period has changed.
+    let advanced = indexes().filter(|&index| index > 0).map(|index| {
+        let mut variant = plan.clone();
+        variant.steps[index].at = plan.steps[index - 1].at;
+        variant
+    });
     let key = RandomKey::from_seed(plan.seed).derive_named("variants");
     let random =
         (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)));
-    (shifted.chain(reduced).chain(shortened).chain(random))
-        .filter(move |variant| variant != plan && variant.validate().is_ok())
+    (shifted
+        .chain(reduced)
+        .chain(advanced)
+        .chain(shortened)
+        .chain(random))
+    .filter(move |variant| variant != plan && variant.validate().is_ok())
 }
 
 /// The steps after the last edit follow the last remaining one as closely, because a fault is often aimed at an edit.

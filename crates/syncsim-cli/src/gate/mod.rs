@@ -2,6 +2,7 @@
 
 mod baseline;
 mod executor;
+mod farm_conclusions;
 mod feed;
 mod known_failures;
 mod progress_file;
@@ -18,6 +19,7 @@ use syncsim_report::problem::KnownFailures;
 
 use self::baseline::Baseline;
 use self::executor::QueueExecutor;
+pub use self::farm_conclusions::FarmConclusions;
 pub use self::feed::FailureFeed;
 use self::known_failures::{SavedFailure, load_known_failures};
 use self::progress_file::compute_digest;
@@ -68,6 +70,7 @@ impl Gate {
         &self,
         input: &CampaignInput,
         progress_path: &Path,
+        farm: Option<FarmConclusions>,
         options: DispatchOptions,
         deadline: Option<Instant>,
     ) -> CliResult<GateRun> {
@@ -98,6 +101,7 @@ impl Gate {
             dispatcher,
             executor,
             progress_path,
+            farm,
             deadline,
         )
     }

@@ -14,6 +14,7 @@ use syncsim_report::text::{escape_control_characters, format_count, format_quant
 use syncsim_runner::failure::Failure;
 
 use super::executor::QueueExecutor;
+use super::farm_conclusions::FarmConclusions;
 use super::known_failures::SavedFailure;
 use super::progress_file::compute_digest;
 use super::threads::{FileCheck, GateEvent, GateThreads, SeedJob};
@@ -55,10 +56,11 @@ impl GateRun {
         dispatcher: Dispatcher,
         executor: QueueExecutor,
         progress_path: &Path,
+        farm: Option<FarmConclusions>,
         deadline: Option<Instant>,
     ) -> CliResult<Self> {
         let (threads, conclusions) =
-            GateThreads::start(executor, saved_failures.clone(), progress_path)?;
+            GateThreads::start(executor, saved_failures.clone(), progress_path, farm)?;
         Ok(Self {
             known_failures,
             saved_failures,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use syncsim_core::id::Seed;
 use syncsim_executor::PlanSource;
 use syncsim_farm::id::Digest;
 use syncsim_gate::{
@@ -14,6 +15,7 @@ use syncsim_gate::{
 use syncsim_runner::failure::Failure;
 
 use super::executor::QueueExecutor;
+use super::farm_conclusions::FarmConclusions;
 use super::known_failures::SavedFailure;
 use super::progress_file::ProgressFile;
 use crate::error::CliResult;
@@ -45,7 +47,7 @@ pub enum GateEvent {
 
 enum Message {
     AddSeed(Box<SeedJob>),
-    EndSeed(Digest, Result<Conclusion, GateError>),
+    EndSeed(Seed, Digest, Result<Conclusion, GateError>),
     Stop,
 }
 
@@ -57,13 +59,17 @@ pub struct GateThreads {
 }
 
 impl GateThreads {
-    /// Also returns the conclusions that `progress_path` has, by key. The threads add theirs to that file.
+    /// Also returns the conclusions that `progress_path` and `farm` have, by key. The threads add theirs to both.
     pub fn start(
         executor: QueueExecutor,
         saved_failures: Arc<[SavedFailure]>,
         progress_path: &Path,
+        mut farm: Option<FarmConclusions>,
     ) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
-        let (progress_file, saved_conclusions) = ProgressFile::open(progress_path)?;
+        let (progress_file, mut saved_conclusions) = ProgressFile::open(progress_path)?;
+        if let Some(farm) = &mut farm {
+            saved_conclusions.append(&mut farm.saved_conclusions);
+        }
         let (sender, messages) = mpsc::channel();
         let (event_sender, events) = mpsc::channel();
         let coordinator = Coordinator {
@@ -72,6 +78,7 @@ impl GateThreads {
             messages,
             event_sender,
             progress_file,
+            farm,
         };
         std::thread::spawn(move || coordinator.run_judgements(&saved_failures));
         let threads = Self {
@@ -107,6 +114,7 @@ struct Coordinator {
     messages: mpsc::Receiver<Message>,
     event_sender: mpsc::Sender<GateEvent>,
     progress_file: ProgressFile,
+    farm: Option<FarmConclusions>,
 }
 
 impl Coordinator {
@@ -119,10 +127,12 @@ impl Coordinator {
         loop {
             match self.messages.recv_timeout(POLL_INTERVAL) {
                 Ok(Message::AddSeed(job)) => waiting_jobs.push_back(job),
-                Ok(Message::EndSeed(key, result)) => {
+                Ok(Message::EndSeed(seed, key, result)) => {
                     thread_count -= 1;
                     if let Ok(conclusion) = &result {
                         self.progress_file.save_conclusion(key, conclusion);
+                        (self.farm.as_ref())
+                            .inspect(|farm| farm.save_conclusion(seed, key, conclusion));
                     }
                     _ = self.event_sender.send(GateEvent::SeedJudged(key, result));
                 }
@@ -156,7 +166,9 @@ impl Coordinator {
 
     fn start_judgement(&self, job: Box<SeedJob>, known_failures: Arc<[KnownFailure]>) {
         let mut executor = self.executor.create_sibling();
-        let (sender, key) = (self.sender.clone(), job.key);
+        let sender = self.sender.clone();
+        let seed = job.failure.seed;
+        let key = job.key;
         let judge_job = move || {
             let failure = &job.failure;
             let source = PlanSource::Seed(&failure.scenario, failure.seed);
@@ -172,11 +184,11 @@ impl Coordinator {
             let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(judge_job));
             let result =
                 result.unwrap_or_else(|_| Err(create_host_error("the judgement panicked")));
-            _ = sender.send(Message::EndSeed(key, result));
+            _ = sender.send(Message::EndSeed(seed, key, result));
         });
         if let Err(error) = thread {
             let error = create_host_error(&format!("cannot start a thread: {error}"));
-            _ = self.sender.send(Message::EndSeed(key, Err(error)));
+            _ = self.sender.send(Message::EndSeed(seed, key, Err(error)));
         }
     }
 }

@@ -15,11 +15,12 @@ use super::paths::GATE_PROGRESS_FILE_NAME;
 use super::results::ResultWriter;
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
-use crate::gate::{FailureFeed, Gate, GateRun};
+use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
 use crate::task::{DispatchOptions, Fallback, OwnedQueue};
 
 /// For this long after `--timeout`, shrunk plans are still executed for the problems and their diagrams.
 const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const CONCLUSIONS_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Analysis<'a> {
     pub input: &'a CampaignInput,
@@ -63,7 +64,9 @@ impl Analysis<'_> {
         status: &CampaignStatus,
     ) -> CliResult<Option<u64>> {
         if tasks.gate.is_none() && status.overview.counts.fail_count > 0 {
-            let run = self.start_gate(DispatchOptions::from_farm(self.farm, self.job_count))?;
+            let run = self
+                .start_gate(DispatchOptions::from_farm(self.farm, self.job_count))
+                .await?;
             tasks.gate = run.map(|run| (run, FailureFeed::new()));
         }
         let Some((run, feed)) = &mut tasks.gate else {
@@ -88,7 +91,7 @@ impl Analysis<'_> {
         let sampler = tasks.coverage_sampler.or_else(start_sampler);
         let gate = match tasks.gate {
             Some((run, _)) => Some(run),
-            None => self.start_gate(options.clone())?,
+            None => self.start_gate(options.clone()).await?,
         };
         let queue = self.create_queue(options);
         export_campaign(client, campaign, &self.create_writer(&queue), gate, sampler).await
@@ -97,15 +100,26 @@ impl Analysis<'_> {
     /// Analyzes a complete campaign again, from its output directory.
     pub async fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
         let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
-        let gate = self.start_gate(options.clone())?;
+        let gate = self.start_gate(options.clone()).await?;
         let queue = self.create_queue(options);
         self.create_writer(&queue).rewrite_results(results, gate)
     }
 
-    fn start_gate(&self, options: DispatchOptions) -> CliResult<Option<GateRun>> {
+    async fn start_gate(&self, options: DispatchOptions) -> CliResult<Option<GateRun>> {
+        let Some(gate) = self.gate else {
+            return Ok(None);
+        };
+        let farm = match self.farm.zip(self.directory.record.campaign_id) {
+            Some((client, campaign)) => {
+                let load = FarmConclusions::load(client, campaign);
+                let end = Instant::now() + CONCLUSIONS_TIMEOUT;
+                let end = self.deadline.map_or(end, |deadline| deadline.min(end));
+                tokio::time::timeout_at(end.into(), load).await.ok()
+            }
+            None => None,
+        };
         let path = self.directory.path.join(GATE_PROGRESS_FILE_NAME);
-        let start_run = |gate: &Gate| gate.start_run(self.input, &path, options, self.deadline);
-        self.gate.map(start_run).transpose()
+        (gate.start_run(self.input, &path, farm, options, self.deadline)).map(Some)
     }
 
     fn create_queue(&self, options: DispatchOptions) -> OwnedQueue {

@@ -49,6 +49,14 @@ fn gate_on_workers_resumes_after_lost_processes_with_the_local_results() {
         workspace.read_verdicts("out"),
         workspace.read_verdicts("local")
     );
+
+    // The farm has the conclusions too.
+    let campaign = summary["campaign_id"].as_str().unwrap();
+    let export = format!("campaign export {campaign} --farm farm --output-directory export");
+    let output = workspace.run_command(&format!("{export} {GATE_OPTIONS}"), 1);
+    assert_contains(&output.stderr, "saved conclusion");
+    let summary = workspace.read_json("export/summary.json");
+    assert_eq!(summary["known_failures"], expected["known_failures"]);
 }
 
 #[test]

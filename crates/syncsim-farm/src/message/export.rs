@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
 
 use super::EvidenceMachines;
+use crate::document::Document;
 use crate::encoding::since_version_3;
+use crate::id::Digest;
 use crate::record::{AttemptRecord, ResultRecord, ShrinkResult};
 use crate::verdict::Verdict;
 
@@ -33,6 +35,16 @@ pub struct VerdictEntry {
     pub client_count: u32,
     pub edit_count: u32,
     pub event_count: u64,
+}
+
+/// What a client's gate has concluded about a failing seed. The store keeps the latest one of each seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConclusionEntry {
+    pub seed: Seed,
+    /// The digest of everything that the conclusion depends on.
+    pub key: Digest,
+    /// A `syncsim_gate::Conclusion`.
+    pub conclusion: Document,
 }
 
 /// The evidence for a verdict other than `pass`.

@@ -109,6 +109,13 @@ pub enum Request {
     /// upload some of its blobs or the root itself. Answer: `MissingBlobs`, which is empty if it is
     /// committed.
     CommitBlobList(BlobList),
+    /// Ignores an entry whose seed's verdict is not `fail`. Answer: `Done`.
+    SaveConclusions {
+        campaign: CampaignId,
+        entries: Vec<ConclusionEntry>,
+    },
+    /// Lists the saved conclusions from `first` on. Answer: `Conclusions`.
+    ListConclusions { campaign: CampaignId, first: Seed },
 }
 
 impl Request {
@@ -121,6 +128,8 @@ impl Request {
             | Self::CommitBlobList(_)
             | Self::ListRevisions { .. }
             | Self::ExchangeTasks(_)
+            | Self::SaveConclusions { .. }
+            | Self::ListConclusions { .. }
             | Self::DiscardResults { .. } => ProtocolVersion(3),
             _ => ProtocolVersion::FIRST,
         }
@@ -161,6 +170,8 @@ impl Request {
             | Self::ListMachines { .. }
             | Self::ListRevisions { .. }
             | Self::ExchangeTasks(_)
+            | Self::SaveConclusions { .. }
+            | Self::ListConclusions { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
     }
@@ -184,6 +195,7 @@ pub enum Response {
     Discards(Vec<DiscardProgress>),
     Tasks(TaskResponse),
     MissingBlobs(Vec<BuildDigest>),
+    Conclusions(Page<ConclusionEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

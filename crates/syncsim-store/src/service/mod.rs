@@ -181,6 +181,19 @@ impl RequestContext<'_> {
                 idempotency_key,
                 machine,
             } => self.discard_results(idempotency_key, machine).await,
+            Request::SaveConclusions { campaign, entries } => {
+                let team = self.get_team()?;
+                let operation = Operation::SaveConclusions {
+                    team,
+                    campaign,
+                    entries,
+                };
+                self.propose(operation).await.map(|_| Response::Done)
+            }
+            Request::ListConclusions { campaign, first } => {
+                let list = move |rows: &Rows, campaign| rows.list_conclusions(&campaign, first);
+                (self.read_campaign(campaign, list).await).map(Response::Conclusions)
+            }
             Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
             Request::GetFarmStatus => self.get_farm_status().await,
             Request::Exchange(_) | Request::GetBuildChunk { .. } | Request::GetNodeStatus => {

@@ -5,6 +5,7 @@ use syncsim_farm::encoding::{EncodingError, ProtocolVersion};
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
+use syncsim_farm::message::ConclusionEntry;
 use syncsim_farm::record::RecordBatch;
 
 use super::submission::Submission;
@@ -47,6 +48,11 @@ pub(crate) enum Operation {
     AddBlobList {
         team: TeamName,
         manifests: Vec<BuildManifest>,
+    },
+    SaveConclusions {
+        team: TeamName,
+        campaign: CampaignId,
+        entries: Vec<ConclusionEntry>,
     },
 }
 
@@ -124,6 +130,11 @@ impl Transaction<'_> {
             Operation::DeleteCampaign { team, campaign } => {
                 self.delete_campaign(&team, campaign)?
             }
+            Operation::SaveConclusions {
+                team,
+                campaign,
+                entries,
+            } => self.save_conclusions(&team, campaign, entries)?,
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::EnableVersion(version) => self.rows.enable_version(version),
             Operation::StartDiscard {

@@ -43,6 +43,7 @@ pub enum CampaignData {
     Revisions,
     /// For each symptom, the failing seeds that may get one of the last shrink tasks.
     DeferredShrinks = 16,
+    Conclusions = 17,
 }
 
 /// Enough of a digest to make a collision infeasible.

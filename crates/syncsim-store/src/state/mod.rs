@@ -8,6 +8,7 @@ pub(crate) mod build;
 pub(crate) mod campaign;
 pub(crate) mod checkpoint;
 pub(crate) mod command;
+mod conclusion;
 mod coverage;
 mod discard;
 mod group;
