@@ -24,6 +24,7 @@ run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
 run_mypy scripts/benchmark-builds
 run_mypy scripts/benchmark-gate
+run_mypy scripts/benchmark-night
 run_mypy scripts/benchmark-problems
 run_mypy scripts/benchmark-typescript
 run_mypy tests/platform/cpython

@@ -13,8 +13,7 @@ from ..evidence import Evidence
 from ..history import Json, Probe
 from ..node_process import EXIT_TIMEOUT_SECONDS
 from ..program import ALL_STATUSES, probe_status, run_syncsim
-from ..teams import ORDINARY_TEAMS
-from ..teams import submit_seed
+from ..teams import ORDINARY_TEAMS, submit_seed
 from ..thread_group import ThreadGroup
 from ..workloads import Workload
 from .farm import OperatedFarm
