@@ -41,16 +41,16 @@ impl Stage {
     pub const LAST: Self = Self::Probes;
 
     /// Returns the last stage in which the oracle of `violation` judges.
-    ///
-    /// An invalid read fails `model` in whichever stage it occurs, so check that the original plan
-    /// still fails when it ends after the returned stage.
     pub fn from_violation(violation: &Violation) -> Self {
         match violation.oracle {
-            Oracle::Convergence | Oracle::Durability | Oracle::Model => Self::FinalState,
+            Oracle::Convergence | Oracle::Durability => Self::FinalState,
             Oracle::Recovery => Self::Recovery,
             Oracle::View if violation.kind == Check::LeakedState.to_string() => Self::Probes,
             Oracle::Acknowledgement | Oracle::View | Oracle::Isolation => Self::History,
-            Oracle::EngineError | Oracle::Settlement | Oracle::Unknown(_) => Self::LAST,
+            // An invalid read fails `model` in whichever stage it occurs.
+            Oracle::Model | Oracle::EngineError | Oracle::Settlement | Oracle::Unknown(_) => {
+                Self::LAST
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_runner::retry::{RetryOutcome, retry_failed_attempts};
 use syncsim_runner::session::Session;
@@ -153,6 +154,11 @@ impl CandidateExecutor for Candidates<'_> {
         self.executor.get_description().contract.clone()
     }
 
+    fn set_last_stage(&mut self, stage: Stage) {
+        self.settings.last_stage = Some(stage);
+        self.prefetcher = Prefetcher::new(self.executor, self.settings);
+    }
+
     fn execute_candidate(
         &mut self,
         plan: &Plan,
@@ -190,7 +196,8 @@ impl CandidateExecutor for Candidates<'_> {
         &mut self,
         plan: &Plan,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        match execute_plan(&mut self.executor.session, plan, self.settings, None).map_err(Err)? {
+        let settings = create_settings(self.settings.limits);
+        match execute_plan(&mut self.executor.session, plan, settings, None).map_err(Err)? {
             Attempt::Completed(report) => Ok(Some(report.result)),
             Attempt::Failed(attempt) => Err(Ok(attempt)),
         }

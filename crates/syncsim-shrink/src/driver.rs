@@ -40,6 +40,7 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         let Some(failing_plan) = FailingPlan::new(plan.clone(), execution) else {
             return Ok(Err(Mismatch::OriginalPlan(Box::new(result))));
         };
+        (self.executor).set_last_stage(failing_plan.symptom.last_stage);
         let (status, best) = self.run_search(&Origin {
             contract: self.executor.get_contract(),
             failing_plan: Rc::new(failing_plan),

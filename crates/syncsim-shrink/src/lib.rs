@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
 use syncsim_runner::failure::ShrunkFailure;
 
 use self::driver::Driver;
@@ -26,6 +27,9 @@ pub trait CandidateExecutor {
 
     /// Candidates contain only the faults and edit kinds that this contract allows.
     fn get_contract(&self) -> Contract;
+
+    /// Announces that no stage after `stage` can find the failure, so that `execute_candidate` may skip them.
+    fn set_last_stage(&mut self, _stage: Stage) {}
 
     /// Returns `None` if the execution ended without a result.
     fn execute_candidate(

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation, Witness};
+use syncsim_core::stage::Stage;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::recording::Recording;
@@ -24,6 +25,8 @@ pub(crate) struct Symptom {
     pub oracle: Oracle,
     pub kind: String,
     pub witness: Witness,
+    /// No later stage finds this failure.
+    pub last_stage: Stage,
 }
 
 impl Symptom {
@@ -38,6 +41,7 @@ impl From<&Violation> for Symptom {
             oracle: violation.oracle,
             kind: violation.kind.clone(),
             witness: violation.witness.clone(),
+            last_stage: Stage::from_violation(violation),
         }
     }
 }
