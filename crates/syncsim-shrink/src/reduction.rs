@@ -10,6 +10,9 @@ use super::search::{Search, SearchResult, Stopped};
 /// chunks would cost thousands of executions. The pass then stops.
 const MAX_NECESSARY_CHUNK_COUNT: usize = 128;
 
+/// So few elements are removed singly, because most of them are necessary.
+const MAX_UNCHUNKED_ELEMENT_COUNT: usize = 6;
+
 impl Search<'_, '_> {
     /// Tries to remove all of `elements`, then each half, each quarter and so on, from the end.
     /// It stops before a round would have more than `max_chunk_count` chunks.
@@ -41,6 +44,9 @@ impl Search<'_, '_> {
                 break;
             }
             chunk_length = chunk_length.min(elements.len()).div_ceil(2);
+            if elements.len() <= MAX_UNCHUNKED_ELEMENT_COUNT.min(max_chunk_count) {
+                chunk_length = 1;
+            }
         }
         Ok(())
     }

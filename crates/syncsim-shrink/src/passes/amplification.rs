@@ -12,13 +12,14 @@ use syncsim_core::plan::{Action, Plan, Step, UnsyncedWrites, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::MAX_SMALL_STEP_COUNT;
 use super::edit_values::change_edit;
-use super::steps::remove_step_chunks;
+use super::steps::{remove_edit_chunks, remove_step_chunks};
+use super::{MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT};
 use crate::candidate::is_edit;
 use crate::search::{Search, SearchResult};
 
-const LARGE_EDIT_BYTES: [u32; 3] = [256, 2_048, 32_768];
+/// The most often sufficient size is first (journal/shrinker.md).
+const LARGE_EDIT_BYTES: [u32; 3] = [2_048, 256, 32_768];
 /// Each of this many first and last edits is also enlarged on its own.
 const MAX_SINGLE_EDIT_COUNT: usize = 4;
 /// The backend restarts at the end of this many longest faults.
@@ -34,8 +35,8 @@ const LONG_SYNC_LATENCIES: [VirtualDuration; 5] = [
 pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
     lengthen_syncs(search)?;
     restart_backend(search)?;
-    enable_fault_points(search)?;
-    enlarge_edits(search)
+    enlarge_edits(search)?;
+    enable_fault_points(search)
 }
 
 fn try_amplification(
@@ -43,11 +44,19 @@ fn try_amplification(
     amplify_plan: impl FnOnce(&mut Plan),
 ) -> SearchResult<bool> {
     search.try_exploration(|search| {
-        if search.try_change(amplify_plan)? {
-            let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
-            remove_step_chunks(search, if is_large { 8 } else { usize::MAX })?;
+        if !search.try_change(amplify_plan)? {
+            return Ok(());
         }
-        Ok(())
+        let step_count = search.get_plan().steps.len();
+        // An amplification that helps a long plan makes a quarter of its edits unnecessary.
+        if step_count > MAX_READABLE_STEP_COUNT {
+            remove_edit_chunks(search, 4)?;
+            if search.get_plan().steps.len() == step_count {
+                return Ok(());
+            }
+        }
+        let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
+        remove_step_chunks(search, if is_large { 8 } else { usize::MAX })
     })
 }
 

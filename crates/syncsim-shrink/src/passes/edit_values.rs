@@ -7,6 +7,9 @@ use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use crate::candidate::is_edit;
 use crate::search::{Search, SearchResult};
 
+/// Only this many of the oldest items are tried as the target of an edit.
+const MAX_TARGET_COUNT: usize = 3;
+
 pub(super) fn simplify_edits(search: &mut Search<'_, '_>) -> SearchResult {
     for id in search.list_step_ids(is_edit) {
         resolve_target(search, id)?;
@@ -18,6 +21,14 @@ pub(super) fn simplify_edits(search: &mut Search<'_, '_>) -> SearchResult {
         // The built-in models choose among their cases by the selector's lowest bits.
         |edit| edit.selector %= 24,
     ];
+    // Most failures need no particular value.
+    search.try_change(|plan| {
+        for step in &mut plan.steps {
+            change_edit(step, |edit| {
+                simplifications.iter().for_each(|simplify| simplify(edit))
+            });
+        }
+    })?;
     for simplify_edit in simplifications {
         let is_changed = |edit: &EditIntent| {
             let mut simplified = edit.clone();
@@ -88,7 +99,8 @@ fn resolve_target(search: &mut Search<'_, '_>, id: StepId) -> SearchResult {
     {
         return Ok(());
     }
-    for item in list_earlier_items(search.get_plan(), id, &edit) {
+    let items = list_earlier_items(search.get_plan(), id, &edit);
+    for item in items.into_iter().take(MAX_TARGET_COUNT) {
         if edit.target == Some(item)
             || search.try_step_change(id, |step| {
                 change_edit(step, |edit| edit.target = Some(item))

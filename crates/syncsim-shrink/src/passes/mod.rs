@@ -39,6 +39,8 @@ use super::search::{Search, SearchResult};
 const MAX_SMALL_STEP_COUNT: usize = 128;
 /// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
 const MAX_READABLE_STEP_COUNT: usize = 12;
+/// Above this size after the coarse stage, amplification precedes the removal of single steps.
+const MAX_UNAMPLIFIED_STEP_COUNT: usize = 24;
 /// Above this size the passes run that may turn the failure into another one of the same kind.
 const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
 
@@ -80,27 +82,39 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
     }
 }
 
+/// A plan that keeps many steps probably needs their volume. Removing them one by one would only
+/// find the threshold, so something stronger takes their place first.
 fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
     for max_chunk_count in [2, 4, 16] {
         reduce_coarsely(search, max_chunk_count)?;
     }
-    if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
-        amplification::amplify_steps(search)?;
-        edit_merging::merge_edits(search)?;
+    if search.get_plan().steps.len() > MAX_UNAMPLIFIED_STEP_COUNT {
+        replace_volume(search)?;
         reduce_coarsely(search, 16)?;
     }
     Ok(())
 }
 
+/// Replaces many weak steps with a few strong ones.
+fn replace_volume(search: &mut Search<'_, '_>) -> SearchResult {
+    amplification::amplify_steps(search)?;
+    edit_merging::merge_edits(search)
+}
+
 fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+    remove_finely(search)?;
+    // The cost of simplifying a plan grows faster than its steps.
+    if search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT {
+        replace_volume(search)?;
+        remove_finely(search)?;
+    }
     loop {
-        repeat_until_unchanged(search, reduce_finely)?;
+        simplify_and_remove_steps(search, options)?;
         let step_count = search.get_plan().steps.len();
         single_fault::replace_with_single_fault(search)?;
         if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
             counted_faults::remove_counted_edits(search)?;
-            edit_merging::merge_edits(search)?;
-            amplification::amplify_steps(search)?;
+            replace_volume(search)?;
             step_pairs::remove_step_pairs(search)?;
         }
         if search.get_plan().steps.len() > MAX_ACCEPTABLE_STEP_COUNT {
@@ -109,17 +123,19 @@ fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) 
         if search.get_plan().steps.len() == step_count {
             return Ok(());
         }
+        remove_finely(search)?;
     }
 }
 
-fn repeat_until_unchanged(
-    search: &mut Search<'_, '_>,
-    run_pass: fn(&mut Search<'_, '_>) -> SearchResult,
-) -> SearchResult {
+/// Repeats while a simplification makes a step removable. A thorough search repeats while anything changes.
+fn simplify_and_remove_steps(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
     loop {
         let previous_plan = search.get_plan().clone();
-        run_pass(search)?;
-        if *search.get_plan() == previous_plan {
+        simplify_steps(search)?;
+        let step_count = search.get_plan().steps.len();
+        remove_finely(search)?;
+        let plan = search.get_plan();
+        if *plan == previous_plan || (!options.is_thorough && plan.steps.len() == step_count) {
             return Ok(());
         }
     }
@@ -137,10 +153,13 @@ fn reduce_coarsely(search: &mut Search<'_, '_>, max_chunk_count: usize) -> Searc
     steps::remove_step_chunks(search, max_chunk_count)
 }
 
-fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
+fn remove_finely(search: &mut Search<'_, '_>) -> SearchResult {
     explicit_faults::make_faults_explicit(search)?;
     client_merging::merge_clients(search)?;
-    reduce_coarsely(search, usize::MAX)?;
+    reduce_coarsely(search, usize::MAX)
+}
+
+fn simplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }

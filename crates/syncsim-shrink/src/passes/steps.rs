@@ -13,13 +13,18 @@ pub(super) fn remove_step_chunks(
     search: &mut Search<'_, '_>,
     max_chunk_count: usize,
 ) -> SearchResult {
-    for removes_edits in [true, false] {
-        let witness = search.get_witness_step().map(|step| step.id);
-        let ids =
-            search.list_step_ids(|step| is_edit(step) == removes_edits && Some(step.id) != witness);
-        search.remove_elements(ids, max_chunk_count, remove_steps)?;
-    }
-    Ok(())
+    remove_edit_chunks(search, max_chunk_count)?;
+    let ids = search.list_step_ids(|step| !is_edit(step));
+    search.remove_elements(ids, max_chunk_count, remove_steps)
+}
+
+pub(super) fn remove_edit_chunks(
+    search: &mut Search<'_, '_>,
+    max_chunk_count: usize,
+) -> SearchResult {
+    let witness = search.get_witness_step().map(|step| step.id);
+    let ids = search.list_step_ids(|step| is_edit(step) && Some(step.id) != witness);
+    search.remove_elements(ids, max_chunk_count, remove_steps)
 }
 
 /// Removes all edits of an item together, its creation included.
