@@ -12,7 +12,8 @@ struct PrefetchingExecutor {
     min_edit_count: usize,
     prefetch_count: usize,
     prefetched_plans: Vec<Plan>,
-    /// The executions that were not prefetched.
+    candidate_count: u32,
+    /// The candidates that were not prefetched.
     miss_count: u32,
 }
 
@@ -24,7 +25,12 @@ impl CandidateExecutor for PrefetchingExecutor {
     }
 
     fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Recording>) -> Judgment {
+        self.candidate_count += 1;
         self.miss_count += u32::from(!self.prefetched_plans.contains(plan));
+        self.execute_failing_plan(plan)
+    }
+
+    fn execute_failing_plan(&mut self, plan: &Plan) -> Judgment {
         fail_if(count_edits(plan) >= self.min_edit_count)
     }
 
@@ -50,9 +56,9 @@ proptest! {
     fn most_candidates_are_predicted_and_the_outcome_stays(seed: u64, min_edit_count in 2_usize..8, prefetch_count in 7_usize..32) {
         let plan = create_plan(seed);
         let expected = expect_shrunk(run_shrinker(&plan, |plan| fail_if(count_edits(plan) >= min_edit_count)));
-        let mut executor = PrefetchingExecutor { min_edit_count, prefetch_count, prefetched_plans: Vec::new(), miss_count: 0 };
+        let mut executor = PrefetchingExecutor { min_edit_count, prefetch_count, prefetched_plans: Vec::new(), candidate_count: 0, miss_count: 0 };
         let shrunk = expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
-        prop_assert!(executor.miss_count * 2 < shrunk.execution_count, "{} of {}", executor.miss_count, shrunk.execution_count);
+        prop_assert!(executor.miss_count * 2 < executor.candidate_count, "{} of {}", executor.miss_count, executor.candidate_count);
         prop_assert_eq!(shrunk, expected);
     }
 }
