@@ -228,7 +228,8 @@ macro_rules! with_declared_calls {
                 fn write_handle_sectors(&mut self, handle: FileHandle, offset: u64, data: &[u8]) -> StorageResult<()>;
                 /// Passes the `content` of a shared mapping from `offset` on to the page cache. The pages that differ
                 /// become unsynced writes, which no storage error fails and no crash trigger counts. The file does not grow.
-                fn store_mapped_pages(&mut self, handle: FileHandle, offset: u64, content: &[u8]) -> StorageResult<()>;
+                /// Returns true if a page differed.
+                fn store_mapped_pages(&mut self, handle: FileHandle, offset: u64, content: &[u8]) -> StorageResult<bool>;
                 /// Like `ftruncate`.
                 fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()>;
                 /// Starts a sync of the file's writes so far and of its creation, or of the entries of a directory.

@@ -16,7 +16,12 @@ use crate::linux::kernel::synthetic_file::HOME_DIRECTORY;
 use crate::linux::kernel::thread::Thread;
 use crate::manifest::{PROJECT_DIRECTORY, Program, normalize_path};
 
-const DEFAULT_ENVIRONMENT: [(&str, &str); 7] = [
+const DEFAULT_ENVIRONMENT: [(&str, &str); 8] = [
+    // Threads never contend for an arena here, and each further one costs page faults.
+    (
+        "GLIBC_TUNABLES",
+        "glibc.malloc.arena_max=1:glibc.malloc.tcache_count=256",
+    ),
     ("HOME", HOME_DIRECTORY),
     ("LANG", "C.UTF-8"),
     ("PATH", "/app/bin:/usr/local/bin:/usr/bin:/bin"),

@@ -75,8 +75,7 @@ impl Call<'_, '_> {
             while let Some(signal) = self.take_deliverable_signal() {
                 self.deliver_signal(signal)?;
             }
-            let state = &mut self.kernel.get_thread(self.thread_id).state;
-            match self.memory.run_thread(state) {
+            match self.run_guest_code() {
                 Exit::SystemCall => {}
                 Exit::Fault {
                     signal,
@@ -109,6 +108,25 @@ impl Call<'_, '_> {
             .take()
             .unwrap_or(thread.signal_mask);
         Ok(())
+    }
+
+    /// Runs the thread until it stops for a reason that the guest could notice.
+    #[inline]
+    fn run_guest_code(&mut self) -> Exit {
+        loop {
+            let state = &mut self.kernel.get_thread(self.thread_id).state;
+            match self.memory.run_thread(state) {
+                Exit::Fault {
+                    signal: libc::SIGSEGV,
+                    address,
+                    ..
+                } if self.memory.allow_store(address) => {}
+                exit => return exit,
+            }
+            if self.memory.has_too_many_stores() {
+                self.kernel.flush_mapped_files(self.context);
+            }
+        }
     }
 
     fn finish_call(&mut self, value: u64) {

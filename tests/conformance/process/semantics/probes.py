@@ -230,3 +230,96 @@ def probe_shared_port() -> object:
     listeners = [first, socket.create_server(first.getsockname(), reuse_port=True)]
     clients = [socket.create_connection(first.getsockname()) for _ in range(50)]
     return len(clients), [len(select.select([listener], [], [], 60)[0]) for listener in listeners]
+
+
+def probe_stores_after_idle_comparisons() -> object:
+    """The host protects a page again once it has stayed unchanged for some time."""
+    descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 3 * mmap.PAGESIZE)
+    mapping = mmap.mmap(descriptor, 0)
+    reader, writer = os.pipe()
+    contents = []
+    for value in (1, 2, 3):
+        mapping[0] = value
+        os.write(writer, bytes([value]))
+        os.readv(reader, [memoryview(mapping)[mmap.PAGESIZE :]])
+        run_in_child(partial(mapping.__setitem__, 2 * mmap.PAGESIZE, value))
+        for _ in range(100):
+            contents.append(os.pread(descriptor, len(mapping), 0)[:: mmap.PAGESIZE])
+        mapping.resize(len(mapping) + 64 * mmap.PAGESIZE)
+    return sorted({content[:4] for content in contents})
+
+
+def probe_socket_options() -> object:
+    stream = socket.socket()
+    settings = {
+        socket.SOL_SOCKET: [socket.SO_OOBINLINE, socket.SO_SNDLOWAT, socket.SO_PRIORITY, 999],
+        socket.IPPROTO_TCP: [socket.TCP_NODELAY, socket.TCP_LINGER2, socket.TCP_KEEPCNT, 999],
+        socket.IPPROTO_IP: [socket.IP_TTL, socket.IP_RECVTOS, socket.IP_MULTICAST_LOOP, 999],
+    }
+    outcomes = []
+    for level, names in settings.items():
+        for name in names:
+            get_option = partial(stream.getsockopt, level, name)
+            set_option = partial(stream.setsockopt, level, name, 5)
+            outcomes.append([capture_outcome(call) for call in (get_option, set_option, get_option)])
+    return outcomes
+
+
+def probe_connection_states() -> object:
+    listener = socket.create_server(("127.0.0.1", 0))
+    client = socket.create_connection(listener.getsockname())
+    server = listener.accept()[0]
+    sockets = [socket.socket(), listener, client, server]
+    states = [end.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[0] for end in sockets]
+    client.close()
+    return states, server.recv(1), server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[0]
+
+
+def probe_loopback_interface() -> object:
+    address, netmask, mtu, hardware_address, index = 0x8915, 0x891B, 0x8921, 0x8927, 0x8933
+    stream = socket.socket()
+    return socket.if_indextoname(1), [
+        capture_outcome(partial(fcntl.ioctl, stream, request, name.ljust(40, b"\0")))
+        for request in (address, netmask, mtu, hardware_address, index)
+        for name in (b"lo", b"absent")
+    ]
+
+
+def probe_copies_between_descriptors() -> object:
+    source, target = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("source", "target"))
+    os.pwrite(source, b"0123456789", 0)
+    appender = os.open("target", os.O_WRONLY | os.O_APPEND)
+    sender, receiver = (end.detach() for end in socket.socketpair())
+    reader, writer = os.pipe()
+    operations: list[Operation] = [
+        partial(os.sendfile, sender, source, None, 4),
+        partial(os.sendfile, sender, source, 8, 100),
+        partial(os.sendfile, sender, source, 20, 100),
+        partial(os.sendfile, sender, source, -1, 1),
+        partial(os.sendfile, appender, source, 0, 1),
+        partial(os.sendfile, reader, source, 0, 1),
+        partial(os.splice, reader, target, 1, flags=os.SPLICE_F_NONBLOCK),
+        partial(os.splice, receiver, writer, 5),
+        partial(os.splice, source, writer, 2, offset_src=1),
+        partial(os.splice, reader, target, 1, offset_src=0),
+        partial(os.splice, source, target, 1),
+        partial(os.splice, reader, target, 6, offset_dst=2),
+        partial(os.copy_file_range, source, target, 3),
+        partial(os.copy_file_range, source, appender, 3),
+        partial(os.copy_file_range, source, writer, 3),
+        partial(os.pread, target, 100, 0),
+        partial(os.read, source, 100),
+        partial(os.read, reader, 100),
+        partial(os.read, receiver, 100),
+    ]
+    return [capture_outcome(operation) for operation in operations]
+
+
+def probe_sendfile_waits_for_its_reader() -> object:
+    content = bytes(range(256)) * 4096
+    with open("file", "wb") as file:
+        file.write(content)
+    sender, receiver = socket.socketpair()
+    wait_for_sender = start_child(lambda: sender.sendfile(open("file", "rb")))  # noqa: SIM115
+    return receiver.recv(len(content), socket.MSG_WAITALL) == content, wait_for_sender()

@@ -169,16 +169,18 @@ impl WorldContext<'_> {
         handle: FileHandle,
         offset: u64,
         content: &[u8],
-    ) -> StorageResult<()> {
+    ) -> StorageResult<bool> {
+        let mut has_changed = false;
         let file = self.get_writable_file(handle)?;
         let max_length = (self.get_disk().read_file(file).len() as u64).saturating_sub(offset);
         let pages = content[..content.len().min(max_length as usize)].chunks(PAGE_BYTES);
         for (page, offset) in pages.zip((offset as usize..).step_by(PAGE_BYTES)) {
             if !self.get_disk().read_file(file)[offset..].starts_with(page) {
                 self.store_page(file, offset, page);
+                has_changed = true;
             }
         }
-        Ok(())
+        Ok(has_changed)
     }
 
     pub fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()> {

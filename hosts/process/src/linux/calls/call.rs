@@ -195,9 +195,8 @@ impl<'a, 'b> Call<'a, 'b> {
             .runnable_threads
             .retain(|&other| other != thread_id);
         self.get_pending_call().wait_sequence = self.kernel.allocate_sequence();
-        let thread = self.get_thread();
-        thread.is_blocked = true;
-        thread.wait_keys.extend(keys);
+        self.get_thread().is_blocked = true;
+        self.kernel.set_wait_keys(thread_id, keys);
         CallError::Blocked
     }
 }

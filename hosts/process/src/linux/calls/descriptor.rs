@@ -3,6 +3,7 @@
 use libc::{EBADF, EINVAL, ENOTTY, O_CLOEXEC, O_NONBLOCK};
 
 use super::call::Call;
+use super::interface::is_socket_request;
 use crate::linux::kernel::channel::CHANNEL_CAPACITY_BYTES;
 use crate::linux::kernel::description::{Channel, Object, Peer};
 use crate::linux::kernel::error::{
@@ -109,6 +110,7 @@ impl Call<'_, '_> {
     pub fn control_device(&mut self, number: i32, request: u32, argument: u64) -> CallResult {
         let id = self.find_description_id(number)?;
         let description = self.kernel.get_description(id);
+        let is_socket = matches!(description.object, Object::Socket(_));
         match request.into() {
             request @ (libc::FIONBIO | libc::FIOASYNC) => {
                 let flag = if request == libc::FIONBIO {
@@ -129,6 +131,9 @@ impl Call<'_, '_> {
                     .write_value(argument, channel.received.len() as i32)?,
                 None => return Err(CallError::Unsupported("with `FIONREAD` for a file".into())),
             },
+            request if is_socket && is_socket_request(request) => {
+                return self.control_socket(id, request, argument);
+            }
             libc::FICLONE => return fail_with(libc::EOPNOTSUPP),
             request if request >> 8 & 0xff == TERMINAL_REQUEST_TYPE => return fail_with(ENOTTY),
             _ => return reject_value("request", request),

@@ -49,7 +49,7 @@ impl Call<'_, '_> {
                     ALL_BITS,
                 );
                 for &thread_id in &waiters {
-                    self.kernel.get_thread(thread_id).wait_keys = vec![target];
+                    self.kernel.set_wait_keys(thread_id, [target]);
                 }
                 Ok(woken_count + waiters.len() as u64)
             }

@@ -27,6 +27,8 @@ const MAPPING_FLAGS: i32 = libc::MAP_SHARED
     | libc::MAP_POPULATE
     | libc::MAP_STACK
     | libc::MAP_LOCKED;
+/// An allocator soon uses this much of the memory that `brk` adds.
+const MAX_POPULATED_BYTES: u64 = 160 << 10;
 /// The flag of the mappings for glibc's `getrandom` in the vDSO and for Go's, which fall back.
 const MAP_DROPPABLE: i32 = 8;
 /// Advice that changes neither the content of memory nor what a child inherits of it.
@@ -189,6 +191,7 @@ impl Call<'_, '_> {
             let new_end = address.next_multiple_of(PAGE_BYTES);
             if new_end > old_end {
                 self.memory.map_anonymous(old_end..new_end, READ_WRITE);
+                (self.memory).populate_range(old_end..new_end.min(old_end + MAX_POPULATED_BYTES));
             } else if new_end < old_end {
                 self.memory.unmap_range(new_end..old_end);
             }

@@ -4,15 +4,18 @@ pub mod call;
 mod descriptor;
 mod file;
 mod futex;
+mod interface;
 mod lifecycle;
 mod lock;
 mod memory;
+mod option_rule;
 mod path;
 mod poll;
 mod signal;
 mod socket;
 mod socket_message;
 mod socket_option;
+mod splice;
 mod status;
 mod system;
 mod time;
@@ -31,10 +34,9 @@ use crate::linux::kernel::process::USER_ID;
 use crate::linux::kernel::timer::NANOS_PER_SECOND;
 
 /// Calls that an older or smaller kernel lacks too, and whose callers therefore fall back.
-const ABSENT_CALLS: [S; 19] = [
+const ABSENT_CALLS: [S; 16] = [
     S::capget,
     S::clone3,
-    S::copy_file_range,
     S::faccessat2,
     S::fchmodat2,
     S::get_mempolicy,
@@ -48,9 +50,7 @@ const ABSENT_CALLS: [S; 19] = [
     S::pidfd_send_signal,
     S::pkey_alloc,
     S::rseq,
-    S::sendfile,
     S::set_mempolicy,
-    S::splice,
 ];
 
 /// The arguments of a call, both as they were passed and as C's `int`.
@@ -100,6 +100,11 @@ impl Call<'_, '_> {
                     }
                     _ => self.write_descriptor(int[0], &buffers, offset, 0),
                 }
+            }
+            S::sendfile => self.send_file((int[1], word[2]), int[0], word[3]),
+            S::splice => self.splice_pipe((int[0], word[1]), (int[2], word[3]), word[4], int[5]),
+            S::copy_file_range => {
+                self.copy_file_range((int[0], word[1]), (int[2], word[3]), word[4], int[5])
             }
             S::close => self.close_descriptor(int[0]),
             S::close_range => self.close_range(int[0] as u32, int[1] as u32, int[2]),
@@ -280,6 +285,13 @@ impl Call<'_, '_> {
 
     fn execute_memory_call(&mut self, call: S, arguments: Arguments) -> CallResult {
         let Arguments(word, int) = arguments;
+        if matches!(
+            call,
+            S::mmap | S::munmap | S::mprotect | S::mremap | S::shmdt
+        ) {
+            // These calls end the tracking of the stores into their range.
+            self.kernel.flush_mapped_files(self.context);
+        }
         match call {
             S::mmap => self.map_memory(word[0], word[1], int[2], int[3], int[4], word[5]),
             S::munmap => self.unmap_memory(word[0], word[1]),

@@ -1,67 +1,62 @@
 //! `setsockopt` and `getsockopt`.
 
-use libc::{EINVAL, IPPROTO_IP, IPPROTO_IPV6, IPPROTO_TCP, SOL_SOCKET};
+use libc::{EINVAL, ENOPROTOOPT, IPPROTO_IP, IPPROTO_TCP, SOL_SOCKET};
 
 use super::call::{Call, decode_time};
-use crate::linux::kernel::channel::CHANNEL_CAPACITY_BYTES;
-use crate::linux::kernel::description::{DescriptionId, Object, SocketState};
+use super::option_rule::{Layout, MAX_SEGMENT_BYTES, OptionRule, find_option_rule};
+use crate::linux::kernel::description::{DescriptionId, Object, Socket, SocketState};
 use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
-use crate::linux::kernel::network::KEEPALIVE_DEFAULTS;
 use crate::linux::kernel::process::USER_ID;
 
-/// How the value of an option is laid out.
-#[derive(Clone, Copy)]
-enum Layout {
-    Integer,
-    /// Two 32-bit integers.
-    Linger,
-    /// A `timeval`.
-    Time,
+/// The size of the name of an interface or of a congestion control algorithm.
+const MAX_NAME_BYTES: u32 = 16;
+/// The size of `tcp_info` in Linux 6.1, in words of 32 bits.
+const TCP_INFO_WORD_COUNT: usize = 58;
+
+fn reject_option(level: i32, name: i32) -> CallResult {
+    let text = format!("with the option {name} of the level {level}");
+    Err(CallError::Unsupported(text))
 }
 
-/// Returns the layout and the default of an option that can be set. The options that only tune
-/// latency or buffers are kept without an effect, because the simulated network varies both anyway.
-fn find_settable_option(level: i32, name: i32) -> CallResult<(Layout, i64)> {
-    let mut keepalive_options = KEEPALIVE_DEFAULTS.iter().filter(|_| level == IPPROTO_TCP);
-    if let Some(&(_, default)) = keepalive_options.find(|it| it.0 == name) {
-        return Ok((Layout::Integer, default));
-    }
-    Ok(match (level, name) {
-        (SOL_SOCKET, libc::SO_LINGER) => (Layout::Linger, 0),
-        (SOL_SOCKET, libc::SO_RCVTIMEO | libc::SO_SNDTIMEO) => (Layout::Time, 0),
-        (SOL_SOCKET, libc::SO_RCVBUF | libc::SO_SNDBUF) => {
-            (Layout::Integer, CHANNEL_CAPACITY_BYTES as i64)
-        }
-        (
-            SOL_SOCKET,
-            libc::SO_REUSEADDR | libc::SO_REUSEPORT | libc::SO_KEEPALIVE | libc::SO_BROADCAST,
-        )
-        | (
-            SOL_SOCKET,
-            libc::SO_PRIORITY
-            | libc::SO_INCOMING_CPU
-            | libc::SO_INCOMING_NAPI_ID
-            | libc::SO_BUSY_POLL
-            | libc::SO_DONTROUTE,
-        )
-        | (
-            IPPROTO_TCP,
-            libc::TCP_NODELAY | libc::TCP_CORK | libc::TCP_QUICKACK | libc::TCP_USER_TIMEOUT,
-        )
-        | (IPPROTO_TCP, libc::TCP_DEFER_ACCEPT | libc::TCP_FASTOPEN | libc::TCP_NOTSENT_LOWAT)
-        | (
-            IPPROTO_IP,
-            libc::IP_TOS | libc::IP_TTL | libc::IP_RECVERR | libc::IP_BIND_ADDRESS_NO_PORT,
-        )
-        | (IPPROTO_IPV6, libc::IPV6_V6ONLY | libc::IPV6_TCLASS | libc::IPV6_RECVERR) => {
-            (Layout::Integer, 0)
-        }
-        _ => {
-            return Err(CallError::Unsupported(format!(
-                "with the option {name} of the level {level}"
-            )));
-        }
-    })
+/// Returns a `tcp_info` with the socket's state, and the estimates of a new connection.
+fn describe_connection(socket: &Socket) -> Vec<i32> {
+    let [
+        established,
+        syn_sent,
+        fin_wait,
+        closed,
+        close_wait,
+        listening,
+    ] = [1, 2, 5, 7, 8, 10];
+    let channel = &socket.channel;
+    let state = match (
+        socket.state,
+        channel.has_input_ended,
+        channel.has_output_ended,
+    ) {
+        (SocketState::Listening, ..) => listening,
+        (SocketState::Connecting, ..) => syn_sent,
+        (SocketState::Unconnected, ..) | (_, true, true) => closed,
+        (_, true, false) => close_wait,
+        (_, false, true) => fin_wait,
+        (_, false, false) => established,
+    };
+    let mut words = vec![0; TCP_INFO_WORD_COUNT];
+    // The state, `rto`, `ato`, `snd_mss`, `rcv_mss`, and `unacked`, which for a listener is its queue.
+    let segment_bytes = MAX_SEGMENT_BYTES as i32;
+    let queue_length = socket.backlog.len() as i32;
+    words[..7].copy_from_slice(&[
+        state,
+        0,
+        250_000,
+        40_000,
+        segment_bytes,
+        segment_bytes,
+        queue_length,
+    ]);
+    // `pmtu`, `rcv_ssthresh`, `rtt`, `rttvar`, `snd_ssthresh` and `snd_cwnd`.
+    words[15..21].copy_from_slice(&[1_500, 65_535, 50_000, 25_000, i32::MAX, 10]);
+    words
 }
 
 impl Call<'_, '_> {
@@ -74,8 +69,39 @@ impl Call<'_, '_> {
         length: u32,
     ) -> CallResult {
         let id = self.find_option_socket(number, level)?;
-        let (layout, _) = find_settable_option(level, name)?;
+        let layout = match find_option_rule(level, name) {
+            OptionRule::Stored(layout, _) => layout,
+            OptionRule::Fixed(default) => {
+                require(length >= 4, EINVAL)?;
+                let value = self.memory.read_value::<i32>(input)?;
+                return match value == default || value == 0 && default > 0 {
+                    true => Ok(0),
+                    false => reject_option(level, name),
+                };
+            }
+            OptionRule::Name(own_name) => {
+                let bytes = self
+                    .memory
+                    .read_bytes(input, length.min(MAX_NAME_BYTES).into())?;
+                let name = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
+                let errno = if level == SOL_SOCKET {
+                    libc::ENODEV
+                } else {
+                    libc::ENOENT
+                };
+                return require(name == own_name.as_bytes(), errno).map(|()| 0);
+            }
+            OptionRule::Ignored => return Ok(0),
+            OptionRule::Privileged => return fail_with(libc::EPERM),
+            OptionRule::Unsupported => return reject_option(level, name),
+            OptionRule::ReadOnly(_) | OptionRule::Absent => return fail_with(ENOPROTOOPT),
+        };
         let value = match layout {
+            Layout::Flag if length >= 4 => [(self.memory.read_value::<i32>(input)? != 0).into(), 0],
+            // ip(7) also takes a single byte.
+            Layout::Flag | Layout::Integer if level == IPPROTO_IP && (1..4).contains(&length) => {
+                [self.memory.read_value::<u8>(input)?.into(), 0]
+            }
             Layout::Integer if length >= 4 => [self.memory.read_value::<i32>(input)?.into(), 0],
             Layout::Linger if length >= 8 => {
                 self.memory.read_value::<[i32; 2]>(input)?.map(i64::from)
@@ -83,7 +109,10 @@ impl Call<'_, '_> {
             Layout::Time if length >= 16 => self.memory.read_value(input)?,
             _ => return fail_with(EINVAL),
         };
-        require(level != IPPROTO_TCP || value[0] >= 0, EINVAL)?;
+        require(
+            level != IPPROTO_TCP || name == libc::TCP_LINGER2 || value[0] >= 0,
+            EINVAL,
+        )?;
         let socket = self.kernel.get_socket(id);
         socket.options.insert((level, name), value);
         self.kernel.apply_socket_options(self.context, id);
@@ -115,15 +144,28 @@ impl Call<'_, '_> {
             (SOL_SOCKET, libc::SO_PEERCRED) => {
                 vec![self.process_id as i32, USER_ID as i32, USER_ID as i32]
             }
-            _ => {
-                let (layout, default) = find_settable_option(level, name)?;
-                let value = socket.find_option(level, name).unwrap_or([default, 0]);
-                match layout {
-                    Layout::Integer => vec![value[0] as i32],
-                    Layout::Linger => value.map(|field| field as i32).into(),
-                    Layout::Time => bytemuck::cast_slice(&value).to_vec(),
+            (IPPROTO_TCP, libc::TCP_INFO) => describe_connection(socket),
+            _ => match find_option_rule(level, name) {
+                OptionRule::Stored(layout, default) => {
+                    let value = socket.find_option(level, name).unwrap_or([default, 0]);
+                    match layout {
+                        Layout::Flag | Layout::Integer => vec![value[0] as i32],
+                        Layout::Linger => value.map(|field| field as i32).into(),
+                        Layout::Time => bytemuck::cast_slice(&value).to_vec(),
+                    }
                 }
-            }
+                OptionRule::Fixed(value) | OptionRule::ReadOnly(value) => vec![value],
+                OptionRule::Name("") | OptionRule::Ignored => Vec::new(),
+                OptionRule::Name(name) => {
+                    let mut words = vec![0; MAX_NAME_BYTES as usize / 4];
+                    bytemuck::cast_slice_mut(&mut words)[..name.len()]
+                        .copy_from_slice(name.as_bytes());
+                    words
+                }
+                OptionRule::Privileged => vec![0],
+                OptionRule::Unsupported => return reject_option(level, name),
+                OptionRule::Absent => return fail_with(ENOPROTOOPT),
+            },
         };
         let bytes: &[u8] = bytemuck::cast_slice(&integers);
         let length = bytes

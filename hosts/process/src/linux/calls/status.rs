@@ -132,6 +132,10 @@ impl Call<'_, '_> {
         self.check_existence(directory, address)?;
         let mut words = [DISK_BLOCK_COUNT; 15];
         words[..2].copy_from_slice(&[libc::EXT4_SUPER_MAGIC as u64, PAGE_BYTES]);
+        // The free and the available blocks, and the free inodes.
+        for index in [3, 4, 6] {
+            words[index] -= DISK_BLOCK_COUNT / 16;
+        }
         words[7..].copy_from_slice(&[0, 255, PAGE_BYTES, 0, 0, 0, 0, 0]);
         self.memory.write_value(output, words)?;
         Ok(0)

@@ -1,11 +1,15 @@
 //! Reading and writing descriptors of every kind.
 
+use std::borrow::Cow;
+
 use libc::{EAGAIN, EBADF, EINVAL, EISDIR, EPIPE, ESPIPE, MSG_DONTWAIT, MSG_PEEK};
+use syncsim_core::engine::Context;
 
 use super::call::Call;
 use crate::linux::kernel::description::{DescriptionId, Device, Object};
 use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
 use crate::linux::kernel::readiness::MAX_EVENT_COUNT;
+use crate::linux::kernel::state::Kernel;
 use crate::linux::kernel::thread::Signal;
 use crate::linux::machine::address_space::AddressSpace;
 
@@ -42,6 +46,32 @@ fn scatter_bytes(
     Ok(bytes.len() as u64)
 }
 
+impl Kernel {
+    /// Returns up to `max_length` bytes of a regular file from `start` on.
+    pub fn read_file<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        id: DescriptionId,
+        start: u64,
+        max_length: u64,
+    ) -> CallResult<Cow<'a, [u8]>> {
+        Ok(match &self.descriptions[&id].object {
+            Object::DiskFile(opened) => {
+                if self.mapping_handles.contains_key(&opened.file) {
+                    self.flush_mapped_files(context);
+                }
+                (context.read_handle(opened.handle, start, max_length as usize)?).into()
+            }
+            Object::ImageFile(file) => file.read_bytes(start, max_length).into(),
+            Object::SyntheticFile(content) => {
+                let bytes = content.get(start as usize..).unwrap_or_default();
+                bytes[..bytes.len().min(max_length as usize)].into()
+            }
+            _ => return fail_with(EINVAL),
+        })
+    }
+}
+
 impl Call<'_, '_> {
     /// Reads an array of `iovec`.
     pub fn read_buffers(&self, address: u64, count: u64) -> CallResult<Vec<[u64; 2]>> {
@@ -68,24 +98,9 @@ impl Call<'_, '_> {
         let memory = &*self.memory;
         let length = match description.object {
             Object::Pipe(_) | Object::Socket(_) => return self.receive_bytes(id, buffers, flags),
-            Object::DiskFile(opened) => {
-                self.kernel.flush_mapped_file(self.context, opened.file);
-                let bytes = self
-                    .context
-                    .read_handle(opened.handle, start, max_length as usize)?;
-                scatter_bytes(memory, buffers, 0, bytes)?
-            }
-            Object::ImageFile(ref file) => {
-                scatter_bytes(memory, buffers, 0, &file.read_bytes(start, max_length))?
-            }
-            Object::SyntheticFile(ref content) => {
-                let bytes = content.get(start as usize..).unwrap_or_default();
-                scatter_bytes(
-                    memory,
-                    buffers,
-                    0,
-                    &bytes[..bytes.len().min(max_length as usize)],
-                )?
+            Object::DiskFile(_) | Object::ImageFile(_) | Object::SyntheticFile(_) => {
+                let bytes = self.kernel.read_file(self.context, id, start, max_length)?;
+                scatter_bytes(memory, buffers, 0, &bytes)?
             }
             Object::Directory(_) => return fail_with(EISDIR),
             Object::Device(device) => {
@@ -128,12 +143,23 @@ impl Call<'_, '_> {
         for &[address, length] in buffers {
             self.memory.append_bytes(address, length, &mut bytes)?;
         }
-        match description.object {
-            Object::Pipe(_) | Object::Socket(_) => self.send_bytes(id, &bytes, flags),
-            Object::DiskFile(opened) => self.write_file(id, opened, &bytes, offset),
+        self.write_description(id, &bytes, offset, flags)
+    }
+
+    /// Like `write_descriptor`, for a description that may be written.
+    pub fn write_description(
+        &mut self,
+        id: DescriptionId,
+        bytes: &[u8],
+        offset: Option<u64>,
+        flags: i32,
+    ) -> CallResult {
+        match self.kernel.get_description(id).object {
+            Object::Pipe(_) | Object::Socket(_) => self.send_bytes(id, bytes, flags),
+            Object::DiskFile(opened) => self.write_file(id, opened, bytes, offset),
             Object::Device(_) => Ok(bytes.len() as u64),
             Object::EventCounter { ref mut value, .. } => {
-                let amount = bytes.as_slice().try_into().map(u64::from_le_bytes);
+                let amount = bytes.try_into().map(u64::from_le_bytes);
                 let amount = amount.ok().filter(|&it| it <= MAX_EVENT_COUNT);
                 let amount = amount.ok_or(CallError::Errno(EINVAL))?;
                 if amount > MAX_EVENT_COUNT - *value {

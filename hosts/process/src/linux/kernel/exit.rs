@@ -75,6 +75,7 @@ impl Kernel {
     pub fn remove_thread(&mut self, thread_id: u32) {
         // Linux also ignores a robust list that has an invalid address.
         let _ = self.release_robust_futexes(thread_id);
+        self.set_wait_keys(thread_id, []);
         self.threads.remove(&thread_id);
         self.runnable_threads.retain(|&other| other != thread_id);
         self.cancel_timer(TimerOwner::Thread(thread_id));
@@ -82,6 +83,7 @@ impl Kernel {
 
     /// Call it before a process gives up its address space.
     pub fn release_memory(&mut self, context: &mut Context<'_>, process_id: u32) {
+        self.flush_mapped_files(context);
         let memory = Rc::clone(&self.get_process(process_id).memory);
         let regions = Vec::from_iter(memory.get_regions().list_regions().cloned());
         self.release_regions(context, regions);

@@ -29,9 +29,9 @@ impl Kernel {
 
     /// Returns the threads that have waited longest.
     pub fn list_futex_waiters(&self, key: WaitKey, max_count: u32, mask: u32) -> Vec<u32> {
-        let waiters = self.threads.iter().filter_map(|(&thread_id, thread)| {
-            let call = thread.call.filter(|call| call.futex_mask & mask != 0)?;
-            (thread.wait_keys.contains(&key)).then_some((call.wait_sequence, thread_id))
+        let waiters = self.list_waiters(key).filter_map(|thread_id| {
+            let call = self.threads[&thread_id].call?;
+            (call.futex_mask & mask != 0).then_some((call.wait_sequence, thread_id))
         });
         let mut waiters = Vec::from_iter(waiters);
         waiters.sort_unstable();

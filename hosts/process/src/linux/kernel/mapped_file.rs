@@ -50,36 +50,27 @@ impl Kernel {
     /// Passes the pages that were changed through mappings to the page cache.
     #[inline]
     pub fn flush_mapped_files(&self, context: &mut Context<'_>) {
-        for &file in self.mapping_handles.keys() {
-            self.flush_mapped_file(context, file);
+        if self.mapping_handles.is_empty() {
+            return;
         }
-    }
-
-    /// Like `flush_mapped_files`, for one file.
-    pub fn flush_mapped_file(&self, context: &mut Context<'_>, file: FileId) {
-        if let Some(&handle) = self.mapping_handles.get(&file)
-            && let Some(object) = self.find_mapped_file(file)
-            && object.may_be_dirty.get()
-        {
-            // A handle is invalid only once the disk is gone.
-            object.visit_allocated_pages(|offset, pages| {
-                _ = context.store_mapped_pages(handle, offset, pages)
+        for process in self.processes.values() {
+            process.memory.visit_stores(|file, offset, page| {
+                // A handle is invalid only once the disk is gone.
+                let handle = self.mapping_handles[&file];
+                context.store_mapped_pages(handle, offset, page) == Ok(true)
             });
         }
     }
 
-    /// Flushes the files of regions that are being unmapped.
+    /// Closes the files whose last regions have been unmapped. Their stores must have been flushed.
     pub fn release_regions(&mut self, context: &mut Context<'_>, regions: Vec<Region>) {
         for region in regions {
             if let Backing::Shared(object) | Backing::Private(object) = region.backing
                 && let Some(file) = object.file
+                && Rc::strong_count(&object) == 1
+                && let Some(handle) = self.mapping_handles.remove(&file)
             {
-                self.flush_mapped_file(context, file);
-                if Rc::strong_count(&object) == 1
-                    && let Some(handle) = self.mapping_handles.remove(&file)
-                {
-                    let _ = context.close_handle(handle);
-                }
+                let _ = context.close_handle(handle);
             }
         }
     }

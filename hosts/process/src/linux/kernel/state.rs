@@ -1,7 +1,7 @@
 //! The tables of one node's kernel.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -81,6 +81,10 @@ pub struct Kernel {
     pub zombies: BTreeMap<u32, Zombie>,
     pub threads: BTreeMap<u32, Thread>,
     pub runnable_threads: Vec<u32>,
+    /// How often a thread has been woken.
+    pub wake_count: u64,
+    /// The `wait_keys` of all threads, each with its thread.
+    waiters: BTreeSet<(WaitKey, u32)>,
     pub descriptions: BTreeMap<DescriptionId, Description>,
     /// The socket of each stream of the simulated network.
     pub streams: BTreeMap<StreamId, DescriptionId>,
@@ -124,6 +128,8 @@ impl Kernel {
             zombies: BTreeMap::new(),
             threads: BTreeMap::new(),
             runnable_threads: Vec::new(),
+            wake_count: 0,
+            waiters: BTreeSet::new(),
             descriptions: BTreeMap::new(),
             streams: BTreeMap::new(),
             bound_sockets: Vec::new(),
@@ -214,17 +220,32 @@ impl Kernel {
         {
             call.result = result;
             thread.is_blocked = false;
-            thread.wait_keys.clear();
             thread.lock_wait = None;
+            self.set_wait_keys(thread_id, []);
             self.runnable_threads.push(thread_id);
+            self.wake_count += 1;
         }
+    }
+
+    /// Replaces what a thread waits for.
+    pub fn set_wait_keys(&mut self, thread_id: u32, keys: impl IntoIterator<Item = WaitKey>) {
+        let thread = self.threads.get_mut(&thread_id).expect("the thread exists");
+        for key in thread.wait_keys.drain(..) {
+            self.waiters.remove(&(key, thread_id));
+        }
+        thread.wait_keys.extend(keys);
+        (self.waiters).extend(thread.wait_keys.iter().map(|&key| (key, thread_id)));
+    }
+
+    /// Returns the threads that wait for `key`, by ascending ID.
+    pub fn list_waiters(&self, key: WaitKey) -> impl Iterator<Item = u32> {
+        let waiters = self.waiters.range((key, 0)..);
+        waiters.map_while(move |&(other_key, thread_id)| (other_key == key).then_some(thread_id))
     }
 
     /// Wakes each thread that waits for `key`. See `wake_thread`.
     pub fn wake_waiters(&mut self, key: WaitKey, result: Option<i64>) {
-        let threads = self.threads.iter();
-        let waiters = threads.filter(|(_, thread)| thread.wait_keys.contains(&key));
-        for thread_id in Vec::from_iter(waiters.map(|(&id, _)| id)) {
+        for thread_id in Vec::from_iter(self.list_waiters(key)) {
             self.wake_thread(thread_id, result);
         }
     }

@@ -11,7 +11,7 @@ use super::lock_wait::LockWait;
 use crate::linux::machine::cpu::ThreadState;
 
 /// What a blocked thread waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WaitKey {
     Description(DescriptionId),
     Futex(FutexKey),
@@ -24,7 +24,7 @@ pub enum WaitKey {
     Lock,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FutexKey {
     Private { process_id: u32, address: u64 },
     Shared { object_id: u64, offset: u64 },
@@ -63,6 +63,7 @@ pub struct Thread {
     pub state: Box<ThreadState>,
     pub call: Option<PendingCall>,
     pub is_blocked: bool,
+    /// Only `Kernel::set_wait_keys` changes them.
     pub wait_keys: Vec<WaitKey>,
     /// Is cleared and woken when the thread ends.
     pub clear_address: u64,

@@ -12,6 +12,7 @@ use libc::{PROT_READ, PROT_WRITE};
 use super::platform::{GUEST_ADDRESS_LIMIT, PAGE_BYTES, check_status, require_success};
 use super::process::RealProcess;
 use super::region::{Backing, Region, RegionTable};
+use super::store_tracking::StoreTracker;
 
 /// Executables and libraries are loaded here, within reach of a 32-bit jump to `STUB_AREA`.
 pub const CODE_AREA: Range<u64> = 0x4000_0000..0x7000_0000;
@@ -38,6 +39,7 @@ pub struct AddressSpace {
     pub(super) stub_bytes: Cell<u64>,
     /// The sites of system calls that have trapped, by the address after them.
     pub(super) call_sites: RefCell<BTreeMap<u64, CallSite>>,
+    pub(super) stores: StoreTracker,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,6 +71,7 @@ impl AddressSpace {
             program_break: Cell::new(BREAK_AREA.start),
             stub_bytes: Cell::new(0),
             call_sites: RefCell::default(),
+            stores: StoreTracker::default(),
         }
     }
 
@@ -80,6 +83,7 @@ impl AddressSpace {
             program_break: self.program_break.clone(),
             stub_bytes: self.stub_bytes.clone(),
             call_sites: self.call_sites.clone(),
+            stores: self.stores.clone(),
         }
     }
 
@@ -106,14 +110,14 @@ impl AddressSpace {
             libc::mmap(
                 get_pointer(region.range.start),
                 get_length(&region.range),
-                region.protection,
+                region.get_real_protection(),
                 flags | libc::MAP_FIXED | libc::MAP_NORESERVE,
                 descriptor,
                 region.offset as i64,
             )
         };
         require_success("map memory", check_status(address.addr() as i64));
-        region.record_protection();
+        self.stores.forget_range(region.range.clone());
         self.regions.borrow_mut().insert_region(region);
     }
 
@@ -130,6 +134,8 @@ impl AddressSpace {
     pub fn move_region(&self, old_range: Range<u64>, region: Region) {
         let old_length = get_length(&old_range);
         let target = get_pointer(region.range.start);
+        let (new_range, protection) = (region.range.clone(), region.get_real_protection());
+        let tracks_stores = region.tracks_stores();
         self.map_region(region);
         // The kernel may hold one region as several mappings, and moves only one in a call.
         let mut offset = 0;
@@ -149,6 +155,10 @@ impl AddressSpace {
             offset += length;
             length = old_length - offset;
         }
+        if tracks_stores {
+            self.set_real_protection(&new_range, protection);
+        }
+        self.stores.forget_range(old_range.clone());
         self.regions.borrow_mut().remove_range(old_range);
     }
 
@@ -161,19 +171,33 @@ impl AddressSpace {
         (self.call_sites.borrow_mut())
             .extract_if(range.clone(), |_, _| true)
             .for_each(drop);
+        self.stores.forget_range(range.clone());
         self.regions.borrow_mut().remove_range(range)
     }
 
     pub fn protect_range(&self, range: Range<u64>, protection: i32) -> Result<(), MemoryFault> {
         self.check_access(range.start, range.end - range.start, 0)?;
-        self.set_real_protection(&range, protection);
+        self.stores.forget_range(range.clone());
         let mut regions = self.regions.borrow_mut();
         for mut region in regions.remove_range(range) {
             region.protection = protection;
-            region.record_protection();
+            self.set_real_protection(&region.range, region.get_real_protection());
             regions.insert_region(region);
         }
         Ok(())
+    }
+
+    /// Allocates the pages of a writable `range` in one call, which is cheaper than a fault for each.
+    pub fn populate_range(&self, range: Range<u64>) {
+        self.process.activate();
+        // SAFETY: as in `map_region`. Before Linux 5.14 the call fails, and changes nothing.
+        unsafe {
+            libc::madvise(
+                get_pointer(range.start),
+                get_length(&range),
+                libc::MADV_POPULATE_WRITE,
+            )
+        };
     }
 
     /// Returns private pages to their initial content, like `MADV_DONTNEED`.
@@ -185,7 +209,8 @@ impl AddressSpace {
         Ok(())
     }
 
-    fn set_real_protection(&self, range: &Range<u64>, protection: i32) {
+    pub(super) fn set_real_protection(&self, range: &Range<u64>, protection: i32) {
+        self.process.activate();
         let pointer = get_pointer(range.start);
         // SAFETY: as in `map_region`.
         let status = unsafe { libc::mprotect(pointer, get_length(range), protection) };
@@ -204,8 +229,17 @@ impl AddressSpace {
         protection: i32,
     ) -> Result<*mut c_void, MemoryFault> {
         let end = address.checked_add(length).ok_or(MemoryFault)?;
-        if !self.get_regions().is_accessible(address..end, protection) {
+        let mut is_tracked = false;
+        let record_region =
+            |region: &Region| is_tracked |= protection & PROT_WRITE != 0 && region.tracks_stores();
+        if !self
+            .get_regions()
+            .visit_accessible(address..end, protection, record_region)
+        {
             return Err(MemoryFault);
+        } else if is_tracked {
+            let pages = (address - address % PAGE_BYTES..end).step_by(PAGE_BYTES as usize);
+            pages.for_each(|page| _ = self.allow_store(page));
         }
         self.process.activate();
         // A slice must not be null, even if it is empty.
@@ -249,6 +283,16 @@ impl AddressSpace {
         let source = unsafe { std::slice::from_raw_parts(pointer.cast(), length as usize) };
         bytes.extend_from_slice(source);
         Ok(())
+    }
+
+    /// Passes the page at `address`, which must be mapped, to `inspect`, which must not migrate.
+    #[inline]
+    pub(super) fn inspect_page<T>(&self, address: u64, inspect: impl FnOnce(&[u8]) -> T) -> T {
+        self.process.activate();
+        // SAFETY: a writable page is readable, and no guest runs while the slice exists.
+        inspect(unsafe {
+            std::slice::from_raw_parts(get_pointer(address).cast(), PAGE_BYTES as usize)
+        })
     }
 
     pub fn read_bytes(&self, address: u64, length: u64) -> Result<Vec<u8>, MemoryFault> {

@@ -16,7 +16,7 @@ use super::region::Backing;
 /// The length of `syscall`.
 pub const CALL_BYTES: u64 = 2;
 /// A site is patched once it has trapped this often, because patching costs several traps.
-const PATCH_THRESHOLD: u32 = 4;
+const PATCH_THRESHOLD: u32 = 16;
 const JUMP_BYTES: u64 = 5;
 const STUB_BYTES: u64 = 64;
 /// Where a stub keeps the address after the original `syscall`.
@@ -41,6 +41,7 @@ impl AddressSpace {
         }
         stop_if_requested(self, state.registers.rip);
         self.activate();
+        self.stores.is_stale.set(true);
         let exit = state.run();
         if state.is_trapped() {
             let mut sites = self.call_sites.borrow_mut();

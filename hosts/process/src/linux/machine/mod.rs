@@ -17,6 +17,7 @@ pub mod process;
 pub mod region;
 pub mod shared_object;
 mod slot;
+mod store_tracking;
 
 use std::io;
 

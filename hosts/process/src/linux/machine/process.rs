@@ -19,6 +19,8 @@ use super::slot::{
 const PRIVATE_STACK_BYTES: usize = 64 << 10;
 /// Only the task's own process can reap, so a guest that forks goes there once for this many.
 const MAX_UNREAPED_COUNT: usize = 16;
+/// An idle process keeps the simulator's pages mapped, which a new one would fault in again.
+const MAX_IDLE_COUNT: usize = 16;
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const DISPATCH_OFF: u64 = 0;
 const DISPATCH_ON: u64 = 1;
@@ -32,6 +34,9 @@ static HAS_OTHER_HOSTS: AtomicBool = AtomicBool::new(false);
 /// The processes that were killed and that the task's own process has yet to reap.
 static KILLED_PROCESS_IDS: Mutex<Vec<i32>> = Mutex::new(Vec::new());
 
+/// The slots of the processes that have no guest, and that the next guests take.
+static IDLE_INDEXES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+
 /// A fork of the task whose addresses below `GUEST_ADDRESS_LIMIT` belong to one guest.
 pub struct RealProcess {
     index: usize,
@@ -40,6 +45,11 @@ pub struct RealProcess {
 impl RealProcess {
     /// Starts a process without a guest's mappings, and migrates to it.
     pub fn spawn() -> Self {
+        let idle_index = lock_idle_indexes().pop();
+        if let Some(index) = idle_index {
+            migrate_to(index);
+            return Self { index };
+        }
         return_home();
         reap_killed_processes();
         Self::fork_active_process(0)
@@ -86,6 +96,17 @@ impl RealProcess {
 
 impl Drop for RealProcess {
     fn drop(&mut self) {
+        if lock_idle_indexes().len() < MAX_IDLE_COUNT
+            && SLOTS[self.index].process_id.load(Relaxed) != 0
+        {
+            self.activate();
+            // SAFETY: the simulator has no data at a guest's addresses.
+            let result =
+                unsafe { rustix::mm::munmap(std::ptr::null_mut(), GUEST_ADDRESS_LIMIT as usize) };
+            require_success("unmap memory", result);
+            lock_idle_indexes().push(self.index);
+            return end_handler();
+        }
         if ACTIVE_INDEX.load(Relaxed) == self.index {
             return_home();
         }
@@ -157,6 +178,10 @@ fn set_call_dispatch(mode: u64) -> io::Result<()> {
 
 fn lock_killed_process_ids() -> MutexGuard<'static, Vec<i32>> {
     KILLED_PROCESS_IDS.lock().expect("no holder panicked")
+}
+
+fn lock_idle_indexes() -> MutexGuard<'static, Vec<usize>> {
+    IDLE_INDEXES.lock().expect("no holder panicked")
 }
 
 fn reap_killed_processes() {

@@ -29,13 +29,18 @@ pub struct Region {
 }
 
 impl Region {
-    /// Tells a shared object that it can now be written, if so.
-    pub(super) fn record_protection(&self) {
-        if let Backing::Shared(object) = &self.backing
-            && self.protection & libc::PROT_WRITE != 0
-        {
-            object.may_be_dirty.set(true);
-        }
+    /// Returns true if Linux would merge this region with `next`, which begins at its end.
+    fn is_continued_by(&self, next: &Self) -> bool {
+        let is_contiguous = self.offset + (self.range.end - self.range.start) == next.offset;
+        self.protection == next.protection
+            && match (&self.backing, &next.backing) {
+                (Backing::Anonymous, Backing::Anonymous) => true,
+                (Backing::Shared(own), Backing::Shared(other))
+                | (Backing::Private(own), Backing::Private(other)) => {
+                    is_contiguous && Rc::ptr_eq(own, other)
+                }
+                _ => false,
+            }
     }
 }
 
@@ -57,10 +62,22 @@ impl RegionTable {
     /// Returns true if all of `range` is mapped with at least `protection`.
     #[inline]
     pub fn is_accessible(&self, range: Range<u64>, protection: i32) -> bool {
+        self.visit_accessible(range, protection, |_| {})
+    }
+
+    /// Like `is_accessible`, and calls `visit` with each region that allows the access.
+    #[inline]
+    pub fn visit_accessible(
+        &self,
+        range: Range<u64>,
+        protection: i32,
+        mut visit: impl FnMut(&Region),
+    ) -> bool {
         let mut address = range.start;
         while address < range.end {
             match self.find_region(address) {
                 Some(region) if region.protection & protection == protection => {
+                    visit(region);
                     address = region.range.end;
                 }
                 _ => return false,
@@ -90,21 +107,18 @@ impl RegionTable {
     /// Replaces whatever overlaps `region`.
     pub fn insert_region(&mut self, mut region: Region) {
         self.remove_range(region.range.clone());
-        let is_mergeable = |other: &Region| {
-            let backings = (&other.backing, &region.backing);
-            other.protection == region.protection
-                && matches!(backings, (Backing::Anonymous, Backing::Anonymous))
-        };
-        let previous = self.find_region(region.range.start.wrapping_sub(1));
-        let start = previous
-            .filter(|it| is_mergeable(it))
-            .map(|it| it.range.start);
         let next = self.0.get(&region.range.end);
-        if let Some(end) = next.filter(|it| is_mergeable(it)).map(|it| it.range.end) {
+        if let Some(end) = next
+            .filter(|next| region.is_continued_by(next))
+            .map(|next| next.range.end)
+        {
             self.0.remove(&region.range.end);
             region.range.end = end;
         }
-        region.range.start = start.unwrap_or(region.range.start);
+        let previous = self.find_region(region.range.start.wrapping_sub(1));
+        if let Some(previous) = previous.filter(|previous| previous.is_continued_by(&region)) {
+            (region.range.start, region.offset) = (previous.range.start, previous.offset);
+        }
         self.0.insert(region.range.start, region);
     }
 

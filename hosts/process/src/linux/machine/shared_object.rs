@@ -6,13 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::fs::{MemfdFlags, SeekFrom, memfd_create, seek};
-use rustix::io::Errno;
+use rustix::fs::{MemfdFlags, memfd_create};
 use syncsim_core::engine::FileId;
 
 use super::platform::require_success;
-
-const READ_BUFFER_BYTES: usize = 32 << 10;
 
 static OBJECT_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -21,8 +18,7 @@ pub struct SharedObject {
     pub id: u64,
     /// The simulated file whose content this is.
     pub file: Option<FileId>,
-    /// Whether it has had a mapping that may be written.
-    pub may_be_dirty: Cell<bool>,
+    length: Cell<u64>,
     pub(super) pages: File,
 }
 
@@ -32,38 +28,29 @@ impl SharedObject {
         let object = Self {
             id: OBJECT_COUNT.fetch_add(1, Relaxed),
             file,
-            may_be_dirty: Cell::new(false),
+            length: Cell::new(0),
             pages: require_success("create shared memory", pages).into(),
         };
         object.set_length(length);
         object
     }
 
+    pub fn get_length(&self) -> u64 {
+        self.length.get()
+    }
+
     pub fn set_length(&self, length: u64) {
+        self.length.set(length);
         require_success("resize shared memory", self.pages.set_len(length));
     }
 
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            (self.length).update(|length| length.max(offset + bytes.len() as u64));
+        }
         require_success(
             "write shared memory",
             self.pages.write_all_at(bytes, offset),
         );
-    }
-
-    /// Calls `visit` with the offset and the content of runs of pages. The other pages have never been
-    /// accessed, and hold zeros.
-    pub fn visit_allocated_pages(&self, mut visit: impl FnMut(u64, &[u8])) {
-        let mut buffer = vec![0; READ_BUFFER_BYTES];
-        let mut offset = 0;
-        loop {
-            offset = match seek(&self.pages, SeekFrom::Data(offset)) {
-                Err(Errno::NXIO) => return,
-                result => require_success("seek in shared memory", result),
-            };
-            let result = self.pages.read_at(&mut buffer, offset);
-            let length = require_success("read shared memory", result);
-            visit(offset, &buffer[..length]);
-            offset += length as u64;
-        }
     }
 }
