@@ -35,6 +35,7 @@
 #![warn(missing_docs)]
 
 mod reporter;
+mod snapshot;
 
 use std::io::{self, BufRead, BufReader};
 
@@ -47,6 +48,7 @@ pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
 
 pub use self::reporter::Reporter;
+use self::snapshot::{DerivedRead, SnapshotReader, record_default_call};
 
 /// The process host gives each process its end of the protocol as descriptor 3.
 const CHANNEL_PATH: &str = "/dev/fd/3";
@@ -85,11 +87,9 @@ pub trait Driver {
 
     /// Returns the IDs of the visible items. Override it where that is cheaper than reading them.
     fn list_items(&mut self, notebook: NotebookId) -> EngineResult<Vec<ItemId>> {
-        Ok(self
-            .read_notebook(notebook)?
-            .into_iter()
-            .map(|(id, _)| id)
-            .collect())
+        let items = self.read_notebook(notebook)?.into_iter();
+        record_default_call::<Self>(DerivedRead::ListItems);
+        Ok(items.map(|(id, _)| id).collect())
     }
 
     /// Returns `None` for an item that is unknown or deleted. Override it like `list_items`.
@@ -99,6 +99,7 @@ pub trait Driver {
         item: ItemId,
     ) -> EngineResult<Option<Self::Item>> {
         let mut items = self.read_notebook(notebook)?.into_iter();
+        record_default_call::<Self>(DerivedRead::ReadItem);
         Ok(items.find(|(id, _)| *id == item).map(|(_, item)| item))
     }
 
@@ -112,6 +113,15 @@ pub trait Driver {
         let message = format!("got {change:?}, but does not implement `handle_access_change`");
         Err(EngineError::with_kind("unhandled_access_change", message))
     }
+}
+
+#[derive(Deserialize)]
+struct Line {
+    /// True if nothing has happened in the process since the previous read.
+    #[serde(default)]
+    is_unchanged: bool,
+    #[serde(flatten)]
+    message: Message,
 }
 
 #[derive(Deserialize)]
@@ -158,8 +168,13 @@ pub fn serve<D: Driver>(
     let run_driver = || -> EngineResult<()> {
         let first_line = lines.next().transpose()?.unwrap_or_default();
         let mut driver = start(serde_json::from_str(&first_line)?, reporter.clone())?;
-        lines.try_for_each(|line| {
-            handle_message(&mut driver, &reporter, serde_json::from_str(&line?)?)
+        let mut reader = SnapshotReader::new();
+        lines.try_for_each(|text| {
+            let line: Line = serde_json::from_str(&text?)?;
+            if !line.is_unchanged {
+                reader.discard_snapshot();
+            }
+            handle_message(&mut driver, &mut reader, &reporter, line.message)
         })
     };
     if let Err(error) = run_driver() {
@@ -168,8 +183,9 @@ pub fn serve<D: Driver>(
     Ok(())
 }
 
-fn handle_message(
-    driver: &mut impl Driver,
+fn handle_message<D: Driver>(
+    driver: &mut D,
+    reader: &mut SnapshotReader<D>,
     reporter: &Reporter,
     message: Message,
 ) -> EngineResult<()> {
@@ -188,13 +204,13 @@ fn handle_message(
             reporter.send_message("result", ());
         }
         Message::Client(ClientRequest::ListItems { notebook }) => {
-            reporter.send_message("result", driver.list_items(notebook)?)
+            reporter.send_message("result", reader.list_items(driver, notebook)?)
         }
         Message::Client(ClientRequest::ReadItem { notebook, item }) => {
-            reporter.send_message("result", driver.read_item(notebook, item)?)
+            reader.send_item(driver, notebook, item, reporter)?
         }
         Message::Client(ClientRequest::ReadNotebook { notebook }) => {
-            reporter.send_message("result", Entries(driver.read_notebook(notebook)?))
+            reporter.send_message("result", reader.read_notebook(driver, notebook)?)
         }
         Message::Unknown(_) => {}
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use syncsim_core::boundary::ClientRequest;
 use syncsim_core::engine::{AccessChange, Context, EngineError, EngineResult};
 use syncsim_core::id::{ClientId, NotebookId};
 use syncsim_stdio::define_call_messages;
@@ -30,6 +31,15 @@ pub enum Notification<'a> {
         is_online: bool,
     },
     AccessChanged(AccessChange),
+}
+
+#[derive(Serialize)]
+pub struct RequestLine<'a> {
+    #[serde(flatten)]
+    pub request: &'a ClientRequest,
+    /// True if nothing has happened in the node since its previous read.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchanged: bool,
 }
 
 define_call_messages! {

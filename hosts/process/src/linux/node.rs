@@ -1,6 +1,7 @@
 //! One running node: a kernel with its processes, and the requests to its driver.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,7 +15,9 @@ use syncsim_core::model::{Model, NotebookState};
 use syncsim_stdio::{parse_item, parse_notebook};
 
 use crate::linux::crash::describe_ending;
-use crate::linux::driver::{Notification, apply_messages, parse_json, report_unrequested_result};
+use crate::linux::driver::{
+    Notification, RequestLine, apply_messages, parse_json, report_unrequested_result,
+};
 use crate::linux::kernel::description::DescriptionId;
 use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
@@ -34,6 +37,8 @@ pub struct ProcessNode {
     deferred_request: Option<ClientRequest>,
     /// The late answer to a read, which the simulator may ask for again.
     late_answer: Option<(ClientRequest, Box<RawValue>)>,
+    /// The time of the latest handler, if that was a read in which no other thread or timer ran.
+    quiet_read_time: Option<Duration>,
 }
 
 impl ProcessNode {
@@ -61,6 +66,7 @@ impl ProcessNode {
             driver_socket,
             deferred_request: None,
             late_answer: None,
+            quiet_read_time: None,
         };
         node.notify_driver(context, notification)?;
         Ok(node)
@@ -73,6 +79,7 @@ impl ProcessNode {
         context: &mut Context<'_>,
         change: impl FnOnce(&mut Kernel, &mut Context<'_>),
     ) -> EngineResult<Option<Box<RawValue>>> {
+        self.quiet_read_time = None;
         let kernel = &mut *self.kernel;
         kernel.begin_handler(context);
         change(kernel, context);
@@ -133,6 +140,32 @@ impl ProcessNode {
         self.handle_change(context, self.create_delivery(notification))
     }
 
+    fn deliver_request(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &ClientRequest,
+    ) -> EngineResult<Option<Box<RawValue>>> {
+        let is_read = !matches!(request, ClientRequest::ApplyEdit { .. });
+        let time = context.get_monotonic_time();
+        let is_unchanged = is_read && self.quiet_read_time == Some(time);
+        let wake_count = self.kernel.wake_count;
+        let was_runnable = !self.kernel.runnable_threads.is_empty();
+        let result = self.run_handler(
+            context,
+            self.create_delivery(&RequestLine {
+                request,
+                is_unchanged,
+            }),
+        )?;
+        // The request itself wakes the driver's thread.
+        let is_quiet = is_read
+            && result.is_some()
+            && self.kernel.wake_count == wake_count + 1
+            && !was_runnable;
+        self.quiet_read_time = is_quiet.then_some(time);
+        Ok(result)
+    }
+
     /// Returns `None` if the request is deferred.
     fn send_request<T: DeserializeOwned>(
         &mut self,
@@ -141,7 +174,7 @@ impl ProcessNode {
     ) -> EngineResult<Option<T>> {
         let result = match self.late_answer.take() {
             Some((answered, result)) if answered == request => Some(result),
-            _ => self.run_handler(context, self.create_delivery(&request))?,
+            _ => self.deliver_request(context, &request)?,
         };
         if result.is_none() && self.kernel.ending.is_none() {
             context.defer_operation(request.get_description());
