@@ -276,6 +276,7 @@ fn follow_all_recipes(store_count: u8) {
     fleet.follow_recipe("Rotating the authority");
     fleet.wait_for_progress(&running, &mut pass_count);
     assert_eq!(fleet.list_other_process_ids(), process_ids);
+    fleet.assert_search_is_revoked();
     fleet.workspace.run_command(
         "campaign list --farm old-farm/clients/late --retry-timeout 1s",
         4,

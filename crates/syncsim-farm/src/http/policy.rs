@@ -66,8 +66,9 @@ impl Policy {
             .get_registry()
             .and_then(|it| it.find_certificate(&presented));
         let is_newer = listed.is_none_or(|listed| presented.issuance > listed.issuance);
-        let certificate = match is_newer && self.is_issued(&presented, &chain[1..]) {
+        let certificate = match is_newer && is_issued(&self.authority, &presented, &chain[1..]) {
             true => &presented,
+            false if listed.is_none() && self.was_revoked(&presented) => &presented,
             false => listed.ok_or(Rejection::UnknownAuthority)?,
         };
         Ok(Credential {
@@ -98,25 +99,40 @@ impl Policy {
         }
     }
 
-    /// Verifies the path from the authority to `certificate`, at a time at which it had not expired.
-    fn is_issued(&self, certificate: &Certificate, intermediates: &[CertificateDer<'_>]) -> bool {
-        let verify = || {
-            let anchors = [webpki::anchor_from_trusted_cert(&self.authority.der)?];
-            let expiry_time = certificate
-                .expiry_time
-                .duration_since(std::time::UNIX_EPOCH);
-            webpki::EndEntityCert::try_from(&certificate.der)?
-                .verify_for_usage(
-                    &[webpki::ring::ECDSA_P256_SHA256],
-                    &anchors,
-                    intermediates,
-                    rustls::pki_types::UnixTime::since_unix_epoch(expiry_time.unwrap_or_default()),
-                    webpki::KeyUsage::client_auth(),
-                    None,
-                    None,
-                )
-                .map(drop)
+    /// Returns whether an earlier authority issued `certificate` to a client or worker that is
+    /// revoked. [`Self::admit`] rejects it, and its holder learns why.
+    fn was_revoked(&self, certificate: &Certificate) -> bool {
+        let (Some(registry), Some(identity)) = (self.get_registry(), &certificate.identity) else {
+            return false;
         };
-        verify().is_ok()
+        !matches!(identity, Identity::Store(_))
+            && registry.is_revoked(identity, certificate.issuance.generation)
+            && (registry.authorities.iter()).any(|it| is_issued(it, certificate, &[]))
     }
+}
+
+/// Verifies the path from `authority` to `certificate`, at a time at which it had not expired.
+fn is_issued(
+    authority: &Certificate,
+    certificate: &Certificate,
+    intermediates: &[CertificateDer<'_>],
+) -> bool {
+    let verify = || {
+        let anchors = [webpki::anchor_from_trusted_cert(&authority.der)?];
+        let expiry_time = certificate
+            .expiry_time
+            .duration_since(std::time::UNIX_EPOCH);
+        webpki::EndEntityCert::try_from(&certificate.der)?
+            .verify_for_usage(
+                &[webpki::ring::ECDSA_P256_SHA256],
+                &anchors,
+                intermediates,
+                rustls::pki_types::UnixTime::since_unix_epoch(expiry_time.unwrap_or_default()),
+                webpki::KeyUsage::client_auth(),
+                None,
+                None,
+            )
+            .map(drop)
+    };
+    verify().is_ok()
 }
