@@ -1,4 +1,4 @@
-//! The programs of the first release and of this one work together.
+//! The programs of an earlier release and of this one work together.
 
 use std::fs;
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ const SMALL_SEED_COUNT: usize = 100;
 /// Returns a handle of the same directory that runs the released `syncsim`.
 fn use_released_program(workspace: &Workspace) -> Workspace {
     let program = std::env::var_os("SYNCSIM_RELEASED_PROGRAM").expect(
-        "SYNCSIM_RELEASED_PROGRAM must be the path of release 0.1.0's `syncsim`; \
+        "SYNCSIM_RELEASED_PROGRAM must be the path of a released `syncsim`; \
          scripts/test.d/upgrade.sh builds it and runs this test",
     );
     workspace.with_program(PathBuf::from(program))
