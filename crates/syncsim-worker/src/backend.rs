@@ -28,6 +28,11 @@ pub trait Backend: Send + Sync {
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput>;
 
+    /// Returns how many more jobs the host has memory for. Only that many run beside long jobs.
+    fn count_spare_jobs(&self) -> u32 {
+        u32::MAX
+    }
+
     /// Is told what the worker sends and what the farm confirms.
     fn observe_exchange(&self, _event: ExchangeEvent<'_>) {}
 }
@@ -35,6 +40,7 @@ pub trait Backend: Send + Sync {
 /// Some seeds of one lease, to run in order. A slot has one job at a time.
 #[derive(Clone, Debug)]
 pub struct Job {
+    /// Less than twice the worker's job count. The upper half runs beside long jobs.
     pub slot_index: usize,
     pub spec: Arc<CampaignSpec>,
     pub task: Task,

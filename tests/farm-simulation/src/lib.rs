@@ -5,6 +5,7 @@
 
 mod client;
 mod cluster;
+mod cores;
 mod discard;
 mod disk;
 mod engine;
@@ -16,7 +17,9 @@ mod network;
 mod process;
 mod race;
 mod random;
+mod recorded_costs;
 mod registry;
+mod schedule;
 mod task_queue;
 mod verdict_time;
 mod worker;
@@ -36,6 +39,8 @@ use crate::client::Team;
 pub use crate::failover::LeaderFault;
 use crate::fault_injector::FaultInjector;
 pub use crate::race::Race;
+pub use crate::recorded_costs::RecordedCosts;
+pub use crate::schedule::{RecordedCampaign, ScheduleReport, ShortCampaign};
 pub use crate::verdict_time::FleetCampaign;
 use crate::world::World;
 
@@ -181,6 +186,13 @@ pub fn measure_failover(seed: u64, fault: LeaderFault) -> Duration {
 pub fn measure_verdict_time(seed: u64, campaign: FleetCampaign) -> Duration {
     run_in_world(seed, choose_store_count(seed), None, async |world| {
         verdict_time::measure_verdict_time(world, campaign).await
+    })
+}
+
+/// Runs a campaign whose seeds take as long as those of a real stack.
+pub fn measure_schedule(seed: u64, campaign: &RecordedCampaign) -> ScheduleReport {
+    run_in_world(seed, 3, None, async |world| {
+        schedule::measure_schedule(world, campaign).await
     })
 }
 

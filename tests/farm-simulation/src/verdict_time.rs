@@ -37,6 +37,7 @@ pub(crate) async fn measure_verdict_time(world: &World, campaign: FleetCampaign)
         execution_millis: 100..=400,
         shrink_millis: 500..=5000,
         thorough_shrink_millis: 10_000..=50_000,
+        recorded_costs: None,
     };
     let _workers: Vec<_> = (0..campaign.worker_count)
         .map(|_| start_worker(world, world.allocate_host(), profile.clone()))
@@ -68,7 +69,13 @@ async fn wait_for_verdicts(team: &Team, name: &str, campaign: FleetCampaign) -> 
         max_shrink_count: (!campaign.shrinks_failures).then_some(0),
         ..team.draw_spec(name, build.expect("the client retries forever"))
     };
-    let mut result = client.submit_campaign(name, &spec).await;
+    submit_and_wait(team, &spec).await
+}
+
+/// Returns the time from the submission of `spec` until its last verdict.
+pub(crate) async fn submit_and_wait(team: &Team, spec: &CampaignSpec) -> Duration {
+    let client = &team.client;
+    let mut result = client.submit_campaign(&spec.name, spec).await;
     loop {
         let status = result.expect("the client retries forever");
         if let Some(seconds) = status.verdict_seconds {

@@ -1,12 +1,13 @@
 //! The real worker logic on a simulated engine.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use syncsim_core::id::Seed;
-use syncsim_core::result::{ExecutionResult, Oracle};
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::MachineId;
@@ -20,11 +21,14 @@ use syncsim_runner::{
 use syncsim_worker::{
     Backend, BuildError, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use crate::cores::Cores;
 use crate::engine::{Behavior, compute_trace_hash};
+use crate::history::History;
 use crate::process::{Host, Process};
 use crate::random::Random;
+use crate::recorded_costs::RecordedCosts;
 use crate::task_queue;
 use crate::world::World;
 
@@ -42,6 +46,8 @@ pub struct WorkerProfile {
     pub execution_millis: RangeInclusive<u64>,
     pub shrink_millis: RangeInclusive<u64>,
     pub thorough_shrink_millis: RangeInclusive<u64>,
+    /// They replace `execution_millis` for the campaigns that are named after them.
+    pub recorded_costs: Option<Arc<RecordedCosts>>,
 }
 
 const POOL_PROFILE: WorkerProfile = WorkerProfile {
@@ -49,6 +55,7 @@ const POOL_PROFILE: WorkerProfile = WorkerProfile {
     execution_millis: 10..=200,
     shrink_millis: 10..=200,
     thorough_shrink_millis: 10..=3000,
+    recorded_costs: None,
 };
 
 pub struct WorkerPool {
@@ -95,7 +102,10 @@ pub fn start_faulty_worker(world: &World, host: Host) -> Process {
 
 fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bool) -> Process {
     let process = Process::new(host);
+    let job_count = world.random.draw_in(profile.job_counts.clone()) as u32;
     let backend = SimulatedBackend {
+        cores: Cores::new(job_count),
+        history: world.history.clone(),
         client: world.create_client(process.clone(), Identity::Worker),
         random: world.random.clone(),
         profile: profile.clone(),
@@ -105,7 +115,7 @@ fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bo
         confinement_problem: None,
         machine: MachineId(host),
         machine_name: Some(format_machine_name(host)),
-        job_count: world.random.draw_in(profile.job_counts) as u32,
+        job_count,
         peer_address: None,
         random_seed: world.random.draw_u64(),
     };
@@ -122,6 +132,8 @@ fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bo
 
 struct SimulatedBackend {
     client: FarmClient,
+    cores: Cores,
+    history: History,
     random: Random,
     profile: WorkerProfile,
     is_faulty: bool,
@@ -160,20 +172,24 @@ impl SimulatedBackend {
         let mut trace_hash = compute_trace_hash(scenario, seed);
         trace_hash.0 +=
             u128::from(behavior == Behavior::Nondeterministic && self.random.draw_bool(25));
-        Attempt::Completed(Box::new(ExecutionReport {
-            result: ExecutionResult {
-                outcome,
-                trace_hash,
-                client_count: 2,
-                edit_count: 10,
-                event_count: 100,
-                coverage: Default::default(),
-            },
-            checkpoints: Default::default(),
-            cpu_micros: 1,
-            peak_memory_bytes: 1,
-        }))
+        create_attempt(outcome, trace_hash, Duration::from_micros(1))
     }
+}
+
+fn create_attempt(outcome: Outcome, trace_hash: TraceHash, cpu_time: Duration) -> Attempt {
+    Attempt::Completed(Box::new(ExecutionReport {
+        result: ExecutionResult {
+            outcome,
+            trace_hash,
+            client_count: 2,
+            edit_count: 10,
+            event_count: 100,
+            coverage: Default::default(),
+        },
+        checkpoints: Default::default(),
+        cpu_micros: cpu_time.as_micros() as u64,
+        peak_memory_bytes: 1,
+    }))
 }
 
 fn shrink_seed(seed: Seed) -> ShrinkResult {
@@ -208,6 +224,9 @@ impl Backend for SimulatedBackend {
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
         let run = async move {
             let start = Instant::now();
+            if self.cores.is_fully_used() {
+                self.history.count_event("shared_slot");
+            }
             let mut output = JobOutput::default();
             for seed in job.seeds.iter() {
                 let millis = match job.task {
@@ -215,8 +234,16 @@ impl Backend for SimulatedBackend {
                     Task::Shrink { is_thorough: true } => &self.profile.thorough_shrink_millis,
                     _ => &self.profile.shrink_millis,
                 };
-                sleep(self.random.draw_millis(millis.clone())).await;
+                let recorded = (self.profile.recorded_costs.as_ref())
+                    .filter(|costs| costs.name == job.spec.name)
+                    .map(|costs| costs.get_duration(seed));
+                let duration = recorded.unwrap_or_else(|| self.random.draw_millis(millis.clone()));
+                self.cores.use_cpu_time(duration).await;
                 let outcome = match job.task {
+                    _ if self.profile.recorded_costs.is_some() => {
+                        let trace_hash = compute_trace_hash(&job.spec.scenario, seed);
+                        TaskOutcome::Attempt(create_attempt(Outcome::Pass, trace_hash, duration))
+                    }
                     _ if self.is_faulty && self.random.draw_bool(50) => {
                         self.draw_wrong_outcome(&job)
                     }

@@ -33,6 +33,7 @@ fn no_seed_has_a_violation() {
         "replaced_machine_start",
         "replaced_stop",
         "revision",
+        "shared_slot",
         "snapshot_download",
         "superseded_stop",
     ] {

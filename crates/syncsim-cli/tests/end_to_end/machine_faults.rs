@@ -5,8 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
+use crate::farm::FarmGuard;
 use crate::workers::{start_store, start_worker};
-use crate::workspace::{Workspace, assert_contains, send_signal};
+use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 
 const PYTHON_CAMPAIGN: &str = concat!(
     "--engine '",
@@ -73,4 +74,27 @@ fn worker_replaces_deleted_build_files_and_leaves_none_after_sigterm() {
     let log = worker.wait_for_exit(Some(0));
     assert!(!log.contains("cannot run the build"), "{log}");
     assert_eq!(workspace.list_directory("worker/extracted"), [""; 0]);
+}
+
+#[test]
+fn farm_status_says_that_no_worker_can_run_a_build_and_tells_only_its_team_why() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    workspace.run_command("farm init farm --store-count 1 --team notes,search", 0);
+    workspace.run_command("farm up farm --no-workers", 0);
+    let (campaign, _) = PYTHON_CAMPAIGN.split_once(" --timeout").unwrap();
+    workspace.run_command(
+        &format!("campaign submit {campaign} --farm farm/clients/notes"),
+        0,
+    );
+    let get_status =
+        |team: &str| (workspace.run_command(&format!("farm status farm/clients/{team}"), 0)).stdout;
+    assert_contains(&get_status("notes"), "No worker is connected");
+
+    let _worker = start_worker(&use_shell_setup(&workspace, "ulimit -v 8000000"), "limited");
+    for (team, has_reason) in [("notes", true), ("search", false)] {
+        let is_blocked = |text: &String| text.contains("No worker can run the build of 1 campaign");
+        let status = wait_until(|| Some(get_status(team)).filter(is_blocked));
+        assert_eq!(status.contains("ulimit -v"), has_reason, "{status}");
+    }
 }

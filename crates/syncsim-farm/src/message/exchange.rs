@@ -51,6 +51,9 @@ pub struct WorkerState {
     /// The latest state of each shrink task of `leases` that has advanced since the previous request.
     #[serde(default, with = "since_version_3")]
     pub shrink_states: Vec<(LeaseId, Payload)>,
+    /// How many more leases it can start beside long jobs of other campaigns.
+    #[serde(default, with = "since_version_3")]
+    pub shared_job_count: u32,
 }
 
 impl ExchangeRequest {

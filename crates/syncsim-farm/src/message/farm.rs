@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::since_version_3;
 use crate::id::{LogId, StoreId};
 use crate::identity::TeamName;
 
@@ -11,6 +12,17 @@ pub struct FarmStatus {
     pub replicas: Vec<ReplicaStatus>,
     pub fleet: FleetStatus,
     pub queues: Vec<TeamQueue>,
+    #[serde(default, with = "since_version_3")]
+    pub blocked_teams: Vec<BlockedTeam>,
+}
+
+/// The campaigns of one team that workers have rejected, and that none can run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedTeam {
+    pub team: TeamName,
+    pub campaign_count: u64,
+    /// Why a worker rejects the oldest. Only that team is told, because it may quote the engine.
+    pub reason: Option<String>,
 }
 
 /// A store node as the leader sees it.

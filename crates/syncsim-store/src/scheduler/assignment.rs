@@ -1,10 +1,5 @@
-//! Chooses the work for a worker: fair shares among teams, and affinity to builds.
-//!
-//! Each lease goes to the team that holds the fewest, and within a team to the oldest campaign that
-//! has an execution left; a team shrinks only when none has. Among teams that hold equally many, it goes to the one that has used the least time recently, or
-//! a team with millisecond leases would get one for each second of another team.
+//! Grants leases and offers builds to a worker, in the order of [`super::ranking`] and with affinity to builds.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
@@ -15,25 +10,13 @@ use tokio::time::Instant;
 use super::build_holders::SETTLING_TIME;
 use super::campaign::{Campaign, TaskSelection};
 use super::lease::ActiveLease;
-use super::state::{Scheduler, Team, Worker};
+use super::ranking::JobSlot;
+use super::state::{Scheduler, Worker};
 use super::task_table::Requester;
 
 /// With two, a small build does not wait behind a large one.
 const MAX_PREPARING_BUILD_COUNT: usize = 2;
-/// How many campaigns of one team can have leases. The others wait their turn, so that a flood of
-/// campaigns does not make each assignment slower.
-const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
-
-/// The job slot that a new lease is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum JobSlot {
-    Idle,
-    /// The lease waits on the worker until a slot is idle.
-    Prefetch,
-    /// The lease replaces a shrink task of this campaign.
-    Shrinking(CampaignId),
-}
 
 impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
@@ -55,8 +38,16 @@ impl Scheduler {
             now,
         );
         self.preempt_shrinks(&mut worker, &mut response, now);
+        let shared_job_count = worker.state.shared_job_count.min(job_count);
         let prefetch_count = worker.state.prefetch_count.min(job_count);
         if worker.leases.len() >= job_count as usize {
+            self.fill_slots(
+                &mut worker,
+                JobSlot::Shared,
+                shared_job_count,
+                &mut response,
+                now,
+            );
             self.fill_slots(
                 &mut worker,
                 JobSlot::Prefetch,
@@ -81,7 +72,8 @@ impl Scheduler {
             // A prefetched lease would wait for a shrink task if those took all slots.
             let is_blocked = worker.has_isolated_lease(TaskKind::Execute)
                 || worker.has_isolated_lease(TaskKind::Shrink)
-                || worker.list_shrink_leases().count() >= worker.state.job_count as usize;
+                || (slot != JobSlot::Shared
+                    && worker.list_shrink_leases().count() >= worker.state.job_count as usize);
             if is_blocked || !self.assign_lease(worker, slot, response, now) {
                 return;
             }
@@ -98,7 +90,7 @@ impl Scheduler {
     ) -> bool {
         let is_prefetch = slot == JobSlot::Prefetch;
         let mut other_builds = Vec::new();
-        for (selection, id) in self.rank_campaigns(worker, slot) {
+        for (selection, id) in self.rank_campaigns(worker, slot, now) {
             let campaign = &self.campaigns[&id];
             let holders = self.builds.get(&campaign.build_key);
             let allows_prefetch = selection != TaskSelection::Shrinks
@@ -128,7 +120,7 @@ impl Scheduler {
             holders.map_or(0, |holders| holders.count_preparing_jobs())
                 < campaign.count_unleased_tasks()
         };
-        if !is_prefetch
+        if !matches!(slot, JobSlot::Prefetch | JobSlot::Shared)
             && count_preparing_builds(worker) == 0
             && let Some(&id) = other_builds.iter().find(has_spare_tasks)
         {
@@ -150,59 +142,6 @@ impl Scheduler {
             .is_none_or(|time| now >= time + SETTLING_TIME);
         holders.lacks_machine(worker.state.machine)
             || (is_settled && holders.is_short_of(target_job_count, campaign.lease_count, now))
-    }
-
-    /// Lists the unleased tasks that `slot` may get, in the order in which they are served.
-    fn rank_campaigns(&self, worker: &Worker, slot: JobSlot) -> Vec<(TaskSelection, CampaignId)> {
-        let shrinking_team = match slot {
-            JobSlot::Shrinking(id) => self.campaigns.get(&id).map(|it| &it.definition.team),
-            JobSlot::Idle | JobSlot::Prefetch => None,
-        };
-        let shrinking_lease_count = shrinking_team.map(|name| self.count_leases(&self.teams[name]));
-        let mut ranked = Vec::new();
-        for (name, team) in &self.teams {
-            let lease_count = self.count_leases(team);
-            // A team keeps its fair share of the slots, or another could keep it from ever ending.
-            if shrinking_team != Some(name)
-                && shrinking_lease_count.is_some_and(|count| lease_count + 1 >= count)
-            {
-                continue;
-            }
-            let campaigns = list_running_campaigns(team, &self.campaigns);
-            for (id, campaign) in campaigns.filter(|(_, it)| self.is_eligible(worker, it)) {
-                let mut add =
-                    |selection| ranked.push((lease_count, team.recent_usage, selection, id));
-                if campaign.count_unleased_executions() > 0
-                    && !(id.is_queue() && shrinking_team.is_some())
-                {
-                    add(match shrinking_team {
-                        Some(_) => TaskSelection::Executions,
-                        None => TaskSelection::EarlyShrinksAndExecutions,
-                    });
-                }
-                if campaign.count_unleased_shrinks() > 0 && shrinking_team.is_none() {
-                    add(TaskSelection::Shrinks);
-                }
-            }
-        }
-        ranked.sort_unstable();
-        let ranked = ranked.into_iter();
-        ranked
-            .map(|(_, _, selection, id)| (selection, id))
-            .collect()
-    }
-
-    /// Returns whether `worker` may run `campaign` at all.
-    fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
-        let spec = &campaign.definition.spec;
-        worker.has_version_of(campaign)
-            && !campaign.discarded_machines.contains(&worker.state.machine)
-            && self.find_confinement_problem(worker, spec).is_none()
-    }
-
-    fn count_leases(&self, team: &Team) -> u64 {
-        let campaigns = list_running_campaigns(team, &self.campaigns);
-        campaigns.map(|(_, campaign)| campaign.lease_count).sum()
     }
 
     fn grant_lease(
@@ -286,16 +225,6 @@ impl Scheduler {
             state: BuildState::Preparing,
         });
     }
-}
-
-fn list_running_campaigns<'a>(
-    team: &'a Team,
-    campaigns: &'a BTreeMap<CampaignId, Campaign>,
-) -> impl Iterator<Item = (CampaignId, &'a Campaign)> + Clone {
-    team.campaigns
-        .iter()
-        .take(MAX_RUNNING_CAMPAIGN_COUNT)
-        .map(|&id| (id, &campaigns[&id]))
 }
 
 fn count_preparing_builds(worker: &Worker) -> usize {

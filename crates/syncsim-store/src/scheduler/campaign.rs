@@ -1,5 +1,6 @@
 //! The work of one campaign: which tasks are left, and which of them the next lease gets.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -9,11 +10,12 @@ use syncsim_core::result::Oracle;
 use syncsim_farm::id::{MachineId, SeedRange};
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
 use syncsim_farm::message::{BuildKey, Task, Timing};
-use syncsim_farm::record::{AttemptRecord, TaskKind};
+use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
 use super::machine_health::MachineTable;
+use super::seed_costs::SeedCosts;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
 use super::untouched_seeds::UntouchedSeeds;
 
@@ -28,6 +30,13 @@ const URGENT_SHRINK_COUNT: u64 = 3;
 /// A campaign gets one more early shrink slot for this many job slots.
 const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
 
+/// The order of seeds does not matter if this many executions have had at most this mean duration.
+const MAX_UNORDERED_TIMING: (u64, Duration) = (1_000, Duration::from_millis(20));
+/// What a task is presumed to take before one has ended.
+const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(20);
+/// A shrink task is presumed to take as long as this many executions.
+const EXECUTION_COUNT_PER_SHRINK: u64 = 50;
+
 /// The tasks that a lease may get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TaskSelection {
@@ -41,6 +50,9 @@ pub(super) struct Campaign {
     pub definition: CampaignDefinition,
     pub build_key: BuildKey,
     pub timing: Timing,
+    /// The leases of a queue that have ended. Unlike `timing`, it does not set the size of leases.
+    pub queue_timing: Timing,
+    first_leased_at: Option<Instant>,
     pub lease_count: u64,
     pub thorough_lease_count: u64,
     pub machines: MachineTable,
@@ -48,6 +60,8 @@ pub(super) struct Campaign {
     pub discarded_machines: BTreeSet<MachineId>,
     /// The indexes of the seeds that have had neither a lease nor a record.
     untouched: UntouchedSeeds,
+    /// Created for the first new seed, and dropped once the seeds prove short.
+    costs: OnceCell<Option<SeedCosts>>,
     executions: TaskTable,
     shrinks: TaskTable,
     failure_counts: BTreeMap<(Oracle, String), u64>,
@@ -66,10 +80,13 @@ impl Campaign {
             }),
             definition,
             timing: Timing::default(),
+            queue_timing: Timing::default(),
+            first_leased_at: None,
             lease_count: 0,
             thorough_lease_count: 0,
             machines: MachineTable::default(),
             discarded_machines: BTreeSet::new(),
+            costs: OnceCell::new(),
             executions: TaskTable::default(),
             shrinks: TaskTable::default(),
             failure_counts: BTreeMap::new(),
@@ -100,7 +117,8 @@ impl Campaign {
         }
     }
 
-    pub fn add_lease(&mut self, machine: MachineId, task: Task) {
+    pub fn add_lease(&mut self, machine: MachineId, task: Task, now: Instant) {
+        self.first_leased_at.get_or_insert(now);
         self.lease_count += 1;
         self.thorough_lease_count += u64::from(task.is_early_shrink());
         self.machines.add_lease(machine);
@@ -159,6 +177,27 @@ impl Campaign {
         self.count_unleased_executions() + self.count_unleased_shrinks()
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.timing.execution_count + self.queue_timing.execution_count > 0
+    }
+
+    /// Returns the mean duration of an execution or of a queue's task. Before one has ended, it is
+    /// at least the time for which the first has run.
+    pub fn estimate_task_duration(&self, now: Instant) -> Duration {
+        let elapsed =
+            (self.first_leased_at.filter(|_| self.lease_count > 0)).map(|time| now - time);
+        (self.timing.get_mean().or(self.queue_timing.get_mean()))
+            .unwrap_or(elapsed.unwrap_or_default().max(UNMEASURED_TASK_DURATION))
+    }
+
+    /// Returns the slot time of all tasks that have not ended.
+    pub fn estimate_remaining_work(&self, now: Instant) -> Duration {
+        let task_count = self.count_unleased_executions()
+            + self.lease_count
+            + self.shrinks.count_tasks() * EXECUTION_COUNT_PER_SHRINK;
+        (self.estimate_task_duration(now)).saturating_mul(task_count.try_into().unwrap_or(u32::MAX))
+    }
+
     /// Returns whether a lease may wait behind another on a worker. A long lease, or one of the
     /// last, would then delay the campaign while other workers are idle.
     pub fn allows_prefetch(&self, job_count: u64) -> bool {
@@ -170,7 +209,7 @@ impl Campaign {
 
     pub fn decide_seeds(&mut self, seeds: SeedRange) {
         let indexes = self.get_indexes(seeds);
-        self.is_resumed |= !self.untouched.remove(indexes.clone()).is_empty();
+        self.is_resumed |= !self.remove_untouched(indexes.clone()).is_empty();
         self.executions.remove_tasks(indexes);
     }
 
@@ -284,8 +323,45 @@ impl Campaign {
         {
             return Some(as_execution(run));
         }
-        let indexes = self.untouched.get_lowest(max_count)?;
+        let lowest = self.untouched.get_lowest(max_count)?;
+        let urgent = self.find_urgent_seed(job_count);
+        let indexes = urgent.map_or(lowest, |index| index..index + 1);
         Some(as_execution(self.create_run(indexes)))
+    }
+
+    pub fn observe_results(&mut self, batch: &RecordBatch) {
+        if let Some(Some(costs)) = self.costs.get_mut() {
+            costs.observe_results(batch);
+        }
+    }
+
+    /// Returns the expected duration of one execution of each seed at `indexes`.
+    pub fn predict_duration(&self, indexes: Range<u64>) -> Option<Duration> {
+        let seed_count = (indexes.end - indexes.start) as u32;
+        let by_mean = self.timing.get_mean()?.saturating_mul(seed_count);
+        let costs = (self.costs.get().and_then(Option::as_ref)).filter(|_| seed_count == 1);
+        let by_size = costs.and_then(|costs| costs.predict_duration(indexes.start));
+        Some(by_mean.max(by_size.unwrap_or_default()))
+    }
+
+    fn find_urgent_seed(&mut self, job_count: u64) -> Option<u64> {
+        let (min_count, max_mean) = MAX_UNORDERED_TIMING;
+        if self.timing.execution_count >= min_count && self.timing.get_mean() <= Some(max_mean) {
+            self.costs = OnceCell::from(None);
+        }
+        let spec = &self.definition.spec;
+        self.costs.get_or_init(|| SeedCosts::new(spec));
+        let concurrent_count = job_count as f64 / f64::from(spec.execution_count);
+        (self.costs.get_mut()?.as_mut()?).find_urgent_seed(&self.untouched, concurrent_count)
+    }
+
+    /// Returns the parts of `indexes` that were untouched.
+    fn remove_untouched(&mut self, indexes: Range<u64>) -> Vec<Range<u64>> {
+        let ranges = self.untouched.remove(indexes);
+        if let Some(Some(costs)) = self.costs.get_mut() {
+            ranges.iter().for_each(|range| costs.remove_seeds(range));
+        }
+        ranges
     }
 
     fn create_run(&mut self, indexes: Range<u64>) -> TaskRun {
@@ -300,7 +376,7 @@ impl Campaign {
 
     /// Returns whether any of `indexes` was untouched.
     fn create_tasks(&mut self, indexes: Range<u64>) -> bool {
-        let ranges = self.untouched.remove(indexes);
+        let ranges = self.remove_untouched(indexes);
         for range in &ranges {
             let state = TaskState::new(self.definition.spec.execution_count);
             self.executions.insert_tasks(range.clone(), state);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use syncsim_farm::id::{MachineId, WorkerId};
-use syncsim_farm::message::{Lease, Task};
+use syncsim_farm::message::{Lease, Task, Timing};
 use tokio::time::Instant;
 
 use super::campaign::Campaign;
@@ -48,7 +48,7 @@ impl ActiveLease {
     ) -> Self {
         let indexes = campaign.get_indexes(lease.seeds);
         let mut loss_count = 0;
-        campaign.add_lease(machine, lease.task);
+        campaign.add_lease(machine, lease.task, now);
         let table = campaign.get_table(lease.task.get_kind());
         table.update_tasks(
             indexes.clone(),
@@ -98,7 +98,18 @@ impl ActiveLease {
         }
     }
 
+    /// Returns the time since the lease was granted or last narrowed.
+    pub fn get_age(&self, now: Instant) -> Duration {
+        now.duration_since(self.progressed_at)
+    }
+
     pub fn release(self, campaign: &mut Campaign, now: Instant) {
+        if self.lease.task == Task::Batch {
+            campaign.queue_timing.add(Timing {
+                execution_count: 1,
+                wall_micros: self.get_age(now).as_micros() as u64,
+            });
+        }
         campaign.remove_lease(self.machine, self.lease.task);
         self.release_tasks(self.indexes.clone(), campaign, None, now, |_| {});
     }
@@ -127,14 +138,11 @@ impl ActiveLease {
             && !self.lease.is_isolated
             && self.lease.attempt_count == 0
             && campaign.count_unleased_executions() == 0;
-        let Some(mean) = campaign.timing.get_mean().filter(|_| is_eligible) else {
+        let predict_duration = || campaign.predict_duration(self.indexes.clone());
+        let Some(duration) = is_eligible.then(predict_duration).flatten() else {
             return false;
         };
-        let seed_count = (self.indexes.end - self.indexes.start) as u32;
-        let elapsed = now
-            .duration_since(self.progressed_at)
-            .saturating_sub(HEDGE_DELAY);
-        if elapsed <= mean.saturating_mul(seed_count * HEDGE_FACTOR) {
+        if self.get_age(now).saturating_sub(HEDGE_DELAY) <= duration.saturating_mul(HEDGE_FACTOR) {
             return false;
         }
         self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |_| {});

@@ -7,12 +7,16 @@ mod assignment;
 mod build_holders;
 mod campaign;
 mod confinement;
+mod cost_model;
 mod event;
 mod lease;
 mod machine_health;
 mod preemption;
+mod ranking;
 mod reconciliation;
 mod refusal;
+mod seed_costs;
+mod shared_slots;
 mod state;
 mod task_table;
 #[cfg(test)]
@@ -28,7 +32,8 @@ pub use syncsim_farm::config::SchedulerConfig;
 use syncsim_farm::id::{CampaignId, WorkerId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    CampaignSpec, ExchangeResponse, FarmError, FleetStatus, SchedulingStatus, WorkerState,
+    BlockedTeam, CampaignSpec, ExchangeResponse, FarmError, FleetStatus, SchedulingStatus,
+    WorkerState,
 };
 use syncsim_farm::record::RecordBatch;
 use tokio::sync::oneshot;
@@ -152,6 +157,10 @@ impl SchedulerHandle {
 
     pub fn get_fleet_status(&self) -> FleetStatus {
         self.lock_shell().scheduler.get_fleet_status()
+    }
+
+    pub fn list_blocked_teams(&self) -> Vec<BlockedTeam> {
+        self.lock_shell().scheduler.list_blocked_teams()
     }
 
     pub fn get_scheduling_status(&self, campaign: CampaignId) -> Option<SchedulingStatus> {

@@ -7,7 +7,7 @@ use syncsim_farm::message::{ExchangeResponse, Lease};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
-use super::assignment::JobSlot;
+use super::ranking::JobSlot;
 use super::state::{Scheduler, Worker};
 
 impl Worker {
@@ -33,6 +33,7 @@ impl Scheduler {
             // An isolated execution starts only when its worker runs nothing else.
             if worker.has_isolated_lease(TaskKind::Execute)
                 || (!self.is_protected(&lease)
+                    && !self.is_expedited(lease.campaign, now)
                     && self.assign_lease(worker, JobSlot::Shrinking(lease.campaign), response, now))
             {
                 self.revoke_lease(worker, lease.id, response, now);

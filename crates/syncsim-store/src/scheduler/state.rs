@@ -7,7 +7,7 @@ use syncsim_farm::config::SchedulerConfig;
 use syncsim_farm::id::{CampaignId, LeaseId, MachineId, WorkerId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
+    BlockedTeam, BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
 };
 use syncsim_farm::record::{RecordBatch, TaskKind};
 use tokio::time::Instant;
@@ -16,6 +16,7 @@ use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
 use super::event::{CampaignDefinition, SchedulerEvent};
 use super::lease::ActiveLease;
+use super::ranking::MAX_RUNNING_CAMPAIGN_COUNT;
 use super::refusal::describe_problem;
 
 /// How many waiting workers may be tried in vain before the rest is left to the next tick. It bounds
@@ -164,6 +165,7 @@ impl Scheduler {
         }
         if !batch.results.is_empty() || !batch.outputs.is_empty() {
             campaign.machines.record_result(batch.machine);
+            campaign.observe_results(batch);
         }
         (batch.attempts)
             .retain(|attempt| campaign.observe_attempt(attempt, batch.machine, has_build, now));
@@ -271,6 +273,28 @@ impl Scheduler {
             (status.rejection_reason).get_or_insert_with(|| describe_problem(problem));
         }
         Some(status)
+    }
+
+    pub fn list_blocked_teams(&self) -> Vec<BlockedTeam> {
+        let find_reason = |&id: &CampaignId| {
+            if id.is_queue() || self.campaigns[&id].lease_count > 0 {
+                return None;
+            }
+            let status = self.get_scheduling_status(id)?;
+            let is_blocked = status.rejecting_worker_count >= self.workers.len() as u64
+                || status.ready_worker_count + status.preparing_worker_count == 0;
+            status.rejection_reason.filter(|_| is_blocked)
+        };
+        let describe_team = |(name, team): (&TeamName, &Team)| {
+            let campaigns = team.campaigns.iter().take(MAX_RUNNING_CAMPAIGN_COUNT);
+            let mut reasons = campaigns.filter_map(find_reason);
+            Some(BlockedTeam {
+                reason: Some(reasons.next()?),
+                campaign_count: 1 + reasons.count() as u64,
+                team: name.clone(),
+            })
+        };
+        self.teams.iter().filter_map(describe_team).collect()
     }
 
     /// Counts the job slots of the workers that have the campaign's build or will have it soon.

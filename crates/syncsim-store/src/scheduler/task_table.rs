@@ -193,6 +193,10 @@ impl TaskTable {
         self.queued_count
     }
 
+    pub fn count_tasks(&self) -> u64 {
+        self.tasks.len() as u64
+    }
+
     pub fn get_task(&self, index: u64) -> Option<&TaskState> {
         self.tasks.get(&index)
     }

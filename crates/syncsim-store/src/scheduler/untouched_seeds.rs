@@ -25,6 +25,15 @@ impl UntouchedSeeds {
         self.index_count
     }
 
+    pub fn contains(&self, index: u64) -> bool {
+        self.indexes.contains(&index)
+    }
+
+    pub fn count_indexes_below(&self, end: u64) -> u64 {
+        let runs = self.indexes.iter().take_while(|run| run.start < end);
+        runs.map(|run| run.end.min(end) - run.start).sum()
+    }
+
     /// Removes `range` and returns the parts of it that were in the set.
     pub fn remove(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
         if range.is_empty() {

@@ -6,6 +6,7 @@ mod core_claim;
 mod download;
 mod history;
 mod known_hangs;
+mod memory;
 mod metrics;
 mod native_backend;
 mod protection;
@@ -144,7 +145,7 @@ fn create_backend(
         |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
     let state_directory = config.cache_directory.join("shrinks");
     let shrink_host = Arc::new(ShrinkHost::new(state_directory, job_count as usize));
-    let slots = (0..job_count as usize)
+    let slots = (0..2 * job_count as usize)
         .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
     let cache = config.create_cache();
@@ -164,7 +165,9 @@ fn create_backend(
             .as_deref()
             .map(open_history)
             .transpose()?,
-        slots: slots.map_err(describe_io(format!("start {job_count} threads")))?,
+        slots: slots.map_err(describe_io(format!(
+            "start the threads of {job_count} jobs"
+        )))?,
         builds: Default::default(),
     })
 }

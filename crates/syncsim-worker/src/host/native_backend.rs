@@ -11,10 +11,14 @@ use syncsim_farm::message::{BuildKey, BuildOffer};
 use super::build_fetcher::{BuildFetcher, CachedBuild};
 use super::history::HistoryFile;
 use super::known_hangs::BuildHangs;
+use super::memory::read_available_bytes;
 use super::metrics::WorkerMetrics;
 use super::slot::{Slot, start_executor};
 use crate::backend::{Backend, ExchangeEvent, Job, JobOutput};
 use crate::build_error::BuildError;
+
+/// The available memory that a job beside a long one needs, for itself and for the other's growth.
+const SHARED_JOB_BYTES: u64 = 1 << 30;
 
 pub(super) struct NativeBackend {
     pub fetcher: BuildFetcher,
@@ -125,6 +129,10 @@ impl Backend for NativeBackend {
             self.metrics.record_job(&output);
             output
         })
+    }
+
+    fn count_spare_jobs(&self) -> u32 {
+        (read_available_bytes().unwrap_or(0) / SHARED_JOB_BYTES) as u32
     }
 
     fn observe_exchange(&self, event: ExchangeEvent<'_>) {

@@ -25,6 +25,8 @@ use crate::build_error::BuildError;
 
 /// How often a worker that needs nothing renews its leases and reports its records.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often it asks while another campaign is using its shared slots.
+const SHARING_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest time between two long polls, in case the leader answers them at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After this many failures in a row, about a second, the outage is logged.
@@ -84,6 +86,9 @@ impl Shell<'_> {
     /// Sends one request, handles its answer, and waits until the next one is due.
     async fn run_exchange(&mut self, client: &FarmClient) -> Result<(), ClientError> {
         let started_at = Instant::now();
+        if self.logic.count_long_jobs(None, started_at) > 0 {
+            (self.logic).set_spare_job_count(self.backend.count_spare_jobs());
+        }
         let request = Request::Exchange(Box::new(self.logic.create_request(started_at)));
         let Request::Exchange(exchange) = &request else {
             unreachable!("it was just created")
@@ -116,6 +121,7 @@ impl Shell<'_> {
         self.logic
             .handle_response(exchange.batches.len(), response, Instant::now());
         let interval = match self.logic.count_idle_jobs() {
+            0 if self.logic.is_sharing_slots(Instant::now()) => SHARING_INTERVAL,
             0 => HEARTBEAT_INTERVAL,
             _ if was_empty_poll => MIN_POLL_INTERVAL,
             _ => return Ok(()),

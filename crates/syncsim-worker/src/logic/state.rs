@@ -23,6 +23,10 @@ use crate::build_error::BuildError;
 /// How long the leader may hold the request of a worker without leases, and of one with leases.
 const IDLE_WAIT: Duration = Duration::from_secs(3);
 const BUSY_WAIT: Duration = Duration::from_secs(1);
+/// A job that has run for this long has one slow task, beside which another campaign may run.
+const LONG_JOB_DURATION: Duration = Duration::from_secs(1);
+/// How long after it has started a job in a shared slot the worker expects more of them.
+const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Specifications without a lease are forgotten beyond this count.
 const MAX_CAMPAIGN_COUNT: usize = 64;
 
@@ -69,7 +73,11 @@ pub(super) struct WorkerLogic {
     sequence: u64,
     /// In the order of their grants.
     leases: Vec<LocalLease>,
+    /// Twice the job count. The upper half gets an executor only while the lower is busy.
     slots: Vec<Slot>,
+    /// How many jobs may run beyond the job count, by the host's memory.
+    max_shared_job_count: usize,
+    last_shared_at: Option<Instant>,
     campaigns: BTreeMap<CampaignId, Arc<CampaignSpec>>,
     timings: BTreeMap<CampaignId, Timing>,
     pub builds: BuildTable,
@@ -85,7 +93,9 @@ impl WorkerLogic {
             id: WorkerId(random.u64(..)),
             sequence: 0,
             leases: Vec::new(),
-            slots: vec![Slot::default(); options.job_count as usize],
+            slots: vec![Slot::default(); 2 * options.job_count as usize],
+            max_shared_job_count: 0,
+            last_shared_at: None,
             campaigns: BTreeMap::new(),
             timings: BTreeMap::new(),
             builds: BuildTable::default(),
@@ -109,6 +119,38 @@ impl WorkerLogic {
             .saturating_sub(self.leases.len() as u32)
     }
 
+    /// Counts the jobs that have run for long, without those of `ignored_campaign`.
+    pub fn count_long_jobs(&self, ignored_campaign: Option<CampaignId>, now: Instant) -> usize {
+        let is_long = |local: &&LocalLease| {
+            matches!(local.progress, LeaseProgress::Running { slot_index }
+                if self.slots[slot_index].busy_since.is_some_and(|it| now >= it + LONG_JOB_DURATION))
+                && Some(local.lease.campaign) != ignored_campaign
+        };
+        self.leases.iter().filter(is_long).count()
+    }
+
+    /// `spare_job_count` is how many jobs the host has memory for besides the running ones.
+    pub fn set_spare_job_count(&mut self, spare_job_count: u32) {
+        let job_count = self.options.job_count as usize;
+        let shared_count = self.count_running_jobs().saturating_sub(job_count);
+        self.max_shared_job_count = job_count.min(shared_count + spare_job_count as usize);
+    }
+
+    pub fn is_sharing_slots(&self, now: Instant) -> bool {
+        (self.last_shared_at).is_some_and(|time| now < time + SHARING_TIMEOUT)
+    }
+
+    fn count_running_jobs(&self) -> usize {
+        let slots = self.slots.iter();
+        slots.filter(|slot| slot.busy_since.is_some()).count()
+    }
+
+    /// Returns how many jobs may run when one of `campaign`, or of a new campaign, starts.
+    fn count_usable_slots(&self, campaign: Option<CampaignId>, now: Instant) -> usize {
+        let shared_count = (self.count_long_jobs(campaign, now)).min(self.max_shared_job_count);
+        self.options.job_count as usize + shared_count
+    }
+
     pub fn create_request(&mut self, now: Instant) -> ExchangeRequest {
         self.evict_unused(now);
         self.has_urgent_update = false;
@@ -127,6 +169,9 @@ impl WorkerLogic {
             is_started: local.progress != LeaseProgress::Deferred,
         };
         let job_count = self.options.job_count;
+        let lease_count = self.leases.len() as u32;
+        // A prefetched lease must not wait for a long job.
+        let short_job_count = job_count.saturating_sub(self.count_long_jobs(None, now) as u32);
         let worker = WorkerState {
             id: self.id,
             sequence: self.sequence,
@@ -138,9 +183,11 @@ impl WorkerLogic {
             known_campaigns: self.campaigns.keys().copied().collect(),
             timings: std::mem::take(&mut self.timings).into_iter().collect(),
             idle_job_count: self.count_idle_jobs(),
-            prefetch_count: (2 * job_count)
-                .saturating_sub(self.leases.len() as u32)
-                .min(job_count),
+            prefetch_count: (job_count + short_job_count)
+                .saturating_sub(lease_count)
+                .min(short_job_count),
+            shared_job_count: (self.count_usable_slots(None, now) as u32)
+                .saturating_sub(lease_count.max(job_count)),
             wait_millis: wait.as_millis() as u32,
             protocol_version: ProtocolVersion::CURRENT,
             confinement_problem: self.options.confinement_problem.clone(),
@@ -303,25 +350,37 @@ impl WorkerLogic {
         if self.outbox.is_full() {
             return;
         }
-        for local in self
-            .leases
-            .iter_mut()
-            .filter(|local| local.progress == LeaseProgress::Runnable)
-        {
+        let job_count = self.options.job_count as usize;
+        let mut running_count = self.count_running_jobs();
+        for index in 0..self.leases.len() {
+            let local = &self.leases[index];
+            let is_shared = running_count >= job_count;
+            if local.progress != LeaseProgress::Runnable
+                || (is_shared
+                    && running_count >= self.count_usable_slots(Some(local.lease.campaign), now))
+            {
+                continue;
+            }
+            let local = &mut self.leases[index];
             let idle_slots = self
                 .slots
                 .iter_mut()
                 .enumerate()
                 .filter(|(_, slot)| slot.busy_since.is_none());
             // Prefer the slot whose executor has this build, then one without an executor.
-            let Some((slot_index, slot)) = idle_slots.min_by_key(|(_, slot)| {
+            let Some((slot_index, slot)) = idle_slots.min_by_key(|(slot_index, slot)| {
                 (
                     slot.build_key.as_ref() != Some(&local.build_key),
+                    *slot_index >= job_count,
                     slot.build_key.is_some(),
                 )
             }) else {
                 return;
             };
+            running_count += 1;
+            if is_shared {
+                self.last_shared_at = Some(now);
+            }
             *slot = Slot {
                 busy_since: Some(now),
                 build_key: Some(local.build_key.clone()),

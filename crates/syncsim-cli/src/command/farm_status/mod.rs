@@ -12,7 +12,7 @@ use syncsim_farm::config::{ClientConfig, ConfigFile, FarmAccess, FarmDirectory};
 use syncsim_farm::http::TlsContext;
 use syncsim_farm::id::{ClusterId, LogId, StoreId};
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{FleetStatus, NodeRole, TeamQueue};
+use syncsim_farm::message::{BlockedTeam, FleetStatus, NodeRole, TeamQueue};
 use syncsim_farm::registry::Expiry;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
@@ -41,6 +41,7 @@ struct FarmReport {
     certificates: Vec<CertificateReport>,
     fleet: Option<FleetStatus>,
     queues: Vec<TeamQueue>,
+    blocked_teams: Vec<BlockedTeam>,
     /// The nodes that are running on this machine from this directory.
     processes: Vec<NodeProcess>,
 }
@@ -215,6 +216,10 @@ async fn query_farm(
         error: result.as_ref().err().map(ToString::to_string),
         stores,
         fleet: result.as_ref().ok().map(|status| status.fleet),
+        blocked_teams: (result
+            .iter()
+            .flat_map(|status| status.blocked_teams.clone()))
+        .collect(),
         queues: result.map(|status| status.queues).unwrap_or_default(),
         processes,
     }
@@ -278,6 +283,15 @@ fn format_report(report: &FarmReport) -> String {
             queue.team,
             format_quantity(queue.pending_seed_count, "pending seed")
         ));
+        let blocked_teams = report.blocked_teams.iter();
+        lines.extend(
+            blocked_teams
+                .filter(|it| it.team == queue.team)
+                .map(format_blocked_team),
+        );
+    }
+    if !report.queues.is_empty() && report.fleet.is_some_and(|fleet| fleet.worker_count == 0) {
+        lines.push("  No worker is connected to run them.".to_owned());
     }
     if !report.processes.is_empty() {
         lines.push("Local processes:".to_owned());
@@ -289,4 +303,13 @@ fn format_report(report: &FarmReport) -> String {
             .map(|process| format!("  {}: {}", process.name, process.process_id)),
     );
     lines.join("\n")
+}
+
+fn format_blocked_team(blocked: &BlockedTeam) -> String {
+    let reason = (blocked.reason.as_deref()).unwrap_or("that team's `farm status` says why");
+    format!(
+        "    No worker can run the build of {}: {}",
+        format_quantity(blocked.campaign_count, "campaign"),
+        escape_control_characters(reason)
+    )
 }

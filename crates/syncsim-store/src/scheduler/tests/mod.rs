@@ -2,4 +2,5 @@ mod confinement;
 mod faults;
 mod fixture;
 mod policy;
+mod sharing;
 mod shrinking;

@@ -88,20 +88,27 @@ fn early_shrinks_take_a_bounded_share_of_the_slots_and_keep_it() {
 
 #[test]
 fn later_campaign_takes_the_slots_of_its_teams_shrinks_and_returns_them() {
-    let mut fixture = Fixture::new();
-    add_failing_campaign(&mut fixture, 10);
-    let mut worker = create_large_worker(4);
-    fixture.take_leases(&mut worker);
-    assert_eq!(count_shrink_leases(&worker), 4);
-    let later = fixture.add_campaign("notes", "later build", MANY_SEEDS);
-    assert_eq!(fixture.take_leases(&mut worker).len(), 4);
-    assert_eq!(count_shrink_leases(&worker), 0);
+    let few_seeds = SeedRange {
+        first: Seed(0),
+        count: 500,
+    };
+    // The shrinks keep half of the slots if they are a small part of the team's work.
+    for (seeds, kept_count) in [(few_seeds, 0), (MANY_SEEDS, 2)] {
+        let mut fixture = Fixture::new();
+        add_failing_campaign(&mut fixture, 10);
+        let mut worker = create_large_worker(4);
+        fixture.take_leases(&mut worker);
+        assert_eq!(count_shrink_leases(&worker), 4);
+        let later = fixture.add_campaign("notes", "later build", seeds);
+        assert_eq!(fixture.take_leases(&mut worker).len(), 4 - kept_count);
+        assert_eq!(count_shrink_leases(&worker), kept_count);
 
-    fixture.apply_event(SchedulerEvent::CampaignRemoved { campaign: later });
-    fixture.take_leases(&mut worker);
-    worker.job_count = 20;
-    fixture.take_leases(&mut worker);
-    assert_eq!(count_shrink_leases(&worker), 10);
+        fixture.apply_event(SchedulerEvent::CampaignRemoved { campaign: later });
+        fixture.take_leases(&mut worker);
+        worker.job_count = 20;
+        fixture.take_leases(&mut worker);
+        assert_eq!(count_shrink_leases(&worker), 10);
+    }
 }
 
 #[test]

@@ -1,0 +1,142 @@
+//! Predicts the CPU time of a seed as a weighted sum of its plan's sizes.
+//!
+//! A sum needs no measurement of single seeds, so the CPU time of a batch of results is enough.
+
+use std::array;
+
+use syncsim_generator::PlanSize;
+
+const FEATURE_COUNT: usize = 5;
+/// The share of the mean cost that each feature is presumed to explain (journal/longest-first.md).
+const PRIOR_SHARES: [f64; FEATURE_COUNT] = [0.05, 0.15, 0.1, 0.25, 0.45];
+/// The presumed shares count as this many measured executions.
+const PRIOR_EXECUTION_COUNT: f64 = 4.0;
+const FIT_ITERATION_COUNT: usize = 100;
+const MAX_OBSERVATION_COUNT: usize = 2048;
+
+/// The sizes of one plan, or the sums of several.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Features([f64; FEATURE_COUNT]);
+
+impl From<PlanSize> for Features {
+    fn from(size: PlanSize) -> Self {
+        Self([
+            1.0,
+            size.edit_count as f64,
+            size.client_count.into(),
+            size.delivery_count as f64,
+            size.device_time.0 as f64,
+        ])
+    }
+}
+
+impl std::iter::Sum for Features {
+    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+        items.fold(Self::default(), |sum, item| {
+            Self(array::from_fn(|index| sum.0[index] + item.0[index]))
+        })
+    }
+}
+
+pub(super) struct CostModel {
+    /// Of one plan of the campaign.
+    means: [f64; FEATURE_COUNT],
+    weights: [f64; FEATURE_COUNT],
+    /// Each has its CPU seconds.
+    observations: Vec<(Features, f64)>,
+    fitted_count: usize,
+}
+
+fn multiply_features(weights: &[f64; FEATURE_COUNT], features: Features) -> f64 {
+    std::iter::zip(weights, features.0)
+        .map(|(weight, value)| weight * value)
+        .sum()
+}
+
+impl CostModel {
+    /// `total` is the sum over a sample of the campaign's plans.
+    pub fn new(total: Features) -> Self {
+        let means = total.0.map(|sum| (sum / total.0[0]).max(1.0));
+        Self {
+            means,
+            weights: array::from_fn(|index| PRIOR_SHARES[index] / means[index]),
+            observations: Vec::new(),
+            fitted_count: 0,
+        }
+    }
+
+    /// Returns whether a cost is in seconds. Otherwise it is a multiple of the mean.
+    pub fn is_fitted(&self) -> bool {
+        self.fitted_count > 0
+    }
+
+    pub fn needs_observations(&self) -> bool {
+        self.observations.len() < MAX_OBSERVATION_COUNT
+    }
+
+    pub fn predict_cost(&self, features: Features) -> f64 {
+        multiply_features(&self.weights, features)
+    }
+
+    /// Returns whether the predictions have changed, which they do whenever the observations have doubled.
+    pub fn add_observation(&mut self, features: Features, cpu_seconds: f64) -> bool {
+        self.observations.push((features, cpu_seconds));
+        let is_due = self.observations.len() >= 2 * self.fitted_count;
+        if is_due {
+            self.fit_weights();
+        }
+        is_due
+    }
+
+    /// Expectation maximization: each observation's time is divided among the features in proportion
+    /// to their current terms. No weight can become negative.
+    fn fit_weights(&mut self) {
+        self.fitted_count = self.observations.len();
+        let total: Features = self.observations.iter().map(|it| it.0).sum();
+        let total_seconds: f64 = self.observations.iter().map(|it| it.1).sum();
+        let prior_weights = array::from_fn(|index| PRIOR_SHARES[index] / self.means[index]);
+        let mean_seconds = total_seconds / multiply_features(&prior_weights, total);
+        self.weights = prior_weights;
+        for _ in 0..FIT_ITERATION_COUNT {
+            let mut seconds = PRIOR_SHARES.map(|it| it * mean_seconds * PRIOR_EXECUTION_COUNT);
+            for &(features, cpu_seconds) in &self.observations {
+                let ratio = cpu_seconds / self.predict_cost(features);
+                for (index, sum) in seconds.iter_mut().enumerate() {
+                    *sum += ratio * self.weights[index] * features.0[index];
+                }
+            }
+            self.weights = array::from_fn(|index| {
+                seconds[index] / (total.0[index] + self.means[index] * PRIOR_EXECUTION_COUNT)
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::id::Seed;
+    use syncsim_generator::estimate_plan_size;
+    use syncsim_generator::scenario::Scenario;
+
+    use super::*;
+
+    #[test]
+    fn model_learns_whichever_size_an_engine_depends_on() {
+        let scenario = Scenario::get_preset("release").unwrap();
+        let get_features = |seed| Features::from(estimate_plan_size(&scenario, Seed(seed)));
+        let plans = Vec::from_iter((0..1_000).map(get_features));
+        for feature_index in 2..FEATURE_COUNT {
+            let mut model = CostModel::new(plans.iter().copied().sum());
+            let mean = model.means[feature_index];
+            let compute_seconds = |plan: &Features| 1.0 + 30.0 * plan.0[feature_index] / mean;
+            for batch in plans[..512].chunks(2) {
+                let seconds = batch.iter().map(compute_seconds).sum();
+                model.add_observation(batch.iter().copied().sum(), seconds);
+            }
+            for plan in plans[512..].iter().filter(|it| compute_seconds(it) > 30.0) {
+                let ratio = model.predict_cost(*plan) / compute_seconds(plan);
+                assert!((0.8..1.25).contains(&ratio), "{feature_index}: {ratio}");
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A short campaign runs beside long executions, and a long one waits.
+
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::SeedRange;
+use syncsim_farm::message::{Timing, WorkerState};
+
+use super::fixture::{Fixture, MANY_SEEDS, create_worker};
+
+/// Returns how many leases a campaign of `team` gets from a worker whose 8 slots have 90 s seeds.
+fn count_shared_leases(
+    team: &str,
+    seed_count: u64,
+    execution_millis: Option<u64>,
+    shared_job_count: u32,
+) -> usize {
+    let create_timing = |millis: u64| Timing {
+        execution_count: 1,
+        wall_micros: 1_000 * millis,
+    };
+    let mut fixture = Fixture::new();
+    let long = fixture.add_campaign("notes", "long", MANY_SEEDS);
+    let mut worker = WorkerState {
+        job_count: 8,
+        timings: vec![(long, create_timing(90_000))],
+        ..create_worker(1)
+    };
+    assert_eq!(fixture.take_leases(&mut worker).len(), 8);
+    fixture.advance_time(Duration::from_secs(2));
+    worker.shared_job_count = shared_job_count;
+    assert_eq!(fixture.take_leases(&mut worker), []);
+
+    let first = Seed(0);
+    let later = fixture.add_campaign(
+        team,
+        "later",
+        SeedRange {
+            first,
+            count: seed_count,
+        },
+    );
+    (worker.timings).extend(execution_millis.map(|millis| (later, create_timing(millis))));
+    let leases = fixture.take_leases(&mut worker);
+    assert!(leases.iter().all(|lease| lease.campaign == later));
+    assert_eq!(worker.leases.len(), 8 + leases.len(), "no lease is revoked");
+    leases.len()
+}
+
+#[test]
+fn short_executions_get_a_shared_slot_for_each_long_one_that_the_worker_has_memory_for() {
+    for team in ["notes", "other"] {
+        for shared_job_count in [0, 3, 8] {
+            let lease_count = count_shared_leases(team, 100, Some(10), shared_job_count);
+            assert_eq!(lease_count, shared_job_count as usize);
+        }
+    }
+}
+
+#[test]
+fn unmeasured_campaign_gets_one_shared_slot_in_eight_and_a_slow_one_none() {
+    for team in ["notes", "other"] {
+        assert_eq!(count_shared_leases(team, 100, None, 8), 1);
+        assert_eq!(count_shared_leases(team, 100, Some(60_000), 8), 0);
+    }
+}
+
+#[test]
+fn large_campaign_waits_for_the_older_one_of_its_team_only() {
+    assert_eq!(count_shared_leases("notes", 10_000_000, Some(5_000), 8), 0);
+    assert_eq!(count_shared_leases("other", 10_000_000, Some(5_000), 8), 8);
+}
