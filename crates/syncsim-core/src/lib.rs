@@ -15,6 +15,8 @@ pub mod engine;
 pub mod excuse;
 #[warn(missing_docs)]
 mod execution;
+#[doc(hidden)]
+pub mod http;
 pub mod id;
 pub mod index;
 pub mod ledger;

@@ -4,14 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 
-use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use syncsim_runner::composition::{Composition, get_part_runner_path};
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::source_path::{SourceFrame, shorten_locations};
 use syncsim_runner::termination::{Termination, TerminationCause};
+use syncsim_symbols::{Reader, SymbolTable};
 
 use crate::build::FileContent;
 use crate::runner_file::RunnerFile;
@@ -38,8 +37,6 @@ const SIMULATOR_PATTERNS: [&str; 6] = [
 const STANDARD_LIBRARY_PATHS: [&str; 3] = ["/rustc/", "/rust/deps/", "/rustlib/"];
 const STANDARD_LIBRARY_NAMES: [&str; 5] = ["std::", "core::", "alloc::", "__rust", "rust_"];
 
-type Reader = gimli::EndianArcSlice<gimli::LittleEndian>;
-
 /// Loads the tables on first use, which most campaigns never need.
 pub struct Symbolizer {
     build: Build,
@@ -48,12 +45,7 @@ pub struct Symbolizer {
     functions_by_location: BTreeMap<String, Option<String>>,
 }
 
-pub struct Tables {
-    dwarf: Option<Arc<gimli::Dwarf<Reader>>>,
-    lines: Option<addr2line::Context<Reader>>,
-    /// Start addresses and mangled names, ascending.
-    functions: Vec<(u64, String)>,
-}
+pub struct Tables(SymbolTable);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
@@ -207,28 +199,7 @@ impl Tables {
 
     pub fn load(runner: &[u8]) -> Self {
         let file = object::File::parse(runner).expect("the build has inspected its runner");
-        let load_section = |id: gimli::SectionId| {
-            let section = file.section_by_name(id.name());
-            let bytes = section.and_then(|section| section.uncompressed_data().ok());
-            Ok(Reader::new(
-                Arc::from(bytes.unwrap_or_default()),
-                gimli::LittleEndian,
-            ))
-        };
-        let mut functions: Vec<_> = (file.symbols())
-            .filter(|symbol| symbol.kind() == SymbolKind::Text)
-            // Mach-O symbols have no size.
-            .filter(|symbol| symbol.size() > 0 || file.format() == BinaryFormat::MachO)
-            .filter_map(|symbol| Some((symbol.address(), symbol.name().ok()?.to_owned())))
-            .collect();
-        functions.sort();
-        let dwarf: gimli::Result<_> = gimli::Dwarf::load(load_section);
-        let dwarf = dwarf.ok().map(Arc::new);
-        Self {
-            lines: (dwarf.clone()).and_then(|dwarf| addr2line::Context::from_arc_dwarf(dwarf).ok()),
-            dwarf,
-            functions,
-        }
+        Self(SymbolTable::load(&file))
     }
 
     /// A closure counts as part of the function around it, and the name has no path, which inlining would change.
@@ -248,14 +219,14 @@ impl Tables {
     }
 
     pub fn list_function_addresses(&self) -> impl Iterator<Item = u64> {
-        self.functions.iter().map(|(address, _)| *address)
+        self.0.list_function_addresses()
     }
 
     /// Returns the addresses at which a statement starts, in the compilation units that have some
     /// of the engine's source.
     pub fn list_engine_statement_addresses(&self) -> Vec<u64> {
         let mut addresses = Vec::new();
-        if let Some(dwarf) = &self.dwarf {
+        if let Some(dwarf) = self.0.get_dwarf() {
             let mut headers = dwarf.units();
             while let Ok(Some(header)) = headers.next() {
                 // A damaged unit has no statements.
@@ -270,17 +241,23 @@ impl Tables {
     /// Returns the inlined frames at `address` and the function that contains them.
     pub fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
         let address = split_remote_address(address).map_or(address, |(_, address)| address);
-        let mut frames = self.list_source_lines(address).unwrap_or_default();
-        let index = self
-            .functions
-            .partition_point(|(start, _)| *start <= address);
-        if let Some((_, symbol)) = index.checked_sub(1).map(|index| &self.functions[index]) {
-            // Line tables have only unqualified names.
-            let name = addr2line::demangle_auto(symbol.into(), None).into_owned();
+        let frames = self.0.list_source_lines(address).into_iter().map(|source| {
+            let line = source.line.map_or(String::new(), |line| format!(":{line}"));
+            (
+                source.function.unwrap_or_else(|| "unknown function".into()),
+                source.path.map(|path| path + &line),
+            )
+        });
+        let mut frames = Vec::from_iter(frames);
+        // Line tables have only unqualified names.
+        if let Some(name) = self.0.find_function(address) {
             let location = frames.pop().and_then(|(_, location)| location);
             frames.push((name, location));
         }
-        let directory = self.find_compilation_directory(address).unwrap_or_default();
+        let directory = self
+            .0
+            .find_compilation_directory(address)
+            .map_or(String::new(), |directory| directory + "/");
         let build_frame = |(function, location): (String, Option<String>)| {
             let origin = classify_frame(&function, location.as_deref());
             let location = location.map(|location| match location.strip_prefix(&directory) {
@@ -295,40 +272,6 @@ impl Tables {
             (origin, frame)
         };
         frames.into_iter().map(build_frame).collect()
-    }
-
-    /// Returns function names with their `file:line`.
-    fn list_source_lines(&self, address: u64) -> Option<Vec<(String, Option<String>)>> {
-        let mut iterator = self
-            .lines
-            .as_ref()?
-            .find_frames(address)
-            .skip_all_loads()
-            .ok()?;
-        let mut frames = Vec::new();
-        while let Some(frame) = iterator.next().ok()? {
-            let name = (frame.function).and_then(|name| Some(name.demangle().ok()?.into_owned()));
-            let location = frame.location.and_then(|location| {
-                Some(match location.line {
-                    Some(line) => format!("{}:{line}", location.file?),
-                    None => location.file?.to_owned(),
-                })
-            });
-            frames.push((name.unwrap_or_else(|| "unknown function".into()), location));
-        }
-        Some(frames)
-    }
-
-    fn find_compilation_directory(&self, address: u64) -> Option<String> {
-        let unit = self
-            .lines
-            .as_ref()?
-            .find_dwarf_and_unit(address)
-            .skip_all_loads()?;
-        Some(format!(
-            "{}/",
-            String::from_utf8_lossy(unit.comp_dir.as_ref()?)
-        ))
     }
 }
 

@@ -6,27 +6,21 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::engine::ConnectionId;
+use syncsim_core::http::{MessageParser, Part};
 use syncsim_core::id::NodeId;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
-/// A longer head or frame is not decoded, and neither is the rest of its direction.
+/// A longer frame is not decoded, and neither is the rest of its direction.
 const MAX_BUFFER_BYTES: usize = 16 << 20;
 /// The bytes after which a direction without a start line is not HTTP.
 const MAX_START_LINE_BYTES: usize = 8 << 10;
-const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 /// What the next bytes of a direction are.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
     #[default]
-    FirstHead,
-    Head,
-    Body {
-        remaining_bytes: usize,
-    },
-    ChunkedBody,
-    /// A body that ends with the stream.
-    FinalBody,
+    StartLine,
+    Messages,
     Frames,
     Unknown,
 }
@@ -34,6 +28,8 @@ enum Phase {
 #[derive(Default)]
 struct Direction {
     phase: Phase,
+    parser: MessageParser,
+    /// An incomplete first line or frame.
     buffer: Vec<u8>,
 }
 
@@ -82,54 +78,50 @@ impl Direction {
             return None;
         }
         self.buffer.extend(segment);
-        let is_http = self.phase != Phase::FirstHead || check_start_line(&self.buffer)?;
+        let is_http = self.phase != Phase::StartLine || check_start_line(&self.buffer)?;
         if !is_http || self.buffer.len() > MAX_BUFFER_BYTES {
             self.phase = Phase::Unknown;
             self.buffer = Vec::new();
             return None;
         }
         let mut parts = Vec::new();
-        while let Some((part, length)) = self.decode_part() {
-            parts.push(part);
-            self.buffer.drain(..length);
+        let mut bytes = self.buffer.as_slice();
+        while self.phase != Phase::Frames
+            && let Some(part) = self.parser.parse_part(&mut bytes)
+        {
+            parts.push(match part {
+                Part::Head(head) => {
+                    self.phase = if head.is_websocket_upgrade {
+                        Phase::Frames
+                    } else {
+                        Phase::Messages
+                    };
+                    format!("[{}]", head.start_line.trim_end_matches(" HTTP/1.1")).into()
+                }
+                Part::Body(content) => content.to_vec(),
+                Part::EndOfChunks => b"[last chunk]".into(),
+            });
+        }
+        if self.phase == Phase::Frames {
+            while let Some((text, length)) = decode_frame(bytes) {
+                parts.push(text);
+                bytes = &bytes[length..];
+            }
+        } else if bytes.is_empty() {
+            self.phase = Phase::Messages;
+        } else {
+            // The parser has met another protocol.
+            self.phase = Phase::Unknown;
+        }
+        self.buffer.drain(..self.buffer.len() - bytes.len());
+        if self.phase == Phase::Unknown && parts.is_empty() {
+            return None;
         }
         Some(match (parts.is_empty(), segment.is_empty()) {
             (false, _) => parts.join(&b' '),
             (true, true) => b"(end of data)".into(),
             (true, false) => b"(continued in the next segment)".into(),
         })
-    }
-
-    /// Returns the text of the buffer's first head, frame or piece of a body, and its length.
-    fn decode_part(&mut self) -> Option<(Vec<u8>, usize)> {
-        let buffer = self.buffer.as_slice();
-        let length = match self.phase {
-            _ if buffer.is_empty() => return None,
-            Phase::Unknown => return None,
-            Phase::Frames => return decode_frame(buffer),
-            Phase::FirstHead | Phase::Head => {
-                let length = buffer.windows(4).position(|bytes| bytes == b"\r\n\r\n")? + 4;
-                let head = String::from_utf8_lossy(&buffer[..length]);
-                self.phase = find_phase_after(&head.to_ascii_lowercase());
-                let start_line = head.lines().next()?.trim_end_matches(" HTTP/1.1");
-                return Some((format!("[{start_line}]").into(), length));
-            }
-            Phase::Body { remaining_bytes } if buffer.len() < remaining_bytes => {
-                let remaining_bytes = remaining_bytes - buffer.len();
-                self.phase = Phase::Body { remaining_bytes };
-                buffer.len()
-            }
-            Phase::Body { remaining_bytes } => {
-                self.phase = Phase::Head;
-                remaining_bytes
-            }
-            Phase::ChunkedBody if buffer.ends_with(LAST_CHUNK) => {
-                self.phase = Phase::Head;
-                buffer.len()
-            }
-            Phase::ChunkedBody | Phase::FinalBody => buffer.len(),
-        };
-        Some((buffer[..length].into(), length))
     }
 }
 
@@ -142,24 +134,6 @@ fn check_start_line(bytes: &[u8]) -> Option<bool> {
     };
     let line = &bytes[..length];
     Some(line.starts_with(b"HTTP/1.") || line.ends_with(b" HTTP/1.1\r"))
-}
-
-/// `head` is in lower case.
-fn find_phase_after(head: &str) -> Phase {
-    let find_header = |name: &str| {
-        let mut fields = head.lines().filter_map(|line| line.split_once(':'));
-        fields.find_map(|(key, value)| (key == name).then_some(value.trim()))
-    };
-    let content_length = find_header("content-length").and_then(|text| text.parse().ok());
-    match content_length {
-        _ if find_header("upgrade") == Some("websocket") => Phase::Frames,
-        _ if find_header("transfer-encoding").is_some() => Phase::ChunkedBody,
-        Some(remaining_bytes @ 1..) => Phase::Body { remaining_bytes },
-        None if head.starts_with("http/") && find_header("connection") == Some("close") => {
-            Phase::FinalBody
-        }
-        _ => Phase::Head,
-    }
 }
 
 /// Returns the type and the unmasked payload of the first WebSocket frame, and its length.
@@ -233,6 +207,19 @@ mod tests {
             Some("(end of data)"),
         ];
         assert_eq!(texts, expected.map(|text| text.map(String::from)));
+    }
+
+    #[test]
+    fn chunk_that_ends_like_the_last_one_does_not_end_the_body() {
+        let texts = decode_segments(&[
+            b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\n10\r\n\r\n",
+            b"2\r\nab\r\n0\r\n\r\nHTTP/1.1 204 No Content\r\n\r\n",
+        ]);
+        let expected = [
+            "[HTTP/1.1 200 OK] 10\r\n",
+            "ab [last chunk] [HTTP/1.1 204 No Content]",
+        ];
+        assert_eq!(texts, expected.map(|text| Some(text.into())));
     }
 
     #[test]

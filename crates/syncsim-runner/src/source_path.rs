@@ -68,8 +68,11 @@ fn find_absolute_path_start(text: &str) -> Option<usize> {
     .then_some(start)
 }
 
-/// Returns `path` from the directory of its package on.
-fn shorten_path(path: &str) -> String {
+/// Returns an absolute `path` from the directory of its package on, and a relative one as it is.
+pub fn shorten_path(path: &str) -> String {
+    if !path.starts_with('/') {
+        return path.into();
+    }
     let components: Vec<&str> = path.split('/').filter(|name| !name.is_empty()).collect();
     let find_last = |names: &[&str]| {
         let mut windows = components.windows(names.len());

@@ -11,6 +11,8 @@ use syncsim_runner::termination::TerminationCause;
 use super::{get_progress, terminate_task};
 
 static IS_CONTAINED: AtomicBool = AtomicBool::new(false);
+static IS_SINGLE_THREAD_REQUIRED: AtomicBool = AtomicBool::new(false);
+static HAS_CREATED_THREAD: AtomicBool = AtomicBool::new(false);
 static HAS_ENTERED_MAIN: AtomicBool = AtomicBool::new(false);
 /// Before `main`, every clock reads 0 and entropy is a fixed sequence.
 static STARTUP_PROGRESS: Progress = Progress::new();
@@ -43,6 +45,30 @@ pub fn enable_overrides() {
 
 pub fn is_contained() -> bool {
     IS_CONTAINED.load(Relaxed)
+}
+
+pub fn is_spawning_forbidden() -> bool {
+    is_contained() || IS_SINGLE_THREAD_REQUIRED.load(Relaxed)
+}
+
+pub fn record_thread_creation() {
+    HAS_CREATED_THREAD.store(true, Relaxed);
+}
+
+/// Makes libc trap the creation of a thread or a process from now on. It fails unless this is an
+/// uncontained task that has created no thread, and has not called this before.
+#[cfg(target_os = "linux")]
+pub fn require_single_thread() -> std::io::Result<()> {
+    let problem = if !super::role::is_task() || is_contained() {
+        "is no uncontained task"
+    } else if HAS_CREATED_THREAD.load(Relaxed) {
+        "has created a thread"
+    } else if IS_SINGLE_THREAD_REQUIRED.swap(true, Relaxed) {
+        "already has another heap"
+    } else {
+        return Ok(());
+    };
+    Err(std::io::Error::other(format!("the process {problem}")))
 }
 
 pub fn trap_operation(operation: &str) -> ! {
@@ -79,8 +105,11 @@ pub fn find_original(name: &CStr) -> *mut c_void {
 macro_rules! define_trap {
     ($name:ident($($parameter:ident),*), $symbol:literal, $operation:literal) => {
         pub unsafe fn $name($($parameter: usize),*) -> c_int {
-            if $crate::native::interception::is_contained() {
+            if $crate::native::interception::is_spawning_forbidden() {
                 $crate::native::interception::trap_operation(concat!($operation, " (`", stringify!($name), "`)"));
+            }
+            if $symbol == c"pthread_create" {
+                $crate::native::interception::record_thread_creation();
             }
             // SAFETY: libc's function has this calling convention and this function's contract.
             unsafe {

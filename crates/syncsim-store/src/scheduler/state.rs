@@ -19,7 +19,7 @@ use super::lease::ActiveLease;
 use super::ranking::MAX_RUNNING_CAMPAIGN_COUNT;
 use super::refusal::describe_problem;
 
-/// How many waiting workers may be tried in vain before the rest is left to the next tick. It bounds
+/// How many waiting workers may be tried without an assignment before the rest is left to the next tick. It bounds
 /// the cost of work that no waiting worker can take.
 const MAX_MISS_COUNT: usize = 64;
 

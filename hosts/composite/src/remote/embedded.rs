@@ -122,8 +122,7 @@ pub fn load_runners() -> io::Result<()> {
 pub fn contain_runners(memory_limit_bytes: u64) -> io::Result<()> {
     match RUNNERS.with_borrow(Vec::len) {
         0 => Ok(()),
-        // SAFETY: as in `load_runners`.
-        runner_count => unsafe { contain_embedded_runners(runner_count, memory_limit_bytes) },
+        runner_count => contain_embedded_runners(runner_count, memory_limit_bytes),
     }
 }
 

@@ -1,11 +1,12 @@
 //! Unwinds a guest's stack and resolves it to source lines, with the tables of the build's files.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use gimli::{BaseAddresses, CfaRule, EhFrame, RegisterRule, UnwindContext, UnwindSection, X86_64};
-use object::{Object, ObjectSection, ObjectSegment, ObjectSymbol, SymbolKind};
+use object::{Object, ObjectSection, ObjectSegment};
 use syncsim::runner::SourceFrame;
+use syncsim_runner::source_path::shorten_path;
+use syncsim_symbols::{Reader, SymbolTable, read_section};
 
 use crate::linux::image::ImageFile;
 use crate::linux::machine::address_space::AddressSpace;
@@ -27,17 +28,13 @@ const LIBRARY_PATHS: [&str; 9] = [
     "/src/syscall/",
 ];
 
-type Reader = gimli::EndianArcSlice<gimli::LittleEndian>;
-
 /// The tables of one executable or library.
 struct Module {
     /// The file offset, the length and the address of each segment.
     segments: Vec<(u64, u64, u64)>,
     call_frames: EhFrame<Reader>,
     bases: BaseAddresses,
-    lines: Option<addr2line::Context<Reader>>,
-    /// The start, the length and the mangled name of each function.
-    functions: Vec<(u64, u64, String)>,
+    symbols: SymbolTable,
 }
 
 /// The registers that unwinding needs.
@@ -98,28 +95,18 @@ impl Module {
     fn load(file: &ImageFile) -> Option<Self> {
         let bytes = std::fs::read(&file.real_path).ok()?;
         let object = object::File::parse(bytes.as_slice()).ok()?;
-        let load_section = |name: &str| {
-            let section = object.section_by_name(name);
-            let data = section.and_then(|section| section.uncompressed_data().ok());
-            Reader::new(Arc::from(data.unwrap_or_default()), gimli::LittleEndian)
-        };
-        let dwarf = gimli::Dwarf::load(|id| Ok::<_, gimli::Error>(load_section(id.name())));
         let frame_address = object
             .section_by_name(".eh_frame")
             .map_or(0, |it| it.address());
-        let symbols = object.symbols().chain(object.dynamic_symbols());
-        let functions = (symbols.filter(|symbol| symbol.kind() == SymbolKind::Text))
-            .filter_map(|it| Some((it.address(), it.size(), it.name().ok()?.to_owned())));
         let segments = object.segments().map(|segment| {
             let (offset, length) = segment.file_range();
             (offset, length, segment.address())
         });
         Some(Self {
             segments: segments.collect(),
-            call_frames: load_section(".eh_frame").into(),
+            call_frames: read_section(&object, ".eh_frame").into(),
             bases: BaseAddresses::default().set_eh_frame(frame_address),
-            lines: dwarf.and_then(addr2line::Context::from_dwarf).ok(),
-            functions: functions.collect(),
+            symbols: SymbolTable::load(&object),
         })
     }
 
@@ -164,28 +151,23 @@ impl Module {
 
     /// Returns the frame of `address`, after those of the functions that are inlined there.
     fn resolve_address(&self, file: &ImageFile, address: u64) -> Vec<SourceFrame> {
-        let mut functions = self.functions.iter();
-        let symbol = functions.find(|(start, length, _)| address.wrapping_sub(*start) < *length);
-        let symbol =
-            symbol.map(|(_, _, name)| addr2line::demangle_auto(name.into(), None).into_owned());
+        let symbol = self.symbols.find_function(address);
         let symbol = symbol.unwrap_or_else(|| format!("{}+{address:#x}", file.path));
-        let mut frames = Vec::new();
-        let lines = self.lines.as_ref();
-        let mut inlined = lines.and_then(|lines| lines.find_frames(address).skip_all_loads().ok());
-        while let Some(Ok(Some(frame))) = inlined.as_mut().map(addr2line::FrameIter::next) {
-            let function = frame
-                .function
-                .as_ref()
-                .and_then(|name| name.demangle().ok());
-            let location = frame.location.and_then(|it| Some((it.file?, it.line?)));
-            let is_own = |path: &str| !LIBRARY_PATHS.iter().any(|part| path.contains(part));
-            frames.push(SourceFrame {
-                function: function.map_or_else(|| symbol.clone(), Into::into),
-                location: location.map(|(path, line)| format!("{}:{line}", shorten_path(path))),
-                is_engine_code: file.path.starts_with(PROJECT_DIRECTORY)
-                    && location.is_some_and(|(path, _)| is_own(path)),
+        let frames = self
+            .symbols
+            .list_source_lines(address)
+            .into_iter()
+            .map(|source| {
+                let location = source.path.as_deref().zip(source.line);
+                let is_own = |path: &str| !LIBRARY_PATHS.iter().any(|part| path.contains(part));
+                SourceFrame {
+                    function: source.function.unwrap_or_else(|| symbol.clone()),
+                    location: location.map(|(path, line)| format!("{}:{line}", shorten_path(path))),
+                    is_engine_code: file.path.starts_with(PROJECT_DIRECTORY)
+                        && location.is_some_and(|(path, _)| is_own(path)),
+                }
             });
-        }
+        let mut frames = Vec::from_iter(frames);
         if frames.is_empty() {
             frames.push(SourceFrame {
                 function: symbol,
@@ -195,13 +177,4 @@ impl Module {
         }
         frames
     }
-}
-
-/// Removes the directories of the machine that compiled a file: all before its package's.
-pub fn shorten_path(path: &str) -> &str {
-    let end = (path.rfind("/src/"))
-        .or_else(|| path.rfind('/'))
-        .unwrap_or(0);
-    let start = path[..end].rfind('/').filter(|_| path.starts_with('/'));
-    &path[start.map_or(0, |index| index + 1)..]
 }

@@ -2,7 +2,8 @@
 
 use syncsim_core::engine::EngineError;
 
-use crate::linux::backtrace::shorten_path;
+use syncsim_runner::source_path::shorten_path;
+
 use crate::linux::kernel::state::Ending;
 use crate::manifest::PROJECT_DIRECTORY;
 
@@ -44,10 +45,11 @@ fn find_printed_location(output: &str) -> Option<String> {
         let path = find_project_path(line.strip_prefix("File ")?)?;
         take_location(&path.replacen("\", line ", ":", 1))
     };
-    let parse_rust = |line: &&str| take_location(shorten_path(line.split_once(" panicked at ")?.1));
+    let parse_rust =
+        |line: &&str| take_location(&shorten_path(line.split_once(" panicked at ")?.1));
     let parse_node = |line: &&str| take_location(&find_project_path(line.strip_prefix("at ")?)?);
     let parse_go = |pair: &[&str]| {
-        take_location(shorten_path(
+        take_location(&shorten_path(
             pair[0].starts_with("main.").then_some(pair[1])?,
         ))
     };

@@ -42,7 +42,7 @@ pub(super) fn diagnose_farm(
             )
         } else {
             format!(
-                "  Start store node {id} at {}. If it is lost for good, run: {replacement}",
+                "  Start store node {id} at {}. If it is lost permanently, run: {replacement}",
                 store.address
             )
         }

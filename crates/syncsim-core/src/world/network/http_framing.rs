@@ -1,103 +1,7 @@
-//! Finds the boundaries of the HTTP/1.1 messages in both directions of a byte stream (RFC 9112,
-//! section 6). It interprets nothing else, and stops permanently at anything that is not such an exchange.
+//! Follows the HTTP/1.1 exchange on a byte stream, to find where a proxy could answer a request. It
+//! stops permanently at anything that is not such an exchange.
 
-/// A longer head or line ends the tracking.
-const MAX_HEAD_BYTES: usize = 64 << 10;
-
-/// The position within one direction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Position {
-    #[default]
-    Head,
-    /// The bytes that remain.
-    Body(u64),
-    ChunkSize,
-    /// The bytes that remain, with the line end.
-    ChunkData(u64),
-    Trailer,
-    /// Another protocol, or a body that ends with the stream.
-    Opaque,
-}
-
-#[derive(Default)]
-struct Parser {
-    position: Position,
-    /// The incomplete head or line.
-    buffer: Vec<u8>,
-}
-
-/// What [`Parser::consume_byte`] has completed.
-enum Progress {
-    Nothing,
-    Head(String),
-    Body,
-}
-
-impl Parser {
-    fn is_between_messages(&self) -> bool {
-        self.position == Position::Head && self.buffer.is_empty()
-    }
-
-    /// After [`Progress::Head`], the caller sets the position.
-    fn consume_byte(&mut self, byte: u8) -> Progress {
-        let (position, progress) = match self.position {
-            Position::Opaque => return Progress::Nothing,
-            Position::Body(1) => (Position::Head, Progress::Body),
-            Position::Body(length) => (Position::Body(length - 1), Progress::Nothing),
-            Position::ChunkData(1) => (Position::ChunkSize, Progress::Nothing),
-            Position::ChunkData(length) => (Position::ChunkData(length - 1), Progress::Nothing),
-            Position::Head | Position::ChunkSize | Position::Trailer => self.consume_text(byte),
-        };
-        self.position = position;
-        progress
-    }
-
-    fn consume_text(&mut self, byte: u8) -> (Position, Progress) {
-        self.buffer.push(byte);
-        let terminator: &[u8] = match self.position {
-            Position::Head => b"\r\n\r\n",
-            _ => b"\r\n",
-        };
-        if self.buffer.len() > MAX_HEAD_BYTES {
-            return (Position::Opaque, Progress::Nothing);
-        } else if !self.buffer.ends_with(terminator) {
-            return (self.position, Progress::Nothing);
-        }
-        let text = String::from_utf8_lossy(&std::mem::take(&mut self.buffer)).to_ascii_lowercase();
-        match self.position {
-            Position::ChunkSize => (parse_chunk_size(&text), Progress::Nothing),
-            Position::Trailer if text.len() == terminator.len() => (Position::Head, Progress::Body),
-            Position::Trailer => (Position::Trailer, Progress::Nothing),
-            _ => (Position::Head, Progress::Head(text)),
-        }
-    }
-}
-
-fn parse_chunk_size(line: &str) -> Position {
-    let digits = line.split(';').next().unwrap_or_default();
-    match u32::from_str_radix(digits.trim(), 16) {
-        Ok(0) => Position::Trailer,
-        Ok(length) => Position::ChunkData(u64::from(length) + 2),
-        Err(_) => Position::Opaque,
-    }
-}
-
-/// Returns the position that follows `head`, or `None` if no header delimits a body.
-fn find_body_position(head: &str) -> Option<Position> {
-    let find_header = |name| head.lines().find_map(|line| line.strip_prefix(name));
-    if let Some(codings) = find_header("transfer-encoding:") {
-        let is_chunked = codings.trim().ends_with("chunked");
-        return Some(match is_chunked {
-            true => Position::ChunkSize,
-            false => Position::Opaque,
-        });
-    }
-    Some(match find_header("content-length:")?.trim().parse() {
-        Ok(0) => Position::Head,
-        Ok(length) => Position::Body(length),
-        Err(_) => Position::Opaque,
-    })
-}
+use crate::http::{Head, MessageParser, Part};
 
 /// What a segment has completed of a request that a proxy could answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,8 +13,8 @@ pub(super) struct RequestProgress {
 /// The exchange on one stream.
 #[derive(Default)]
 pub(super) struct HttpExchange {
-    request: Parser,
-    response: Parser,
+    request: MessageParser,
+    response: MessageParser,
     /// Whether the head of a request has no final response yet.
     is_unanswered: bool,
     /// Whether the method of the latest request is `HEAD`.
@@ -119,22 +23,19 @@ pub(super) struct HttpExchange {
 
 impl HttpExchange {
     /// Takes the next bytes that the client has sent.
-    pub(super) fn consume_request_bytes(&mut self, bytes: &[u8]) -> RequestProgress {
+    pub(super) fn consume_request_bytes(&mut self, mut bytes: &[u8]) -> RequestProgress {
         let mut progress = RequestProgress::default();
-        for &byte in bytes {
-            match self.request.consume_byte(byte) {
-                Progress::Nothing => {}
-                Progress::Body => progress.has_completed_request = true,
-                Progress::Head(head) => {
-                    self.begin_request(&head);
-                    progress.has_completed_head = true;
-                    progress.has_completed_request = self.request.position == Position::Head;
-                }
+        while let Some(part) = self.request.parse_part(&mut bytes) {
+            if let Part::Head(head) = part {
+                self.begin_request(&head);
+                progress.has_completed_head = true;
+                progress.has_completed_request = false;
             }
+            progress.has_completed_request |= self.request.is_between_messages();
         }
         let is_answerable = self.is_unanswered
             && self.response.is_between_messages()
-            && self.request.position != Position::Opaque;
+            && !self.request.has_last_message();
         if is_answerable {
             progress
         } else {
@@ -143,40 +44,34 @@ impl HttpExchange {
     }
 
     /// Takes the next bytes that the client has received.
-    pub(super) fn consume_response_bytes(&mut self, bytes: &[u8]) {
-        for &byte in bytes {
-            if let Progress::Head(head) = self.response.consume_byte(byte) {
+    pub(super) fn consume_response_bytes(&mut self, mut bytes: &[u8]) {
+        while let Some(part) = self.response.parse_part(&mut bytes) {
+            if let Part::Head(head) = part {
                 self.begin_response(&head);
             }
         }
-        if self.response.position == Position::Opaque {
-            self.request = Parser::default();
-            self.request.position = Position::Opaque;
+        if self.response.has_last_message() {
+            self.request.stop_parsing();
         }
     }
 
-    fn begin_request(&mut self, head: &str) {
-        let request_line = head.lines().next().unwrap_or_default();
-        let is_http = request_line.ends_with(" http/1.1") || request_line.ends_with(" http/1.0");
+    fn begin_request(&mut self, head: &Head) {
         // An error would take the position of the response to an earlier request.
         let is_pipelined = self.is_unanswered || !self.response.is_between_messages();
         self.is_unanswered = true;
-        self.is_head_request = request_line.starts_with("head ");
-        self.request.position = match is_http && !is_pipelined {
-            true => find_body_position(head).unwrap_or(Position::Head),
-            false => Position::Opaque,
-        };
+        self.is_head_request = head.start_line.starts_with("HEAD ");
+        if is_pipelined || head.status.is_some() {
+            self.request.stop_parsing();
+        }
     }
 
-    fn begin_response(&mut self, head: &str) {
-        let code = head.strip_prefix("http/1.").and_then(|rest| rest.get(2..5));
-        self.response.position = match code.and_then(|code| code.parse::<u16>().ok()) {
-            None | Some(101) => Position::Opaque,
+    fn begin_response(&mut self, head: &Head) {
+        match head.status {
+            None | Some(101) => self.response.stop_parsing(),
             Some(100..200) => return,
-            Some(204 | 304) => Position::Head,
-            Some(_) if self.is_head_request => Position::Head,
-            Some(_) => find_body_position(head).unwrap_or(Position::Opaque),
-        };
+            Some(_) if self.is_head_request => self.response.skip_body(),
+            Some(_) => {}
+        }
         self.is_unanswered = false;
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::native::shared::get_shared_state;
-use crate::native::{allocator, check_status, map_memory};
+use crate::native::{allocator, check_status, interception, map_memory};
 
 const PAGE_BYTES: usize = 4096;
 const STACK_BYTES: usize = 8 << 20;
@@ -14,14 +14,13 @@ const STACK_BYTES: usize = 8 << 20;
 /// Runs `body` so that the runner's statics, its stack and all that it allocates are shared with the
 /// processes that are forked from now on. Older allocations and thread-local variables stay private.
 ///
-/// # Safety
-///
-/// The task must be uncontained and single-threaded. Only one of its processes may use the shared
-/// memory at a time, so nothing may call libc's `fork` or spawn a `Command` afterwards.
-pub unsafe fn run_in_shared_memory<T>(limit_bytes: u64, body: impl FnOnce() -> T) -> io::Result<T> {
+/// It fails unless the task is uncontained and single-threaded. Afterwards libc traps the creation of a
+/// thread or a process, so a fork takes a raw system call, whose caller must let only one process run.
+pub fn run_in_shared_memory<T>(limit_bytes: u64, body: impl FnOnce() -> T) -> io::Result<T> {
+    interception::require_single_thread()?;
     let flags = libc::MAP_SHARED | libc::MAP_NORESERVE;
     let stack = map_memory(0, STACK_BYTES, flags)?;
-    // SAFETY: nothing uses the stack yet, and the caller guarantees that there is no other thread.
+    // SAFETY: nothing uses the stack yet, and there is no other thread.
     unsafe {
         check_status(libc::mprotect(stack.cast(), PAGE_BYTES, libc::PROT_NONE))?;
         for range in list_static_ranges() {

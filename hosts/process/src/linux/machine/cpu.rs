@@ -55,6 +55,23 @@ pub struct Registers {
     pub flags: u64,
 }
 
+/// Asserts the offset that the assembly below uses for each register, which is also Linux's.
+macro_rules! assert_register_offsets {
+    ($($field:ident: $offset:literal = $index:ident),*) => {
+        const _: () = {$(
+            assert!(offset_of!(ThreadState, registers.$field) == $offset);
+            assert!(libc::$index as usize * size_of::<libc::greg_t>() == $offset);
+        )*};
+    };
+}
+
+assert_register_offsets! {
+    r8: 0 = REG_R8, r9: 8 = REG_R9, r10: 16 = REG_R10, r11: 24 = REG_R11, r12: 32 = REG_R12,
+    r13: 40 = REG_R13, r14: 48 = REG_R14, r15: 56 = REG_R15, rdi: 64 = REG_RDI, rsi: 72 = REG_RSI,
+    rbp: 80 = REG_RBP, rbx: 88 = REG_RBX, rdx: 96 = REG_RDX, rax: 104 = REG_RAX, rcx: 112 = REG_RCX,
+    rsp: 120 = REG_RSP, rip: 128 = REG_RIP, flags: 136 = REG_EFL
+}
+
 // SAFETY: the type consists of integers of one size.
 unsafe impl bytemuck::Zeroable for Registers {}
 // SAFETY: as above.

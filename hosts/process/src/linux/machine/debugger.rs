@@ -9,7 +9,7 @@ use syncsim_sandbox::raise_debugger_trap;
 
 use super::address_space::{AddressSpace, CODE_AREA};
 use super::platform::require_success;
-use super::process::return_home;
+use super::process::switch_to_task_process;
 use super::region::Backing;
 
 const SCRIPT_NAME: &str = ".syncsim-attach.gdb";
@@ -59,7 +59,7 @@ fn wait_for_debugger(memory: &AddressSpace, address: u64) {
     script += &format!("tbreak *{address:#x}\ncontinue\n");
     let path = require_success("locate a file", std::path::absolute(SCRIPT_NAME));
     require_success("write a script for gdb", std::fs::write(&path, script));
-    return_home();
+    switch_to_task_process();
     eprintln!(
         "syncsim: to stop in the node's own process, enter: source {}",
         path.display()

@@ -23,24 +23,22 @@ use std::io;
 
 /// Runs `body` on a machine that can start guests, and returns in the task's own process.
 ///
-/// No child process may be spawned once it has begun.
+/// It fails unless the task is uncontained and has one thread. `body` can create no thread or child process.
 pub fn run_on_machine<T>(
     memory_limit_bytes: u64,
     has_other_hosts: bool,
     body: impl FnOnce() -> T,
 ) -> io::Result<T> {
     let run_body = || {
-        process::prepare_home_process(has_other_hosts)?;
+        process::prepare_task_process(has_other_hosts)?;
         cpu::install_guest_handlers()?;
         monitor::start_monitor(memory_limit_bytes)?;
         syncsim_sandbox::set_breakpoint_handler(debugger::request_stop);
         let output = body();
-        process::return_home();
+        process::switch_to_task_process();
         monitor::stop_monitor()?;
         process::end_guest_processes();
         Ok(output)
     };
-    // SAFETY: a runner with child processes is uncontained and has one thread, and `process` lets
-    // only one process run at a time.
-    unsafe { syncsim_sandbox::run_in_shared_memory(memory_limit_bytes, run_body)? }
+    syncsim_sandbox::run_in_shared_memory(memory_limit_bytes, run_body)?
 }

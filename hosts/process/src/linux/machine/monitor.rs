@@ -13,7 +13,9 @@ use syncsim::runner::is_stack_requested;
 
 use super::cpu::INTERRUPT_SIGNAL;
 use super::platform::{PAGE_BYTES, check_status, install_handler};
-use super::slot::{ACTIVE_INDEX, HOME_INDEX, REAPED_CPU_MICROS, SLOTS, list_guest_process_ids};
+use super::slot::{
+    ACTIVE_INDEX, REAPED_CPU_MICROS, SLOTS, TASK_PROCESS_INDEX, list_guest_process_ids,
+};
 
 const TICK_MICROS: i64 = 50_000;
 const TICKS_PER_MEMORY_CHECK: u64 = 10;
@@ -65,7 +67,7 @@ extern "C" fn handle_signal(signal: i32) {
     }
     let index = ACTIVE_INDEX.load(Relaxed);
     let process_id = Pid::from_raw(SLOTS[index].process_id.load(Relaxed));
-    if let Some(process_id) = process_id.filter(|_| index != HOME_INDEX) {
+    if let Some(process_id) = process_id.filter(|_| index != TASK_PROCESS_INDEX) {
         watch_active_process(index, process_id);
     }
     // SAFETY: as above.

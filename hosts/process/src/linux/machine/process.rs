@@ -13,7 +13,7 @@ use syncsim::runner::abandon_execution;
 
 use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
 use super::slot::{
-    ACTIVE_INDEX, HOME_INDEX, REAPED_CPU_MICROS, SLOT_COUNT, SLOTS, Slot, USED_SLOT_COUNT,
+    ACTIVE_INDEX, REAPED_CPU_MICROS, SLOT_COUNT, SLOTS, Slot, TASK_PROCESS_INDEX, USED_SLOT_COUNT,
 };
 
 const PRIVATE_STACK_BYTES: usize = 64 << 10;
@@ -50,7 +50,7 @@ impl RealProcess {
             migrate_to(index);
             return Self { index };
         }
-        return_home();
+        switch_to_task_process();
         reap_killed_processes();
         Self::fork_active_process(0)
     }
@@ -58,7 +58,7 @@ impl RealProcess {
     /// Starts a copy of this process, and migrates to it.
     pub fn fork(&self) -> Self {
         if lock_killed_process_ids().len() >= MAX_UNREAPED_COUNT {
-            return_home();
+            switch_to_task_process();
             reap_killed_processes();
         }
         self.activate();
@@ -108,7 +108,7 @@ impl Drop for RealProcess {
             return end_handler();
         }
         if ACTIVE_INDEX.load(Relaxed) == self.index {
-            return_home();
+            switch_to_task_process();
         }
         kill_process(self.index);
     }
@@ -126,19 +126,19 @@ fn kill_process(index: usize) {
 
 /// Ends and reaps the processes of the nodes that an execution has left running.
 pub(super) fn end_guest_processes() {
-    (HOME_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)).for_each(kill_process);
+    (TASK_PROCESS_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)).for_each(kill_process);
     reap_killed_processes();
 }
 
 /// Continues the simulator in the task's own process.
-pub fn return_home() {
-    migrate_to(HOME_INDEX);
+pub fn switch_to_task_process() {
+    migrate_to(TASK_PROCESS_INDEX);
 }
 
 /// Call it when a handler of a guest ends.
 pub fn end_handler() {
     if HAS_OTHER_HOSTS.load(Relaxed) {
-        return_home();
+        switch_to_task_process();
     }
 }
 
@@ -148,7 +148,7 @@ pub fn probe_call_dispatch() -> io::Result<()> {
 }
 
 /// Sets up what all forks of this process inherit.
-pub(super) fn prepare_home_process(has_other_hosts: bool) -> io::Result<()> {
+pub(super) fn prepare_task_process(has_other_hosts: bool) -> io::Result<()> {
     HAS_OTHER_HOSTS.store(has_other_hosts, Relaxed);
     let protection = ProtFlags::READ | ProtFlags::WRITE;
     // SAFETY: a mapping at no given address replaces no other.
@@ -158,7 +158,9 @@ pub(super) fn prepare_home_process(has_other_hosts: bool) -> io::Result<()> {
     };
     PRIVATE_STACK_TOP.store(stack.expose_provenance() + PRIVATE_STACK_BYTES, Relaxed);
     let process_id = rustix::process::getpid().as_raw_pid();
-    SLOTS[HOME_INDEX].process_id.store(process_id, Relaxed);
+    SLOTS[TASK_PROCESS_INDEX]
+        .process_id
+        .store(process_id, Relaxed);
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum;
     setrlimit(Resource::Nofile, Rlimit { current, maximum })?;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize};
 /// The most address spaces that exist at once, plus one for the task's own process.
 pub const SLOT_COUNT: usize = 8192;
 /// The slot of the task's own process, which runs no guest code.
-pub const HOME_INDEX: usize = 0;
+pub const TASK_PROCESS_INDEX: usize = 0;
 
 pub struct Slot {
     /// 0 if the slot is free.
@@ -22,7 +22,7 @@ pub static SLOTS: [Slot; SLOT_COUNT] = [const {
     }
 }; SLOT_COUNT];
 /// The slot of the process that runs the simulator.
-pub static ACTIVE_INDEX: AtomicUsize = AtomicUsize::new(HOME_INDEX);
+pub static ACTIVE_INDEX: AtomicUsize = AtomicUsize::new(TASK_PROCESS_INDEX);
 /// No slot at or above this index has been used.
 pub static USED_SLOT_COUNT: AtomicUsize = AtomicUsize::new(1);
 /// The CPU time of the processes that have been reaped.
@@ -30,7 +30,7 @@ pub static REAPED_CPU_MICROS: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the IDs of the guests' processes.
 pub fn list_guest_process_ids() -> impl Iterator<Item = i32> {
-    let slots = SLOTS[HOME_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)].iter();
+    let slots = SLOTS[TASK_PROCESS_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)].iter();
     slots
         .map(|slot| slot.process_id.load(Relaxed))
         .filter(|&id| id != 0)

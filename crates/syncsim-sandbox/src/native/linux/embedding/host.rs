@@ -15,7 +15,7 @@ use super::loader::{Image, load_runner, reserve_range};
 use crate::native::crash::{SAMPLE_SIGNAL, install_signal_handler};
 use crate::native::platform::thread_local::read_thread_pointer;
 use crate::native::shared::{get_progress, get_shared_state, is_stack_requested};
-use crate::native::{allocator, check_status, crash, platform, role, task};
+use crate::native::{allocator, check_status, crash, interception, platform, role, task};
 
 /// The signal handler of the side that is running.
 static CURRENT_HANDLER: AtomicUsize = AtomicUsize::new(0);
@@ -132,18 +132,12 @@ impl EmbeddedRunner {
 
 /// Prepares an uncontained task to run `runner_count` embedded runners. Its system calls are then filtered
 /// as theirs are, so it can neither open a file nor start a process.
-///
-/// # Safety
-///
-/// The task must never have a second thread.
-pub unsafe fn contain_embedded_runners(
-    runner_count: usize,
-    memory_limit_bytes: u64,
-) -> io::Result<()> {
+pub fn contain_embedded_runners(runner_count: usize, memory_limit_bytes: u64) -> io::Result<()> {
+    interception::require_single_thread()?;
     // The standard library draws the keys of all hash maps once, which needs a system call.
     std::hint::black_box(RandomState::new());
     task::limit_data_segments(memory_limit_bytes, 2 * (runner_count as u64 + 1));
-    // SAFETY: guaranteed by the caller.
+    // SAFETY: the process has one thread, and cannot create another.
     unsafe { allocator::select_simulator_heap(memory_limit_bytes)? };
     // Without the filter, the libc overrides still apply, as at the level `reduced`. A debugger would
     // stop at each filtered call.
