@@ -5,7 +5,7 @@
 //! goes last, no variant changes, and whatever may get further fields is JSON.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::boundary::serialize_bytes;
+use syncsim_core::boundary::{Bytes, serialize_bytes};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{AccessChange, DeviceEvent, EngineError, ErrorResponse, Event};
 use syncsim_core::id::{EditId, ItemId, NotebookId};
@@ -94,7 +94,7 @@ pub enum RemoteMessage<'a> {
         arguments: &'a [u8],
     },
     /// The handler has returned. The result of a read is JSON, and any other is empty.
-    Returned(Result<String, EngineError>),
+    Returned(#[serde(borrow)] Result<Bytes<'a>, EngineError>),
     /// The remote engine ends. The backtrace has addresses in its runner file.
     Terminated(TerminationCause, Vec<u64>),
     /// Like `Call`. Only an embedded runner sends it.

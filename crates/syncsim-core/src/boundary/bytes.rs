@@ -8,9 +8,10 @@ pub fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::
     serializer.serialize_bytes(bytes)
 }
 
-#[derive(Serialize, serde::Deserialize)]
+/// Bytes that serialize with one copy.
+#[derive(Debug, Serialize, serde::Deserialize)]
 #[serde(transparent)]
-pub(super) struct Bytes<'a>(#[serde(serialize_with = "serialize_bytes")] pub &'a [u8]);
+pub struct Bytes<'a>(#[serde(serialize_with = "serialize_bytes")] pub &'a [u8]);
 
 /// Wraps an argument of a declared call. The inherent `into_encodable` of bytes hides the trait's.
 pub(super) struct Argument<T>(pub T);

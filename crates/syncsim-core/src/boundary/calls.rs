@@ -253,7 +253,7 @@ macro_rules! with_declared_calls {
                 /// Releases the parts of the handle's locks that are within `range`.
                 fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()>;
             }
-            [custom: get_process_plan, list_service_names, log, read_file, read_stream, scan_prefix, set_timer,
+            [custom: borrow_file, get_process_plan, list_service_names, log, read_file, read_stream, scan_prefix, set_timer,
                 write_batch, try_write_batch]
         }
     };

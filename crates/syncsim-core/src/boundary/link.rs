@@ -15,6 +15,8 @@ use crate::world::storage::FileId;
 
 /// Carries a remote engine's calls to the [`CallServer`](super::CallServer), in order.
 pub trait CallChannel {
+    /// Returns true only if the server is in this address space.
+    fn shares_address_space(&self) -> bool;
     /// The call may stay in a buffer until the next result is needed.
     fn send_call(&self, call: Call, arguments: &[u8]);
     /// Waits for the result of the latest call, which replaces the content of `result`.
@@ -148,7 +150,19 @@ impl RemoteLink {
     }
 
     #[cold]
+    #[expect(
+        unsafe_code,
+        reason = "a copy would cost the size of the file for each read"
+    )]
     pub(super) fn read_file(&self, file: FileId) -> &[u8] {
+        if self.channel.shares_address_space() {
+            let (address, length) = decode_result(&self.exchange_call(Call::borrow_file, &file));
+            // SAFETY: the server has borrowed these bytes from the world. That changes only in a call that
+            // needs `&mut self` or after the handler, and either ends the borrow of `self`.
+            return unsafe {
+                std::slice::from_raw_parts(std::ptr::with_exposed_provenance(address), length)
+            };
+        }
         let mut borrowed_files = self.borrowed_files.borrow_mut();
         let index = borrowed_files.entry(file).or_insert_with(|| {
             let content = (self.file_contents.borrow_mut()).remove(&(self.instance, file));

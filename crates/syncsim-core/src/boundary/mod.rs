@@ -14,7 +14,7 @@ mod link;
 mod server;
 mod timer_names;
 
-pub use self::bytes::serialize_bytes;
+pub use self::bytes::{Bytes, serialize_bytes};
 pub use self::call::Call;
 pub use self::calls::types;
 pub use self::client_request::ClientRequest;

@@ -89,6 +89,14 @@ impl CallServer {
 
 /// The calls of the section `custom`.
 impl CallServer {
+    /// Like `read_file`, for a remote engine in this address space.
+    fn borrow_file(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {
+        let content = call
+            .context
+            .read_file(postcard::from_bytes(call.arguments)?);
+        self.encode_result((content.as_ptr().expose_provenance(), content.len()))
+    }
+
     fn get_process_plan(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {
         self.encode_result(serde_json::json!(call.context.get_process_plan()).to_string())
     }

@@ -40,8 +40,8 @@ pub struct RemoteChannel {
     transport: &'static dyn Transport,
     /// It is not on the engine's heap, so that the logs of a trace move none of the engine's addresses.
     output: RefCell<Vec<u8>>,
-    /// Whether the simulating runner accepts [`RemoteMessage::IndexedCall`].
-    pub has_indexed_calls: bool,
+    /// Whether the simulating runner is in this address space. It then accepts [`RemoteMessage::IndexedCall`].
+    pub is_embedded: bool,
 }
 
 thread_local! {
@@ -51,12 +51,12 @@ thread_local! {
 /// Makes this process a remote engine. The engine's heap must not be selected yet.
 pub(super) fn open_remote_channel(
     transport: &'static dyn Transport,
-    has_indexed_calls: bool,
+    is_embedded: bool,
 ) -> &'static RemoteChannel {
     let channel = Box::leak(Box::new(RemoteChannel {
         transport,
         output: Vec::with_capacity(2 * BUFFER_BYTES).into(),
-        has_indexed_calls,
+        is_embedded,
     }));
     REMOTE_CHANNEL.set(Some(channel));
     channel

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use syncsim_core::boundary::{Call, CallChannel, RemoteLink, TimerNames};
+use syncsim_core::boundary::{Bytes, Call, CallChannel, RemoteLink, TimerNames};
 use syncsim_core::model::Model;
 use syncsim_runner::protocol::decode_value;
 use syncsim_runner::remote::{RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest};
@@ -32,8 +32,12 @@ impl Channel {
 }
 
 impl CallChannel for Channel {
+    fn shares_address_space(&self) -> bool {
+        self.remote.is_embedded
+    }
+
     fn send_call(&self, call: Call, arguments: &[u8]) {
-        self.send_message(&match self.remote.has_indexed_calls {
+        self.send_message(&match self.remote.is_embedded {
             true => RemoteMessage::IndexedCall {
                 index: call as u32,
                 arguments,
@@ -102,6 +106,7 @@ pub(super) fn serve_requests<E: Engine>(
     channel.send_message(&RemoteMessage::Configured(Ok(description)));
     let mut link = RemoteLink::new(channel);
     let mut bytes = Vec::new();
+    let mut json = Vec::new();
     let mut nodes = RemoteNodes {
         engine,
         instances: BTreeMap::new(),
@@ -118,23 +123,26 @@ pub(super) fn serve_requests<E: Engine>(
             link.remove_instance(request.instance);
         }
         let context = &mut Context::for_remote_handler(&mut link, request.instance);
-        let result = nodes.run_handler(context, request.instance, request.handler);
+        json.clear();
+        let result = nodes.run_handler(context, request.instance, request.handler, &mut json);
+        let result = result.map(|()| Bytes(&json));
         channel.send_message(&RemoteMessage::Returned(result));
     }
 }
 
-fn encode_json(value: impl Serialize) -> EngineResult<String> {
-    Ok(serde_json::to_string(&value)?)
+fn write_json(json: &mut Vec<u8>, value: impl Serialize) -> EngineResult<()> {
+    Ok(serde_json::to_writer(json, &value)?)
 }
 
 impl<E: Engine> RemoteNodes<'_, E> {
-    /// Returns the JSON of a read's result, and otherwise nothing.
+    /// Writes the result of a read to `json`.
     fn run_handler(
         &mut self,
         context: &mut Context<'_>,
         instance: u32,
         handler: RemoteHandler<'_>,
-    ) -> EngineResult<String> {
+        json: &mut Vec<u8>,
+    ) -> EngineResult<()> {
         match handler {
             RemoteHandler::StartClient(config) => {
                 let client = (self.engine).start_client(context, &serde_json::from_str(config)?)?;
@@ -172,25 +180,31 @@ impl<E: Engine> RemoteNodes<'_, E> {
                 (self.get_client(instance)?).apply_edit(context, notebook, id, &edit)?;
             }
             RemoteHandler::ReportState => {
-                return encode_json(self.get_node(instance)?.report_state(context)?);
+                return write_json(json, self.get_node(instance)?.report_state(context)?);
             }
             RemoteHandler::CheckInvariant(index, system) => {
                 let invariant = &self.engine.list_invariants()[index as usize];
-                return encode_json(invariant.find_violation(&serde_json::from_str(system)?));
+                return write_json(
+                    json,
+                    invariant.find_violation(&serde_json::from_str(system)?),
+                );
             }
             RemoteHandler::ListItems(notebook) => {
-                return encode_json(self.get_client(instance)?.list_items(context, notebook)?);
+                return write_json(
+                    json,
+                    self.get_client(instance)?.list_items(context, notebook)?,
+                );
             }
             RemoteHandler::ReadItem(notebook, item) => {
                 let client = self.get_client(instance)?;
-                return encode_json(client.read_item(context, notebook, item)?);
+                return write_json(json, client.read_item(context, notebook, item)?);
             }
             RemoteHandler::ReadNotebook(notebook) => {
                 let client = self.get_client(instance)?;
-                return encode_json(client.read_notebook(context, notebook)?);
+                return write_json(json, client.read_notebook(context, notebook)?);
             }
         }
-        Ok(String::new())
+        Ok(())
     }
 
     fn get_node(&mut self, instance: u32) -> EngineResult<&mut dyn Node> {

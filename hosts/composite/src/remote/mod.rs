@@ -30,6 +30,11 @@ pub use self::embedded::{contain_runners, load_runners};
 use self::session::RemoteSession;
 use crate::node::Host;
 
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> EngineResult<T> {
+    // The standard library's validation of text that is not ASCII would take a tenth of an execution.
+    Ok(serde_json::from_str(simdutf8::basic::from_utf8(bytes)?)?)
+}
+
 /// A remote engine that has been configured.
 pub struct RemoteEngine {
     session: Rc<RefCell<RemoteSession>>,
@@ -70,8 +75,7 @@ pub struct RemoteHost {
 impl RemoteHost {
     fn check_invariant(&self, index: u32, system: &SystemState) -> EngineResult<Option<String>> {
         let handler = RemoteHandler::CheckInvariant(index, &serde_json::to_string(system)?);
-        let result = self.session.borrow_mut().run_handler(None, 0, handler)?;
-        Ok(serde_json::from_str(&result)?)
+        (self.session.borrow_mut()).run_handler(None, 0, handler, parse_json)
     }
 
     fn start_node(
@@ -131,7 +135,7 @@ impl RemoteNode {
         handler: RemoteHandler<'_>,
     ) -> EngineResult<()> {
         let mut session = self.session.borrow_mut();
-        (session.run_handler(Some(context), self.instance, handler)).map(drop)
+        session.run_handler(Some(context), self.instance, handler, |_| Ok(()))
     }
 
     fn run_read<T: DeserializeOwned>(
@@ -139,8 +143,7 @@ impl RemoteNode {
         context: &mut Context<'_>,
         handler: RemoteHandler<'_>,
     ) -> EngineResult<T> {
-        let result = (self.session.borrow_mut()).run_handler(Some(context), self.instance, handler);
-        Ok(serde_json::from_str(&result?)?)
+        (self.session.borrow_mut()).run_handler(Some(context), self.instance, handler, parse_json)
     }
 }
 

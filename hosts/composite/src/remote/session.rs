@@ -89,16 +89,17 @@ impl RemoteSession {
     pub fn stop_instance(&mut self, instance: u32) {
         self.server.remove_instance(instance);
         // A destructor returns no error.
-        let _ = self.run_handler(None, instance, RemoteHandler::Stop);
+        let _ = self.run_handler(None, instance, RemoteHandler::Stop, |_| Ok(()));
     }
 
-    /// Returns the JSON of a read's result. Only `Stop` and `CheckInvariant` have no context.
-    pub fn run_handler(
+    /// Passes the result to `parse_result`: JSON for a read, and otherwise nothing. Only `Stop` and `CheckInvariant` have no context.
+    pub fn run_handler<T>(
         &mut self,
         mut context: Option<&mut Context<'_>>,
         instance: u32,
         handler: RemoteHandler<'_>,
-    ) -> EngineResult<String> {
+        parse_result: fn(&[u8]) -> EngineResult<T>,
+    ) -> EngineResult<T> {
         let request = RemoteRequest {
             instance,
             frame: get_progress().get_frame().map(|frame| HandlerFrame {
@@ -121,7 +122,7 @@ impl RemoteSession {
             self.input.clear();
             while let Some(message) = pop_message(&mut output) {
                 let (call, arguments, context) = match (message, context.as_deref_mut()) {
-                    (RemoteMessage::Returned(result), _) => return result,
+                    (RemoteMessage::Returned(result), _) => return parse_result(result?.0),
                     (RemoteMessage::IndexedCall { index, arguments }, Some(context)) => match self
                         .calls
                         .get(index as usize)
