@@ -180,6 +180,7 @@ impl<E: Engine> Simulation<'_, E> {
             (Abort::HarnessError(error), _) => Outcome::HarnessError(*error),
             (Abort::Violation(mut violation), None) => {
                 violation.complete_details();
+                violation.details.extend(self.describe_probe_faults());
                 Outcome::Fail(violation)
             }
             (Abort::Violation(violation), Some(message)) => Outcome::HarnessError(HarnessError {

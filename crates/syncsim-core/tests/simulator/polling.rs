@@ -7,6 +7,8 @@ use std::time::Duration;
 use syncsim_core::engine::{Context, Event};
 use syncsim_core::id::{NodeId, Seed};
 
+use syncsim_core::trace::TraceEvent;
+
 use crate::idle::{ENDLESS_ACTIVITY, create_busy_plan, has_phase, send_pings, write_value};
 use crate::plans::*;
 use crate::scripted_engine::*;
@@ -125,7 +127,7 @@ fn resend_that_begins_with_an_edit_fails_on_any_timer() {
 }
 
 #[test]
-fn long_plan_continues_after_a_control_run_finds_a_poll() {
+fn probe_adds_no_fault_to_the_plan_of_a_poll_or_a_resend() {
     let mut plan = create_busy_plan(create_edit(READER));
     plan.barrier = plan.steps.last().unwrap().at;
     for (condition, expected) in [
@@ -138,6 +140,35 @@ fn long_plan_continues_after_a_control_run_finds_a_poll() {
             is_restarted_by_edit: true,
             is_writing: true,
             ..PLAIN_POLL
+        };
+        let execution = execute_script(&plan, create_script(poll));
+        assert_eq!(execution.describe_outcome(), expected);
+        assert!(has_phase(&execution, "idle_probe"));
+        assert!(has_phase(&execution, "idle_probe"));
+        let is_fault =
+            |event: &TraceEvent<'_>| matches!(event, TraceEvent::Crashed | TraceEvent::Suspended);
+        let edit_times = execution.list_times(AUTHOR_NODE, |event| {
+            matches!(event, TraceEvent::Edit { .. })
+        });
+        assert_eq!(edit_times.len(), 40);
+        assert!(execution.list_times(AUTHOR_NODE, is_fault).first() > edit_times.last());
+    }
+}
+
+#[test]
+fn long_plan_continues_after_a_control_run_finds_that_a_loop_is_a_poll() {
+    let mut plan = create_busy_plan(create_edit(READER));
+    plan.barrier = plan.steps.last().unwrap().at;
+    for (condition, expected) in [
+        (Condition::Always, "pass"),
+        (Condition::HasEdited, ENDLESS_ACTIVITY),
+    ] {
+        let poll = Poll {
+            period_millis: 500,
+            condition,
+            is_restarted_by_edit: true,
+            is_writing: true,
+            waits_for_response: true,
         };
         let execution = execute_script(&plan, create_script(poll));
         assert_eq!(execution.describe_outcome(), expected);

@@ -1,13 +1,18 @@
 //! Interrupting a plan to see whether activity above the idle budget ends without edits and faults.
 //!
-//! A probe is an early barrier. A livelock fails there, before it has filled the memory. Any other
-//! engine becomes idle or is found to poll, and the plan continues, delayed by the length of the probe.
-//! A suspension or an outage that the probe has interrupted continues too.
+//! A probe is an early barrier: it holds the plan back and lifts its faults. A timer that is too fast for
+//! a poll fails there. Any other engine continues the plan, delayed by the length of the probe, with the
+//! suspensions and outages that the probe has interrupted. A timer that may be a poll costs no more than
+//! one, so its control runs wait for the last stage.
+//!
+//! Only a loop of messages and timers cannot wait, because an echo would fill the memory. Its control
+//! runs are the only faults before the barrier that are no steps, and a later violation names them.
 
 use std::mem::take;
 
+use super::CONFIRMING_WINDOW_COUNT;
 use crate::engine::Engine;
-use crate::execution::checkers::meters::timer::Excess;
+use crate::execution::checkers::meters::timer::{Excess, Overload};
 use crate::execution::simulation::{Abort, Simulation};
 use crate::plan::{Action, Plan};
 use crate::world::scheduler::pending::{Internal, PendingKind};
@@ -34,15 +39,19 @@ impl<E: Engine> Simulation<'_, E> {
         let overloads = take(&mut self.idle.overloads);
         let timeout = self.end_faults()?;
         self.idle.overloads = overloads;
-        let polling_timers = self.checkers.meters.timers.polling_timers.clone();
-        let overloads = self.wait_until_idle(timeout, |overload| {
-            overload.excess != Excess::Unexplained && !polling_timers.contains(&overload.class)
+        let known_timers = [
+            &self.checkers.meters.timers.polling_timers[..],
+            &self.idle.deferred_timers,
+        ]
+        .concat();
+        let overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, |overload| {
+            overload.excess != Excess::Unexplained && !known_timers.contains(&overload.class)
         })?;
-        let classes = overloads.iter().map(|overload| overload.class);
-        self.checkers.meters.timers.polling_timers.extend(classes);
-        // The plan can continue after a control run only if the engine survives its restarts.
-        if self.survives_all_crashes() {
-            self.run_controls(overloads)?;
+        let (loops, others): (Vec<_>, Vec<_>) =
+            overloads.into_iter().partition(|overload| overload.is_loop);
+        (self.idle.deferred_timers).extend(others.iter().map(|overload| overload.class));
+        if !loops.is_empty() {
+            self.check_loops(loops)?;
         }
 
         self.begin_phase("plan");
@@ -61,6 +70,24 @@ impl<E: Engine> Simulation<'_, E> {
         let events = [postponed_events, absence_ends].concat();
         world.scheduler.postpone_plan(events, world.now - start);
         Ok(())
+    }
+
+    fn check_loops(&mut self, loops: Vec<Overload>) -> Result<(), Abort> {
+        let start = self.world.now;
+        let loops = self.wait_for_inactivity(loops)?;
+        let polling_timers = &mut self.checkers.meters.timers.polling_timers;
+        polling_timers.extend(loops.iter().map(|overload| overload.class));
+        // The plan can continue after a control run only if the engine survives its restarts.
+        if self.survives_all_crashes() {
+            self.run_controls(loops)?;
+        }
+        self.idle.loop_checks.push(start..self.world.now);
+        Ok(())
+    }
+
+    /// Returns a line for each probe that may have added faults to the plan.
+    pub(in crate::execution) fn describe_probe_faults(&self) -> impl Iterator<Item = String> {
+        self.idle.loop_checks.iter().map(|period| format!("From {} to {}, an idle probe told a poll from an echo. It may have suspended the clients and restarted every process.", period.start, period.end))
     }
 }
 

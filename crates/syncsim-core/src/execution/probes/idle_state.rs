@@ -1,6 +1,8 @@
 //! The state of the search for livelocks.
 
-use crate::execution::checkers::meters::timer::Overload;
+use std::ops::Range;
+
+use crate::execution::checkers::meters::timer::{Overload, TimerClass};
 use crate::time::VirtualTime;
 
 /// What the simulation knows about activity above the idle budget.
@@ -15,6 +17,10 @@ pub(crate) struct IdleState {
     /// The time and the event count of the latest evaluation.
     pub(super) last_check: (VirtualTime, u64),
     pub(super) probe_count: u32,
+    /// They have outlasted a probe, and start no other. Settlement judges them.
+    pub(super) deferred_timers: Vec<TimerClass>,
+    /// The periods in which a probe has examined a loop.
+    pub(super) loop_checks: Vec<Range<VirtualTime>>,
     /// When the last delayed message or sync arrives. `None` while the plan runs.
     pub(super) fault_end: Option<VirtualTime>,
 }

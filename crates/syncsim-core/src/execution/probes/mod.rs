@@ -17,7 +17,6 @@ mod inactivity;
 mod storage_leak;
 mod suspension;
 
-use self::idle_state::IdleState;
 use super::checkers::meters::timer::{Excess, MIN_WINDOW, Overload, Reading};
 use super::checkers::oracle::settlement::{self, ActivityEnd};
 use super::simulation::{Abort, Simulation};
@@ -116,7 +115,12 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Ends the quiescence period. Call `check_persistent_timers` after the other oracles.
     pub(super) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
-        let mut overloads = self.wait_until_idle(timeout, |_| true)?;
+        let mut overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, |_| true)?;
+        let polling_timers = &self.checkers.meters.timers.polling_timers;
+        let polls: Vec<_> = overloads
+            .extract_if(.., |overload| polling_timers.contains(&overload.class))
+            .collect();
+        let mut overloads = [self.wait_for_inactivity(overloads)?, polls].concat();
         inactivity::add_ended_resends(
             &mut overloads,
             std::mem::take(&mut self.idle.persistent_overloads),
@@ -141,23 +145,8 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(deadline)
     }
 
-    /// Runs until no overload that `is_selected` accepts is left. Returns those that outlast
-    /// `timeout`, or fails if no poll could explain one.
-    fn wait_until_idle(
-        &mut self,
-        timeout: VirtualTime,
-        is_selected: impl Fn(&Overload) -> bool,
-    ) -> Result<Vec<Overload>, Abort> {
-        let mut overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, is_selected)?;
-        let polling_timers = &self.checkers.meters.timers.polling_timers;
-        let polls: Vec<_> = overloads
-            .extract_if(.., |overload| polling_timers.contains(&overload.class))
-            .collect();
-        Ok([self.wait_for_inactivity(overloads)?, polls].concat())
-    }
-
     /// Returns the overloads that `is_selected` accepts in each of `max_window_count` windows after
-    /// `timeout`.
+    /// `timeout`, or fails if no poll could explain one.
     fn wait_for_windows(
         &mut self,
         timeout: VirtualTime,
@@ -258,7 +247,9 @@ impl<E: Engine> Simulation<'_, E> {
         (self.idle.overloads.iter()).find(|overload| match overload.excess {
             Excess::AbovePollingBudget => true,
             Excess::AboveBudget => {
-                self.idle.fault_end.is_none() && !polling_timers.contains(&overload.class)
+                self.idle.fault_end.is_none()
+                    && !polling_timers.contains(&overload.class)
+                    && !self.idle.deferred_timers.contains(&overload.class)
             }
             Excess::Unexplained => false,
         })
@@ -266,13 +257,11 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn restart_idle_measurement(&mut self, fault_end: Option<VirtualTime>) {
         self.restart_meter_window();
-        self.idle = IdleState {
-            last_check: (self.world.now, self.world.event_count),
-            probe_count: self.idle.probe_count,
-            persistent_overloads: std::mem::take(&mut self.idle.persistent_overloads),
-            fault_end,
-            ..IdleState::default()
-        };
+        let idle = &mut self.idle;
+        idle.overloads.clear();
+        idle.overload_event_count = 0;
+        idle.last_check = (self.world.now, self.world.event_count);
+        idle.fault_end = fault_end;
     }
 
     fn evaluate_meter(&mut self) {
