@@ -28,6 +28,7 @@ pub(crate) enum Observation {
         resume_time: VirtualTime,
     },
 
+    /// It is observed once for each start.
     StorageRead,
     StorageWritten,
     SyncStarted {

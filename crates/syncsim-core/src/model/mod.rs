@@ -6,6 +6,7 @@ pub mod convergence;
 mod edit_kinds;
 mod field;
 mod history;
+mod item_table;
 mod kind_table;
 pub mod notebook;
 mod record;

@@ -61,7 +61,7 @@ pub(crate) struct World {
     pub(crate) has_had_operation: bool,
     /// Whether a storage read of the running handler has failed. A read cannot record that itself.
     unrecorded_read_failure: Cell<bool>,
-    /// Whether the running handler has read its disk.
+    /// Whether the running handler is the first of its process's start that has read its disk.
     unrecorded_read: Cell<bool>,
     pub(crate) handler: RunningHandler,
     pub(crate) scheduler: Scheduler,
@@ -235,6 +235,7 @@ impl World {
     #[inline(never)]
     fn record_reads(&mut self) {
         if self.unrecorded_read.take() {
+            self.processes[self.handler.process].has_read_storage = true;
             self.observe(self.handler.process, Observation::StorageRead);
         }
         self.record_read_failure();

@@ -71,9 +71,13 @@ impl ProcessStart {
     }
 }
 
+/// The fields that every message and write changes come first, in one cache line.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct DeviceLog {
     writes: WriteCounts,
+    /// The time of the latest start, message or change of access of any of its processes.
+    last_input_at: VirtualTime,
     /// The starts of all its processes. The start `start_count` has the index `start_count - 1`.
     starts: Vec<ProcessStart>,
     stalls: StallLog,
@@ -84,8 +88,6 @@ struct DeviceLog {
     freeze_times: Vec<VirtualTime>,
     storage_failure_times: Vec<VirtualTime>,
     disk_replacement_count: u32,
-    /// The time of the latest start, message or change of access of any of its processes.
-    last_input_at: VirtualTime,
 }
 
 impl DeviceLog {
@@ -277,7 +279,7 @@ impl ActivityLog {
 
     #[inline]
     pub fn record_write(&mut self, process: ProcessIndex, now: VirtualTime) {
-        let device = self.table.get_device(process);
+        let device = self.message_counts[process].device;
         let counts = &mut self.devices[device].writes;
         counts.written = self.edit_count;
         counts.stored = self.edit_count;

@@ -47,7 +47,7 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
             None => self.reader.list_items()?,
         };
         let reader = self.describe_read();
-        self.checkers.view_log.record_list::<M>(reader, &ids);
+        self.checkers.view_log.record_list(reader, &ids);
         Ok(ids)
     }
 

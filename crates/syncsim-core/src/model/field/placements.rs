@@ -8,6 +8,8 @@
 //! So only an anchored placement has a fixed order: one whose neighbors were anchored, and were
 //! neither moved nor deleted concurrently.
 
+use std::ops::Range;
+
 use crate::id::EditId;
 use crate::model::history::{ElementIndex, WriteSet};
 
@@ -15,6 +17,7 @@ use crate::model::history::{ElementIndex, WriteSet};
 const WINDOW_ELEMENT_COUNT: usize = 16;
 /// A read identifies no placement of an element that has more candidates than this.
 const MAX_CANDIDATE_COUNT: usize = 16;
+const NO_POSITION: u32 = u32::MAX;
 
 /// What is known about the edits of a list apart from their reads.
 pub(super) trait EditOrder {
@@ -89,8 +92,10 @@ pub(super) struct Placement {
     /// Whether it wins over all earlier placements of `element`.
     supersedes_all: bool,
     is_anchored: bool,
-    /// If it is anchored, each placement that its author's read showed, and whether that is before it.
-    seen: Vec<(u32, bool)>,
+    /// If it is anchored, each placement that its author's read showed, in their order.
+    seen: Vec<u32>,
+    /// The number of those that are before it.
+    earlier_count: usize,
     /// The placements that have this one as a neighbor.
     dependents: Vec<PlacementIndex>,
 }
@@ -107,8 +112,10 @@ struct ElementState {
 pub(super) struct Placements {
     placements: Vec<Placement>,
     elements: Vec<ElementState>,
-    /// The position of each candidate during [`Self::narrow_candidates`]. Otherwise all are `None`.
-    positions: Vec<Option<usize>>,
+    /// The position of each candidate during [`Self::narrow_candidates`], and otherwise [`NO_POSITION`].
+    positions: Vec<u32>,
+    /// The vectors of the candidates of one read, which the next read uses again.
+    candidate_buffers: Vec<Vec<PlacementIndex>>,
 }
 
 impl Placements {
@@ -199,9 +206,14 @@ impl Placements {
             supersedes_all =
                 supersedes_all && !order.may_be_reversed(self.placements[other].edit, edit.edit);
         }
-        let seen = (shown.iter().enumerate())
-            .filter(|&(position, _)| edit.seen[position] != edit.element)
-            .filter_map(|(position, &other)| Some((other? as u32, position < offset)));
+        let list_seen = |positions: Range<usize>| {
+            (positions.filter(|&position| is_anchored && edit.seen[position] != edit.element))
+                .filter_map(|position| Some(shown[position]? as u32))
+        };
+        let mut seen = Vec::with_capacity(if is_anchored { shown.len() } else { 0 });
+        seen.extend(list_seen(0..offset));
+        let earlier_count = seen.len();
+        seen.extend(list_seen(offset..shown.len()));
         self.placements.push(Placement {
             edit: edit.edit,
             element: edit.element,
@@ -209,14 +221,11 @@ impl Placements {
             known_moves,
             supersedes_all,
             is_anchored,
-            seen: if is_anchored {
-                seen.collect()
-            } else {
-                Vec::new()
-            },
+            seen,
+            earlier_count,
             dependents: Vec::new(),
         });
-        self.positions.push(None);
+        self.positions.push(NO_POSITION);
         self.elements[edit.element as usize].placements.push(index);
     }
 
@@ -265,37 +274,43 @@ impl Placements {
         edit: &ListEdit,
         order: &impl EditOrder,
     ) -> Vec<Option<PlacementIndex>> {
-        let find_single = |indexes: &[PlacementIndex]| (indexes.len() == 1).then(|| indexes[0]);
-        let all_placements = (edit.seen.iter()).map(|&element| self.list_placements(element));
-        let may_be_narrowed = |indexes: &[PlacementIndex]| {
-            indexes.len() > 1
-                && indexes
-                    .iter()
-                    .any(|&index| self.placements[index].is_anchored)
-        };
-        if all_placements.clone().any(may_be_narrowed) {
-            let mut candidates: Vec<_> = all_placements
-                .map(|indexes| self.list_read_candidates(indexes, edit.edit, order))
-                .collect();
-            if self.narrow_candidates(&mut candidates).is_ok() {
-                return (candidates.iter().map(|indexes| find_single(indexes))).collect();
+        let mut buffers = std::mem::take(&mut self.candidate_buffers);
+        buffers.resize_with(buffers.len().max(edit.seen.len()), Vec::new);
+        let candidates = &mut buffers[..edit.seen.len()];
+        let mut may_be_narrowed = false;
+        for (&element, candidates) in edit.seen.iter().zip(&mut *candidates) {
+            let indexes = self.list_placements(element);
+            candidates.clear();
+            if let &[index] = indexes {
+                candidates.push(index);
+            } else {
+                self.add_read_candidates(candidates, indexes, edit.edit, order);
             }
+            may_be_narrowed = may_be_narrowed
+                || candidates.len() > 1
+                    && (candidates.iter()).any(|&index| self.placements[index].is_anchored);
         }
-        (edit.seen.iter())
-            .map(|&element| match self.list_placements(element) {
-                &[index] => Some(index),
-                indexes => find_single(&self.list_read_candidates(indexes, edit.edit, order)),
-            })
-            .collect()
+        let list_singles = |candidates: &[Vec<PlacementIndex>]| {
+            let find_single = |indexes: &Vec<_>| (indexes.len() == 1).then(|| indexes[0]);
+            candidates.iter().map(find_single).collect()
+        };
+        let mut shown = list_singles(candidates);
+        if may_be_narrowed && self.narrow_candidates(candidates).is_ok() {
+            shown = list_singles(candidates);
+        }
+        self.candidate_buffers = buffers;
+        shown
     }
 
-    /// Returns those of `indexes` that no own move, which the read of `reader` had to show, replaced.
-    fn list_read_candidates(
+    /// Fills the empty `candidates` with those of `indexes` that no own move, which the read of `reader`
+    /// had to show, replaced.
+    fn add_read_candidates(
         &self,
+        candidates: &mut Vec<PlacementIndex>,
         indexes: &[PlacementIndex],
         reader: EditId,
         order: &impl EditOrder,
-    ) -> Vec<PlacementIndex> {
+    ) {
         let mut recent_moves = indexes.iter().skip(1).rev().take(MAX_CANDIDATE_COUNT);
         let own_move = recent_moves.find(|&&index| {
             let edit = self.placements[index].edit;
@@ -311,11 +326,10 @@ impl Placements {
             })
         };
         let remaining = indexes.iter().copied().filter(|&index| !is_replaced(index));
-        let mut candidates: Vec<_> = remaining.take(MAX_CANDIDATE_COUNT + 1).collect();
+        candidates.extend(remaining.take(MAX_CANDIDATE_COUNT + 1));
         if candidates.len() > MAX_CANDIDATE_COUNT {
             candidates.clear();
         }
-        candidates
     }
 
     /// `candidates` has, for each position of a list, the placements that it may show. Removes each
@@ -360,21 +374,33 @@ impl Placements {
             })
             .filter(|candidate| self.placements[candidate.index].is_anchored);
         for candidate in anchored.clone() {
-            self.positions[candidate.index] = Some(candidate.position);
+            self.positions[candidate.index] = candidate.position as u32;
         }
         let mut conflicts = Vec::new();
         for candidate in anchored.clone() {
-            for &(index, is_before) in &self.placements[candidate.index].seen {
+            let placement = &self.placements[candidate.index];
+            let (earlier, later) = placement.seen.split_at(placement.earlier_count);
+            let mut add_conflict = |index: u32| {
                 let index = index as PlacementIndex;
-                if let Some(position) = self.positions[index]
-                    && (position < candidate.position) != is_before
-                {
-                    let other = Candidate { position, index };
-                    conflicts.extend([[candidate, other], [other, candidate]]);
+                let other = Candidate {
+                    position: self.positions[index] as usize,
+                    index,
+                };
+                conflicts.extend([[candidate, other], [other, candidate]]);
+            };
+            let own_position = candidate.position as u32;
+            for &index in earlier {
+                if (own_position..NO_POSITION).contains(&self.positions[index as usize]) {
+                    add_conflict(index);
+                }
+            }
+            for &index in later {
+                if self.positions[index as usize] < own_position {
+                    add_conflict(index);
                 }
             }
         }
-        anchored.for_each(|candidate| self.positions[candidate.index] = None);
+        anchored.for_each(|candidate| self.positions[candidate.index] = NO_POSITION);
         conflicts.sort_unstable_by_key(|pair| (std::cmp::Reverse(pair[0].index), pair[1].position));
         conflicts
     }

@@ -9,7 +9,7 @@ mod edge_case;
 mod element_set;
 mod happens_before;
 mod item;
-mod item_table;
+
 mod lifetime;
 mod recreation;
 mod register;
@@ -28,7 +28,6 @@ pub(super) use self::edge_case::{
 };
 pub(super) use self::element_set::{ElementIndex, ElementSet};
 pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
-use self::item_table::ItemTable;
 pub(super) use self::lifetime::Lifetime;
 pub(super) use self::register::{ReadSemantics, Register, Write};
 pub(super) use self::report::{FailureKind, Report};
@@ -40,6 +39,7 @@ pub(super) use self::versions::FieldHashes;
 pub(super) use self::write_order::{Resolution, WriteOrder};
 pub(super) use self::write_set::WriteSet;
 use super::Difference;
+use super::item_table::ItemTable;
 use crate::contract::schema::Collection;
 use crate::contract::{Check, Contract, OptionalEditKind};
 use crate::id::{EditId, ItemId, NotebookId};
@@ -84,7 +84,7 @@ impl<F: FieldHistory> History<F> {
                 .edit_kinds
                 .contains(&OptionalEditKind::RecreateItem.into()),
             has_partial_cache: contract.partial_cache,
-            items: ItemTable::new(),
+            items: ItemTable::default(),
             notebook_items: BTreeMap::new(),
             deleted_items: BTreeMap::new(),
             deletion_targets: target::find_deletion_targets(plan),

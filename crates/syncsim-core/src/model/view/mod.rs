@@ -20,6 +20,7 @@ pub(crate) use self::item::{InvalidValue, ItemCells, PRESENCE_CELL};
 pub(crate) use self::reader::Reader;
 use super::field::view::{FieldCells, create_field_cells};
 use super::history::hash_value;
+use super::item_table::ItemTable;
 use super::record::Operation;
 use super::{Model, NotebookState};
 use crate::contract::ConflictScope;
@@ -87,7 +88,7 @@ pub(crate) struct ViewLog {
     collections: Vec<Rc<Collection>>,
     /// By `ItemCells::layout_index`, the cells of each field and the number of header cells.
     layouts: Vec<(Vec<FieldCells>, usize)>,
-    pub items: BTreeMap<ItemId, ItemCells>,
+    pub items: ItemTable<ItemCells>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// By ledger index, the item of each edit.
     pub edited_items: Vec<ItemId>,
@@ -121,7 +122,7 @@ impl ViewLog {
 
     /// Returns the items of each notebook, in the order of `ItemCells::index`.
     pub fn group_items_by_notebook(&self) -> BTreeMap<NotebookId, Vec<(ItemId, &ItemCells)>> {
-        let list_items = |ids: &[ItemId]| ids.iter().map(|&id| (id, &self.items[&id])).collect();
+        let list_items = |ids: &[ItemId]| ids.iter().map(|&id| (id, &self.items[id])).collect();
         (self.notebook_items.iter())
             .map(|(&notebook, ids)| (notebook, list_items(ids)))
             .collect()
@@ -153,7 +154,7 @@ impl ViewLog {
         let id = operation.item;
         let seen = (schema.get_seen_item)(model);
         let policy = operation.collection.policy;
-        let item = self.items.entry(id).or_insert_with(|| {
+        if self.items.get(id).is_none() {
             let ids = self.notebook_items.entry(record.notebook).or_default();
             ids.push(id);
             let mut item = ItemCells::new(
@@ -163,8 +164,9 @@ impl ViewLog {
             );
             item.layout_index = self.layouts.len();
             self.layouts.push(create_field_cells(&operation.collection));
-            item
-        });
+            self.items.insert(id, item);
+        }
+        let item = self.items.get_mut(id).expect("the item has been inserted");
         self.edited_items.push(id);
         item.begin_edit(record, index);
         let field_cells = &mut self.layouts[item.layout_index].0;
@@ -178,7 +180,7 @@ impl ViewLog {
     /// Records that the edit with the ledger index `index` waits for its client's start.
     pub(crate) fn record_queued_edit(&mut self, index: usize) {
         let id = self.edited_items.get(index);
-        if let Some(item) = id.and_then(|id| self.items.get_mut(id)) {
+        if let Some(item) = id.and_then(|id| self.items.get_mut(*id)) {
             item.forget_wall_clock();
         }
     }
@@ -186,7 +188,7 @@ impl ViewLog {
     /// Records the wall clocks that the deferred edit `record`, with the ledger index `index`, may get.
     pub(crate) fn record_waiting_edit(&mut self, record: &EditRecord, index: u32) {
         let id = self.edited_items.get(index as usize);
-        if let Some(item) = id.and_then(|id| self.items.get_mut(id))
+        if let Some(item) = id.and_then(|id| self.items.get_mut(*id))
             && item.collection.policy.uses_wall_clock()
             && item.collection.policy.scope != ConflictScope::PerField
         {
@@ -200,9 +202,9 @@ impl ViewLog {
     }
 
     /// Records the list that precedes an edit. It proves only that the other items are absent.
-    pub fn record_list<M: Model>(&mut self, reader: Reader, ids: &[ItemId]) {
+    pub fn record_list(&mut self, reader: Reader, ids: &[ItemId]) {
         if self.count_items(reader.notebook) <= MAX_LISTED_ITEM_COUNT {
-            self.record_absent_items::<M>(reader, |id| !ids.contains(&id));
+            self.record_absent_items(reader, |id| !ids.contains(&id));
         }
     }
 
@@ -213,7 +215,7 @@ impl ViewLog {
         for (&id, item) in state {
             self.record_whole_item::<M>(reader, id, item);
         }
-        self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
+        self.record_absent_items(reader, |id| !state.contains_key(&id));
         if let Some(cycle) =
             M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(&self.collections, state))
         {
@@ -224,7 +226,7 @@ impl ViewLog {
     /// Most items of a notebook are as in the previous read of any client, and share its values.
     fn record_whole_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: &M::Item) {
         let hash = hash_value(item);
-        let previous = self.items.get(&id).and_then(|cells| cells.latest_read);
+        let previous = self.items.get(id).and_then(|cells| cells.latest_read);
         if let Some((_, index)) = previous.filter(|previous| previous.0 == hash) {
             let read = &self.reads[index];
             let earlier = self.get_reader(read);
@@ -239,7 +241,7 @@ impl ViewLog {
         }
         let index = self.reads.len();
         self.record_cells::<M>(reader, id, Some(item), false);
-        if let Some(cells) = self.items.get_mut(&id).filter(|_| self.reads.len() > index) {
+        if let Some(cells) = self.items.get_mut(id).filter(|_| self.reads.len() > index) {
             cells.latest_read = Some((hash, index));
         }
     }
@@ -248,16 +250,24 @@ impl ViewLog {
         self.notebook_items.get(&notebook).map_or(0, Vec::len)
     }
 
-    fn record_absent_items<M: Model>(
-        &mut self,
-        reader: Reader,
-        is_absent: impl Fn(ItemId) -> bool,
-    ) {
-        for index in 0..self.count_items(reader.notebook) {
-            let id = self.notebook_items[&reader.notebook][index];
-            if is_absent(id) {
-                self.record_cells::<M>(reader, id, None, false);
-            }
+    fn record_absent_items(&mut self, reader: Reader, is_absent: impl Fn(ItemId) -> bool) {
+        let ids = self
+            .notebook_items
+            .get(&reader.notebook)
+            .into_iter()
+            .flatten();
+        let mut absent_items = (0..).zip(ids).filter(|&(_, &id)| is_absent(id)).peekable();
+        if absent_items.peek().is_some() && self.readers.last() != Some(&reader) {
+            self.readers.push(reader);
+        }
+        for (item_index, _) in absent_items {
+            let start = self.values.len() as u32;
+            self.values.push(Value::ABSENT);
+            self.reads.push(ItemRead {
+                reader_index: self.readers.len() as u32 - 1,
+                item_index,
+                values: start..start + 1,
+            });
         }
     }
 
@@ -273,7 +283,7 @@ impl ViewLog {
         };
         let cells = self
             .items
-            .get(&id)
+            .get(id)
             .filter(|cells| cells.notebook == reader.notebook);
         let start = self.values.len();
         let mut misorderings = Vec::new();

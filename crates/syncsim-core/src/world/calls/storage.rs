@@ -277,7 +277,9 @@ impl WorldContext<'_> {
     /// Returns the disk for a call that hands stored data to the engine.
     #[inline]
     pub(super) fn read_disk(&self) -> &Disk {
-        self.world.unrecorded_read.set(true);
+        if !self.world.processes[self.world.handler.process].has_read_storage {
+            self.world.unrecorded_read.set(true);
+        }
         &self.get_device().disk
     }
 

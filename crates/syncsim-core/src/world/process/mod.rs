@@ -63,6 +63,8 @@ pub(crate) struct Process {
     is_running: bool,
     /// A blocking sync of this or another process of the device is running.
     is_blocked: bool,
+    /// Whether the current start has read its disk.
+    pub(super) has_read_storage: bool,
     suspension_count: u32,
     start_count: u32,
     // The next three are copies from the process table.
@@ -109,6 +111,7 @@ impl Process {
         Self {
             is_running: false,
             is_blocked: false,
+            has_read_storage: false,
             suspension_count: 0,
             start_count: 0,
             number: row.number,
@@ -207,6 +210,7 @@ impl Process {
             "a process starts without connections and effects"
         );
         self.is_running = true;
+        self.has_read_storage = false;
         self.start_count = start_count;
         self.logical_start_count = start_count;
     }

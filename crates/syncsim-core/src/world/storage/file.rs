@@ -5,16 +5,29 @@ use std::ops::Range;
 use super::tearing::{WriteAtomicity, select_surviving_changes};
 use crate::random::RandomKey;
 
-#[derive(Clone)]
+const MAX_RETAINED_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Copy)]
 struct Change {
     sequence: u64,
     offset: usize,
-    /// The number of bytes written, or `None` if the change set the file's length to `offset`.
-    written_length: Option<usize>,
-    atomicity: WriteAtomicity,
+    /// 0 if the change set the file's length to `offset`.
+    written_length: usize,
     previous_length: usize,
-    /// The bytes from `offset` on that the change overwrote or removed.
-    previous_bytes: Vec<u8>,
+    /// `None` if the change set the file's length.
+    atomicity: Option<WriteAtomicity>,
+}
+
+impl Change {
+    /// Returns the range of the previous content that the change overwrote or removed.
+    #[inline]
+    fn get_replaced_range(&self) -> Range<usize> {
+        let end = match self.atomicity {
+            Some(_) => self.previous_length.min(self.offset + self.written_length),
+            None => self.previous_length,
+        };
+        self.offset.min(end)..end
+    }
 }
 
 /// A change that has been undone, and that can be applied again.
@@ -45,6 +58,8 @@ pub(super) struct File {
     pub(super) content: Vec<u8>,
     /// Ascending by sequence.
     unsynced_changes: Vec<Change>,
+    /// The bytes that `unsynced_changes` overwrote or removed, in their order.
+    replaced_bytes: Vec<u8>,
 }
 
 impl File {
@@ -78,7 +93,16 @@ impl File {
         let count = self
             .unsynced_changes
             .partition_point(|change| change.sequence < end_sequence);
-        self.unsynced_changes.drain(..count);
+        let committed = self.unsynced_changes.drain(..count);
+        if !self.replaced_bytes.is_empty() {
+            let byte_count: usize = committed
+                .map(|change| change.get_replaced_range().len())
+                .sum();
+            self.replaced_bytes.drain(..byte_count);
+            // One truncation of a large file must not pin its memory.
+            self.replaced_bytes
+                .shrink_to(MAX_RETAINED_BYTES.max(2 * self.replaced_bytes.len()));
+        }
     }
 
     /// Undoes the changes from `first_sequence` on.
@@ -136,9 +160,9 @@ impl File {
             records.push(RedoRecord {
                 sequence: change.sequence,
                 offset: change.offset,
-                data: (change.written_length)
-                    .map(|length| self.content[change.offset..][..length].to_vec()),
-                atomicity: change.atomicity,
+                data: (change.atomicity)
+                    .map(|_| self.content[change.offset..][..change.written_length].to_vec()),
+                atomicity: change.atomicity.unwrap_or(WriteAtomicity::Byte),
             });
             self.undo_change(&change);
         }
@@ -161,26 +185,26 @@ impl File {
         written_length: Option<usize>,
         atomicity: WriteAtomicity,
     ) {
-        let previous_length = self.content.len();
-        let end = written_length.map_or(previous_length, |length| {
-            previous_length.min(offset + length)
-        });
-        let previous_bytes = self.content.get(offset..end).unwrap_or_default().to_vec();
-        self.unsynced_changes.push(Change {
+        let change = Change {
             sequence,
             offset,
-            written_length,
-            atomicity,
-            previous_length,
-            previous_bytes,
-        });
+            written_length: written_length.unwrap_or(0),
+            previous_length: self.content.len(),
+            atomicity: written_length.map(|_| atomicity),
+        };
+        if offset < change.previous_length {
+            (self.replaced_bytes).extend_from_slice(&self.content[change.get_replaced_range()]);
+        }
+        self.unsynced_changes.push(change);
     }
 
+    /// `change` must be the latest one.
     fn undo_change(&mut self, change: &Change) {
         self.content.resize(change.previous_length, 0);
-        if !change.previous_bytes.is_empty() {
-            write_bytes(&mut self.content, change.offset, &change.previous_bytes);
-        }
+        let range = change.get_replaced_range();
+        let start = self.replaced_bytes.len() - range.len();
+        self.content[range].copy_from_slice(&self.replaced_bytes[start..]);
+        self.replaced_bytes.truncate(start);
     }
 }
 
@@ -191,6 +215,8 @@ fn write_bytes(content: &mut Vec<u8>, offset: usize, data: &[u8]) {
         content.resize(offset, 0);
     }
     let (overwritten, appended) = data.split_at(data.len().min(content.len() - offset));
-    content[offset..][..overwritten.len()].copy_from_slice(overwritten);
+    if !overwritten.is_empty() {
+        content[offset..][..overwritten.len()].copy_from_slice(overwritten);
+    }
     content.extend_from_slice(appended);
 }

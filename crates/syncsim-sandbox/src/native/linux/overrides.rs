@@ -50,6 +50,7 @@ macro_rules! define_overrides {
             fn aligned_alloc(alignment: usize, size: usize) -> *mut c_void;
             fn posix_memalign(output: *mut *mut c_void, alignment: usize, size: usize) -> c_int;
             fn malloc_usable_size(block: *mut c_void) -> usize;
+            fn bcmp(first: *const c_void, second: *const c_void, length: usize) -> c_int;
         }
     };
 }
@@ -71,6 +72,17 @@ fn set_errno(value: c_long) -> c_long {
     // SAFETY: `__errno_location` returns the calling thread's variable.
     unsafe { *libc::__errno_location() = -value as c_int };
     -1
+}
+
+/// Rust's `==` on strings calls it. glibc's version for AVX-512 loads even an empty string, whose
+/// dangling address costs a microcode assist (journal/cost-of-an-execution.md).
+#[inline]
+pub unsafe fn bcmp(first: *const c_void, second: *const c_void, length: usize) -> c_int {
+    if length == 0 {
+        return 0;
+    }
+    // SAFETY: `memcmp` has the same contract.
+    unsafe { libc::memcmp(first, second, length) }
 }
 
 pub unsafe fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize {

@@ -248,7 +248,7 @@ fn find_answer_time(record: &EditRecord, level: AcknowledgementLevel) -> Option<
 /// effect, or because another edit cancels it, as a deletion cancels a creation in an outbox.
 fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> bool {
     let log = evidence.view_log;
-    let item = &log.items[&log.edited_items[suspect.index as usize]];
+    let item = &log.items[log.edited_items[suspect.index as usize]];
     let is_last_write = |cell: &Cell| {
         let writes = cell.list_writes(suspect.edit_count);
         // An edit of an element may go with the element.

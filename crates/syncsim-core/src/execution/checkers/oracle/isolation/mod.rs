@@ -8,7 +8,8 @@
 mod decoding;
 mod suffix;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use self::suffix::{MAX_VALUE_BYTES, MIN_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::execution::checkers::membership::Memberships;
@@ -30,15 +31,47 @@ pub(crate) struct Delivery<'a> {
     pub memberships: &'a Memberships,
 }
 
+/// A value that only `edit` writes.
+struct Value {
+    edit: EditId,
+    length: u8,
+    bytes: [u8; MAX_VALUE_BYTES],
+}
+
+impl Value {
+    fn get_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+}
+
+/// One bit for each edit ID.
+#[derive(Clone, Default)]
+struct EditSet(Vec<u64>);
+
+impl EditSet {
+    fn insert(&mut self, edit: EditId) {
+        let index = edit.0 as usize / 64;
+        self.0.resize(self.0.len().max(index + 1), 0);
+        self.0[index] |= 1 << (edit.0 % 64);
+    }
+
+    fn contains(&self, edit: EditId) -> bool {
+        (self.0.get(edit.0 as usize / 64)).is_some_and(|word| word >> (edit.0 % 64) & 1 == 1)
+    }
+}
+
 pub(crate) struct IsolationOracle {
     /// By client ID, the ascending notebooks that the plan lists for a client that lacks any. It is
     /// empty if there is no such client.
     partial_members: Vec<Option<Vec<NotebookId>>>,
-    /// By the ID of the edit that first wrote them.
-    values: Vec<Vec<Box<[u8]>>>,
-    /// For each client whose deliveries are all searched, by edit ID, whether one had a value of that
-    /// edit. These are the clients that are no member of some notebook at some time.
-    received_edits: BTreeMap<ClientId, Vec<bool>>,
+    /// The values of one edit are adjacent.
+    values: Vec<Value>,
+    /// By the ID of the edit that first wrote them, their indexes in `values`.
+    value_ranges: Vec<Range<u32>>,
+    /// By client ID, for each client whose deliveries are all searched, the edits of which one had a
+    /// value. These are the clients that are no member of some notebook at some time. It is empty if
+    /// there is no such client.
+    received_edits: Vec<Option<EditSet>>,
     /// The edits whose authors were no members, and may still be none.
     unauthorized_edits: Vec<EditId>,
     /// The values that were found in deliveries.
@@ -53,9 +86,9 @@ impl IsolationOracle {
             .flat_map(|client| &client.notebooks)
             .collect();
         let mut partial_members = Vec::new();
-        let mut received_edits: BTreeMap<_, _> = (plan.steps.iter())
+        let mut searched_clients: BTreeSet<_> = (plan.steps.iter())
             .filter(|step| step.action.get_edit().is_none())
-            .filter_map(|step| Some((step.action.as_kind().find_membership()?.0, Vec::new())))
+            .filter_map(|step| Some(step.action.as_kind().find_membership()?.0))
             .collect();
         for client in
             (plan.clients.iter()).filter(|client| client.notebooks.len() < notebooks.len())
@@ -63,13 +96,22 @@ impl IsolationOracle {
             let index = client.id.0 as usize;
             partial_members.resize(partial_members.len().max(index + 1), None);
             partial_members[index] = Some(client.notebooks.clone());
-            received_edits.insert(client.id, Vec::new());
+            searched_clients.insert(client.id);
         }
+        let client_ids = 0..searched_clients.last().map_or(0, |client| client.0 + 1);
+        let received_edits = client_ids
+            .map(|id| {
+                searched_clients
+                    .contains(&ClientId(id))
+                    .then(EditSet::default)
+            })
+            .collect();
         Self {
             partial_members,
             received_edits,
             unauthorized_edits: Vec::new(),
             values: Vec::new(),
+            value_ranges: Vec::new(),
             found_value_count: 0,
             violation: None,
         }
@@ -80,16 +122,24 @@ impl IsolationOracle {
     pub fn record_edit(&mut self, edit: EditId, json: &[u8], is_authorized: bool) {
         self.unauthorized_edits
             .extend((!is_authorized).then_some(edit));
+        let start = self.values.len() as u32;
         for suffix in list_suffixes(json).filter(|suffix| suffix.edit == edit) {
             let word = json[..suffix.start].iter().rev();
             let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
             let length = (word_length + suffix.end - suffix.start).min(MAX_VALUE_BYTES);
             if length >= MIN_VALUE_BYTES {
-                let index = edit.0 as usize;
-                (self.values).resize(self.values.len().max(index + 1), Vec::new());
-                self.values[index].push(json[suffix.end - length..suffix.end].into());
+                let mut bytes = [0; MAX_VALUE_BYTES];
+                bytes[..length].copy_from_slice(&json[suffix.end - length..suffix.end]);
+                self.values.push(Value {
+                    edit,
+                    length: length as u8,
+                    bytes,
+                });
             }
         }
+        let index = edit.0 as usize;
+        (self.value_ranges).resize(self.value_ranges.len().max(index + 1), 0..0);
+        self.value_ranges[index] = start..self.values.len() as u32;
     }
 
     /// Judges `bytes`, which a client has received.
@@ -108,12 +158,12 @@ impl IsolationOracle {
         ledger: &Ledger,
     ) -> u64 {
         let receivers: Vec<_> = (clients.iter())
-            .filter_map(|client| self.received_edits.get_key_value(client))
+            .filter_map(|&client| Some((client, self.find_received_edits(client)?)))
             .collect();
         let count_receivers = |suffix: Suffix| {
             let author = get_record(ledger, suffix.edit).client;
-            let lacks_value = |(client, edits): &&(&ClientId, &Vec<bool>)| {
-                **client != author && edits.get(suffix.edit.0 as usize) != Some(&true)
+            let lacks_value = |&&(client, edits): &&(ClientId, &EditSet)| {
+                client != author && !edits.contains(suffix.edit)
             };
             receivers.iter().filter(lacks_value).count() as u64
         };
@@ -125,7 +175,11 @@ impl IsolationOracle {
 
     /// Returns true if every delivery to `client` is searched.
     pub fn is_searched(&self, client: ClientId) -> bool {
-        self.received_edits.contains_key(&client)
+        self.find_received_edits(client).is_some()
+    }
+
+    fn find_received_edits(&self, client: ClientId) -> Option<&EditSet> {
+        self.received_edits.get(client.0 as usize)?.as_ref()
     }
 
     fn check_values(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
@@ -143,6 +197,7 @@ impl IsolationOracle {
                 {
                     self.violation = Some(report_leaked_value(delivery, edit, value));
                 } else if is_whole
+                    && !self.unauthorized_edits.is_empty()
                     && is_unauthorized(delivery, edit)
                     && get_record(delivery.ledger, edit).client != delivery.receiver
                 {
@@ -150,20 +205,17 @@ impl IsolationOracle {
                 }
             }
             self.found_value_count += 1;
-            if let Some(edits) = self.received_edits.get_mut(&delivery.receiver) {
-                let index = edit.0 as usize;
-                edits.resize(edits.len().max(index + 1), false);
-                edits[index] = true;
+            if let Some(Some(edits)) = self.received_edits.get_mut(delivery.receiver.0 as usize) {
+                edits.insert(edit);
             }
         }
     }
 
     /// Returns the recorded value that ends with `suffix` of `bytes`.
     fn find_value(&self, bytes: &[u8], suffix: &Suffix) -> Option<&[u8]> {
-        let mut values = self.values.get(suffix.edit.0 as usize)?.iter();
-        values
-            .find(|value| bytes[..suffix.end].ends_with(value))
-            .map(|value| &**value)
+        let range = self.value_ranges.get(suffix.edit.0 as usize)?;
+        let values = self.values[range.start as usize..range.end as usize].iter();
+        (values.map(Value::get_bytes)).find(|value| bytes[..suffix.end].ends_with(value))
     }
 
     /// A permanent member of every notebook may read any value. Its deliveries are searched only while an
@@ -196,9 +248,10 @@ impl IsolationOracle {
 
     /// Returns true if `value` may be a readable value that is cut off, or that a digit follows.
     fn is_ambiguous(&self, delivery: Delivery<'_>, value: &[u8]) -> bool {
-        (0..).zip(&self.values).any(|(id, others)| {
-            (others.iter()).any(|other| other.starts_with(value) || value.starts_with(other))
-                && self.is_readable(delivery, EditId(id))
+        self.values.iter().any(|other| {
+            let bytes = other.get_bytes();
+            (bytes.starts_with(value) || value.starts_with(bytes))
+                && self.is_readable(delivery, other.edit)
         }) || self.may_extend_short_value(delivery, value)
     }
 
@@ -292,9 +345,12 @@ mod tests {
     fn is_reported(bytes: &[u8]) -> bool {
         let mut oracle = IsolationOracle {
             partial_members: vec![None, Some(vec![NotebookId(0)])],
-            received_edits: [(RECEIVER, Vec::new())].into(),
+            received_edits: (0..=RECEIVER.0)
+                .map(|id| (id == RECEIVER.0).then(EditSet::default))
+                .collect(),
             unauthorized_edits: Vec::new(),
             values: Vec::new(),
+            value_ranges: Vec::new(),
             found_value_count: 0,
             violation: None,
         };

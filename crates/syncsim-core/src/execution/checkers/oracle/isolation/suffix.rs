@@ -32,7 +32,7 @@ impl Suffix {
 
 /// Returns the index of the first hyphen. It tests eight bytes at a time.
 #[inline]
-pub(super) fn find_hyphen(bytes: &[u8]) -> Option<usize> {
+fn find_hyphen(bytes: &[u8]) -> Option<usize> {
     const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
     let (words, tail) = bytes.as_chunks::<8>();
     for (index, &word) in words.iter().enumerate() {

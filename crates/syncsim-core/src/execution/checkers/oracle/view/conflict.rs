@@ -212,7 +212,7 @@ impl ReadContext<'_> {
         let Some(parent) = write.value.to_parent() else {
             return false;
         };
-        let cells = &self.evidence.view_log.items[&parent];
+        let cells = &self.evidence.view_log.items[parent];
         // A partial cache may have dropped the parent.
         self.evidence.contract.partial_cache
             || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
@@ -237,7 +237,7 @@ impl ReadContext<'_> {
         let mut pending = vec![descendant];
         while let Some(id) = pending.pop() {
             if visited.insert(id) {
-                let cells = &self.evidence.view_log.items[&id].cells;
+                let cells = &self.evidence.view_log.items[id].cells;
                 let cell = cells.iter().find(|cell| cell.kind == CellKind::Parent);
                 let moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
                 pending.extend(moves.filter_map(|write| write.value.to_parent()));

@@ -97,7 +97,7 @@ impl ReadContext<'_> {
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
     pub(super) fn is_expected(&self, id: ItemId, index: usize) -> bool {
-        let Some(item) = self.evidence.view_log.items.get(&id) else {
+        let Some(item) = self.evidence.view_log.items.get(id) else {
             return false;
         };
         let shown_item = (self.shown_items.get(item.index as usize))

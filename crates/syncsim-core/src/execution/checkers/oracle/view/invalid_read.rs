@@ -14,7 +14,7 @@ pub(super) fn find_invalid_read<'a>(
     let log = evidence.view_log;
     let misordered_reads = (log.misordered_reads.iter())
         .filter(|&(&(id, cell), (reader, _))| {
-            !log.items[&id]
+            !log.items[id]
                 .list_dependencies(cell)
                 .any(|(_, origin)| evidence.find_destruction(reader, origin, None).is_some())
         })

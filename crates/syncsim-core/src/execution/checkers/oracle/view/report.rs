@@ -17,7 +17,7 @@ fn create_violation(
     finding: &str,
     edits: &[EditId],
 ) -> Box<Violation> {
-    let item = evidence.view_log.items.get(&id);
+    let item = evidence.view_log.items.get(id);
     let noun = item.map_or(evidence.view_log.item_noun, |item| &item.collection.name);
     let message = format!(
         "At {}, {} read {} {} in {}: {finding}.",

@@ -4,18 +4,15 @@ use std::ops::Index;
 
 use crate::id::ItemId;
 
-pub(super) struct ItemTable<T> {
+pub(crate) struct ItemTable<T> {
     values: Vec<T>,
     /// For each ID, its index in `values` plus 1, or 0.
     positions: Vec<u32>,
 }
 
 impl<T> ItemTable<T> {
-    pub fn new() -> Self {
-        Self {
-            values: Vec::new(),
-            positions: Vec::new(),
-        }
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
     }
 
     pub fn insert(&mut self, id: ItemId, value: T) {
@@ -43,5 +40,14 @@ impl<T> Index<ItemId> for ItemTable<T> {
 
     fn index(&self, id: ItemId) -> &T {
         self.get(id).expect("the item was created")
+    }
+}
+
+impl<T> Default for ItemTable<T> {
+    fn default() -> Self {
+        Self {
+            values: Vec::new(),
+            positions: Vec::new(),
+        }
     }
 }
