@@ -194,11 +194,13 @@ impl<E: Engine> Simulation<'_, E> {
             let bytes = self.world.payloads.get(&payload);
             (self.checkers.meters).check_payload(self.world.now, sender, bytes)?;
         }
-        if !self.inspect_delivery(process, connection, payload, cause) {
-            return Ok(());
-        }
         let world = &mut self.world;
         let message = MessageKey(cause.key.0);
+        if world.proxy.is_enabled && !world.pass_proxy(process, connection, payload, cause) {
+            let sender = world.get_ends(connection, process).1.process;
+            world.drop_message(sender, process, message, payload, DropCause::Fault);
+            return Ok(());
+        }
         let (end, peer_end) = world.get_ends(connection, process);
         if end.stream.is_some() {
             return self.handle_segment(process, connection, payload, cause);
@@ -209,6 +211,7 @@ impl<E: Engine> Simulation<'_, E> {
             world.drop_message(sender, process, message, payload, DropCause::Disconnected);
             return Ok(());
         }
+        self.search_delivery(process, None, payload);
         self.record_delivery(sender, process, cause);
         let world = &mut self.world;
         let buffer = world.payloads.take(payload);

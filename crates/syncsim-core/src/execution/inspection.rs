@@ -1,56 +1,27 @@
-//! What sees a message or a segment just before its receiver does: the proxy, and the `isolation`
-//! oracle.
+//! The `isolation` oracle's view of a delivery, and the delivery of the proxy's error responses.
 
 use super::simulation::{Abort, Simulation};
 use crate::boundary::Context;
 use crate::engine::stream::{StreamEvent, StreamId};
 use crate::engine::{ConnectionId, Engine, ErrorResponse, ErrorStatus};
-use crate::id::{MessageKey, NodeId};
 use crate::index::ProcessIndex;
-use crate::trace::{DropCause, Handler, TraceEvent};
+use crate::trace::{Handler, TraceEvent};
 use crate::world::network::EndState;
 use crate::world::network::payloads::PayloadId;
 use crate::world::scheduler::pending::Cause;
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Returns false if `payload` has been dropped.
+    /// Lets the `isolation` oracle see `payload`, which the open end of `receiver` is about to get.
     #[inline(always)]
-    pub(super) fn inspect_delivery(
+    pub(super) fn search_delivery(
         &mut self,
         receiver: ProcessIndex,
-        connection: ConnectionId,
-        payload: PayloadId,
-        cause: Cause,
-    ) -> bool {
-        let world = &mut self.world;
-        if world.proxy.is_enabled && !world.pass_proxy(receiver, connection, payload, cause) {
-            let sender = world.get_ends(connection, receiver).1.process;
-            world.drop_message(
-                sender,
-                receiver,
-                MessageKey(cause.key.0),
-                payload,
-                DropCause::Fault,
-            );
-            return false;
-        }
-        if self.checkers.searches_deliveries() {
-            self.search_delivery(receiver, connection, payload);
-        }
-        true
-    }
-
-    fn search_delivery(
-        &mut self,
-        receiver: ProcessIndex,
-        connection: ConnectionId,
+        stream: Option<ConnectionId>,
         payload: PayloadId,
     ) {
-        let end = self.world.connections[connection].get_ends(receiver).0;
-        if let (NodeId::Client(client), EndState::Open) = (end.node, end.state) {
-            let stream_end = end.stream.is_some().then_some((connection, receiver));
+        if self.checkers.searches_deliveries() {
             let bytes = self.world.payloads.get(&payload);
-            (self.checkers).search_delivery(self.world.now, client, stream_end, bytes);
+            (self.checkers).search_delivery(self.world.now, receiver, stream, bytes);
         }
     }
 

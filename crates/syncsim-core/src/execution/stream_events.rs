@@ -120,6 +120,7 @@ impl<E: Engine> Simulation<'_, E> {
         if is_queued && !was_queued {
             world.schedule_input(world.now, process, cause, Input::Readable(connection));
         }
+        self.search_delivery(process, Some(connection), payload);
         self.record_delivery(sender, process, cause);
         let world = &mut self.world;
         if !is_queued {

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use super::Checkers;
 use super::oracle::digest::{ClientStates, Variant};
-use super::oracle::isolation::{self, Delivery, IsolationOracle, MAX_ENCODED_VALUE_BYTES};
+use super::oracle::isolation::{
+    self, Delivery, IsolationOracle, MAX_ENCODED_VALUE_BYTES, MIN_VALUE_BYTES,
+};
 use crate::contract::{Check, Contract};
 use crate::engine::ConnectionId;
-use crate::id::{ClientId, ItemId, NotebookId};
+use crate::id::{ClientId, ItemId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::Model;
 use crate::plan::Plan;
@@ -36,9 +38,28 @@ impl Checkers {
         self.delivery_search.is_some()
     }
 
-    /// Searches the `bytes` that `receiver` is about to get: a message, or a segment of the stream
-    /// that ends at `stream_end`.
+    /// Searches the `bytes` that `process` is about to get: a message, or a segment of `stream`.
+    #[inline(always)]
     pub(in crate::execution) fn search_delivery(
+        &mut self,
+        time: VirtualTime,
+        process: ProcessIndex,
+        stream: Option<ConnectionId>,
+        bytes: &[u8],
+    ) {
+        if (stream.is_some() || bytes.len() >= MIN_VALUE_BYTES)
+            && let NodeId::Client(receiver) = self.table.rows[process].node
+        {
+            self.search_client_delivery(
+                time,
+                receiver,
+                stream.map(|stream| (stream, process)),
+                bytes,
+            );
+        }
+    }
+
+    fn search_client_delivery(
         &mut self,
         time: VirtualTime,
         receiver: ClientId,

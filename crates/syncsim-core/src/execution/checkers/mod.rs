@@ -82,11 +82,11 @@ impl Checkers {
         &mut self,
         time: VirtualTime,
         process: ProcessIndex,
-        observation: Observation,
+        observation: &Observation,
     ) {
         let activity = &mut self.activity;
         let edit_count = activity.get_edit_count();
-        match observation {
+        match *observation {
             Observation::Started => activity.record_start(process, time),
             Observation::LogicallyStarted => activity.record_logical_start(process, time),
             Observation::Stopped => activity.record_stop(process, time),
@@ -184,12 +184,12 @@ impl Checkers {
                 level,
                 logical_start_count,
             } => self.record_answer(time, process, edit, level, logical_start_count),
-            Observation::ReadInvalid(read) => {
+            Observation::ReadInvalid(ref read) => {
                 let node = self.table.rows[process].node;
                 (self.violation)
                     .get_or_insert_with(|| read.create_violation(node, time, &self.ledger));
             }
-            Observation::EngineFailed(failure) => {
+            Observation::EngineFailed(ref failure) => {
                 self.report_engine_error(time, process, &failure.kind, &failure.message)
             }
         }
@@ -198,9 +198,21 @@ impl Checkers {
     /// Observes and removes all `records`.
     #[inline(never)]
     pub(super) fn observe_all(&mut self, records: &mut Vec<ObservationRecord>) {
-        for record in records.drain(..) {
-            self.observe(record.time, record.process, record.observation);
+        for record in records.iter() {
+            // Most handlers that are observed at all only write.
+            match record.observation {
+                Observation::StorageWritten => {
+                    self.activity.record_write(record.process, record.time)
+                }
+                _ => self.observe_record(record),
+            }
         }
+        records.clear();
+    }
+
+    #[inline(never)]
+    fn observe_record(&mut self, record: &ObservationRecord) {
+        self.observe(record.time, record.process, &record.observation);
     }
 
     /// Returns the first violation among the observations so far.

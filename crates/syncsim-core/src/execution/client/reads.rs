@@ -79,7 +79,7 @@ impl<E: Engine> Simulation<'_, E> {
         (self.checkers).observe(
             world.now,
             receiver,
-            Observation::MessageDelivered { sender },
+            &Observation::MessageDelivered { sender },
         );
         let pending_count = &mut world.processes[receiver].pending_read_count;
         if *pending_count > 0 {

@@ -35,7 +35,7 @@ pub(super) fn visit_decodings(bytes: &[u8], visit: &mut impl FnMut(&[u8])) {
 
 fn visit_nested_decodings(bytes: &[u8], depth: u32, visit: &mut impl FnMut(&[u8])) {
     visit(bytes);
-    if depth == 0 {
+    if depth == 0 || bytes.len() < MIN_BASE64_LENGTH {
         return;
     }
     let mut visit_part = |part: Vec<u8>| {
@@ -52,11 +52,19 @@ fn visit_nested_decodings(bytes: &[u8], depth: u32, visit: &mut impl FnMut(&[u8]
             (0..2).for_each(|start| visit_part(join_digits(&run[start..], 4, get_hex_digit)));
         }
     }
-    let is_decimal_list = |byte: u8| byte.is_ascii_digit() | (byte == b',') | (byte == b' ');
-    for run in list_runs::<{ 3 * MIN_VALUE_BYTES - 1 }>(bytes, is_decimal_list) {
-        visit_part(decode_decimal_list(run));
+    let is_number = |byte: u8| byte.is_ascii_digit() | (byte == b' ');
+    if has_triple(bytes, |first, second, third| {
+        is_number(first) & (second == b',') & is_number(third)
+    }) {
+        let is_decimal_list = |byte: u8| is_number(byte) | (byte == b',');
+        for run in list_runs::<{ 3 * MIN_VALUE_BYTES - 1 }>(bytes, is_decimal_list) {
+            visit_part(decode_decimal_list(run));
+        }
     }
-    if has_utf16_suffix(bytes) {
+    // A hyphen and a digit in UTF-16, in either byte order.
+    if has_triple(bytes, |first, second, third| {
+        (first == b'-') & (second == 0) & third.is_ascii_digit()
+    }) {
         (0..2).for_each(|start| visit_part(bytes[start..].iter().copied().step_by(2).collect()));
     }
 }
@@ -146,16 +154,16 @@ fn decode_decimal_list(run: &[u8]) -> Vec<u8> {
         .collect()
 }
 
-/// Returns true if `bytes` has a hyphen and a digit in UTF-16, in either byte order.
-fn has_utf16_suffix(bytes: &[u8]) -> bool {
+/// Returns true if any three consecutive bytes satisfy `is_match`. Without an early exit, it compiles to
+/// vector instructions.
+#[inline(always)]
+fn has_triple(bytes: &[u8], is_match: impl Fn(u8, u8, u8) -> bool) -> bool {
     let [_, _, thirds @ ..] = bytes else {
         return false;
     };
-    // Without an early exit, it compiles to vector instructions.
     let triples = bytes.iter().zip(&bytes[1..]).zip(thirds);
-    triples.fold(false, |is_found, ((&first, &second), third)| {
-        is_found | (first == b'-') & (second == 0) & third.is_ascii_digit()
-    })
+    let flags = triples.map(|((&first, &second), &third)| u8::from(is_match(first, second, third)));
+    flags.fold(0, |union, flag| union | flag) != 0
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ mod suffix;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use self::suffix::{MAX_VALUE_BYTES, MIN_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
+pub(crate) use self::suffix::MIN_VALUE_BYTES;
+use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::execution::checkers::membership::Memberships;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::{EditRecord, Ledger};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::id::EditId;
 
 /// A shorter value could occur in binary data by chance.
-pub(super) const MIN_VALUE_BYTES: usize = 7;
+pub(crate) const MIN_VALUE_BYTES: usize = 7;
 /// Only the end of a longer value is compared.
 pub(super) const MAX_VALUE_BYTES: usize = 32;
 
