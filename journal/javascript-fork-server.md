@@ -37,7 +37,8 @@ uncompiled. Using the first seeds would be free, but a result could then depend 
 
 **The first two executions are cold,** so that a replay does not wait for a warm-up of 1 to 10 s. A result must therefore be the same with
 and without one. The only state that survives is what an engine writes to objects of Node, which its nodes already share. The runner
-sends the warm-up's lines to the reset host again and compares the answers; an engine that fails this never gets forks. State that only a
+executes the plan again in a fork and compares the results; an engine that fails this never gets forks. At first it repeated the lines in the
+warm process itself, which needed a transcript, and would not have noticed a version of Node whose forks crash. State that only a
 rarer path reads escapes that test, and would show as `nondeterminism` or as a failure that does not replay.
 
 **Node cannot fork by itself,** so a small addon does it. Three things stood in the way. V8 marks its heap `MADV_DONTFORK`. A fork has no
@@ -53,7 +54,7 @@ would not install one.
 | --- | --- |
 | The default `--interrupt-budget` in forks | `release`: Yjs 1.49, the template 1.15. Each context compiles its own copy of a hot function. 400,000 gave 1.04 and 1.09; 8 and 40 million were within the noise. |
 | A low budget during the warm-up, so that forks inherit optimized host code | `quick`: 0.84 on the template, and 1.0 to 1.05 on the other three; the warm-up cost 15 to 35% more. |
-| A warm-up of 120 edits, repeated twice | It took 13 s on RxDB, more than a shrink's candidates saved. It now has 40 edits and one repetition. |
+| A warm-up of 120 edits, repeated twice | It took 13 s on RxDB, more than a shrink's candidates saved. It now has 40 edits. |
 | A semi-space of 1 to 4 MiB, or of at least 16 | 1.0 to 1.15; 1.0 |
 | `--no-lazy-feedback-allocation`, `--baseline-batch-compilation-threshold=0` | `release`: 1.16 to 1.45 |
 | Compacting before the fork; huge pages for `malloc` | 0.97; 0.96 to 1.0 |

@@ -47,14 +47,14 @@ impl ChildSession {
         };
         let process = spawn_process(task, metadata, &directory, coverage.is_some(), &source)?;
         let mut session = Session::new(process, directory.clone());
-        if let ChildSource::WarmUp(socket) = source {
-            session.warm_up = Some(WarmUp::new(socket));
-        }
         session.coverage = coverage;
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
         };
+        if let ChildSource::WarmUp(socket) = source {
+            session.warm_up = Some(WarmUp::new(socket, &request));
+        }
         let configuration: Configuration =
             session
                 .send_query(&request)

@@ -10,7 +10,7 @@ use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use syncsim::runner::{ChildSource, Task, is_stack_requested};
 
-use crate::spawn::{Pipes, ProcessHandle};
+use crate::spawn::ProcessHandle;
 use crate::usage::{find_innermost_process, read_usage};
 
 /// A line may have this length under any memory limit.
@@ -89,25 +89,15 @@ impl ChildProcess {
             fcntl_setfd(reader, FdFlags::empty())?;
             command.env(STACK_DESCRIPTOR_VARIABLE, reader.as_raw_fd().to_string());
         }
-        let (
-            child,
-            Pipes {
-                stdin,
-                stdout,
-                stderr,
-            },
-        ) = ProcessHandle::start(
-            command,
-            source,
-            stack_pipe.as_ref().map(|(reader, _)| reader.as_fd()),
-        )?;
+        let stack_reader = stack_pipe.as_ref().map(|(reader, _)| reader.as_fd());
+        let (child, pipes) = ProcessHandle::start(command, source, stack_reader)?;
         // A child that does not read must not block the runner where it cannot time out.
-        rustix::io::ioctl_fionbio(&stdin, true)?;
+        rustix::io::ioctl_fionbio(&pipes.stdin, true)?;
         Ok(Self {
-            stderr: Some(stderr),
+            stderr: Some(pipes.stderr),
             child,
-            stdin,
-            stdout,
+            stdin: pipes.stdin,
+            stdout: pipes.stdout,
             stderr_tail: Vec::new(),
             output: Vec::new(),
             returned_length: 0,

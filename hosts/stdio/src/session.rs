@@ -115,7 +115,8 @@ impl Session {
     /// Makes the child a fork server if this execution was its warm-up. It then answers no request.
     pub fn finish_warm_up(&mut self) {
         if let Some(warm_up) = self.warm_up.take().filter(|_| self.is_between_requests) {
-            warm_up.start_server(&mut self.process);
+            // After an error, the runner finds no server and starts new processes.
+            let _ = warm_up.start_server(&mut self.process);
         }
     }
 
@@ -169,9 +170,6 @@ impl Session {
                 self.is_between_requests = response.call.is_none()
                     && response.fault_point.is_none()
                     && !response.is_partial;
-                if let Some(warm_up) = &mut self.warm_up {
-                    warm_up.record_exchange(&self.line, line, self.is_between_requests);
-                }
                 return Ok(response);
             }
             Ok(response) => format!("expected id {}, but got {}", self.request_id, response.id),

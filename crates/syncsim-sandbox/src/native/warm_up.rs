@@ -1,17 +1,17 @@
 //! Decides when the child processes of a build become fork servers, and lends those to tasks.
 //!
 //! The first executions start new children. The runner then executes a fixed plan in a task whose
-//! children stay as [`ChildServer`]s, and later executions use their forks. Whatever goes wrong with
-//! a server costs only time: the task then starts a new child.
+//! children stay as [`ChildServer`]s. If their forks repeat its result, later executions use forks.
+//! Whatever goes wrong with a server costs only time: the task then starts a new child.
 
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::protocol::{
-    MessageBuffer, TaskMessage, TaskOutput, TaskSettings, decode_value,
+    LENGTH_PREFIX_BYTES, TaskMessage, TaskOutput, TaskSettings, decode_value,
 };
 use syncsim_runner::termination::Termination;
 use syncsim_runner::warm_up::generate_warm_up_plan;
@@ -91,6 +91,20 @@ impl ChildServers {
         if self.cold_execution_count >= COLD_EXECUTION_COUNT.saturating_mul(retry_factor) {
             warm_up_cpu_micros = self.warm_up(supervisor, task_function, task.configuration)?;
         }
+        let mut termination = self.run_on_forks(supervisor, task_function, task, forward_output)?;
+        let child_count = get_shared_state().forkable_child_count.load(Relaxed);
+        self.cold_execution_count += u32::from(self.entries.iter().flatten().count() < child_count);
+        termination.cpu_micros += warm_up_cpu_micros;
+        Ok(termination)
+    }
+
+    fn run_on_forks(
+        &mut self,
+        supervisor: &mut Supervisor,
+        task_function: fn(TaskBytes<'_>),
+        task: TaskBytes<'_>,
+        forward_output: OutputSink<'_>,
+    ) -> io::Result<Termination> {
         let sources = self.entries.iter().rev().map(|entry| match entry {
             Some(entry) => ChildSource::Fork(entry.server.clone()),
             None => ChildSource::NewProcess,
@@ -99,15 +113,13 @@ impl ChildServers {
         let result = supervisor.run_engine_task(task_function, task, forward_output);
         lock_child_sources().clear();
         let (fork_cpu_micros, fork_memory_bytes) = self.end_forks();
-        let child_count = get_shared_state().forkable_child_count.load(Relaxed);
-        self.cold_execution_count += u32::from(self.entries.iter().flatten().count() < child_count);
         let mut termination = result?;
-        termination.cpu_micros += warm_up_cpu_micros + fork_cpu_micros;
+        termination.cpu_micros += fork_cpu_micros;
         termination.peak_memory_bytes += fork_memory_bytes;
         Ok(termination)
     }
 
-    /// Replaces the servers. Returns the CPU time that this took, without that of the new servers.
+    /// Replaces the servers. Returns the CPU time that this took.
     fn warm_up(
         &mut self,
         supervisor: &mut Supervisor,
@@ -130,12 +142,10 @@ impl ChildServers {
                 ..TaskSettings::default()
             },
         };
-        let mut messages = MessageBuffer::default();
-        let description = supervisor.run_engine_task(task_function, task, &mut |chunk| {
-            messages.push_chunk(chunk);
-            Ok(())
-        })?;
-        let Some(plan) = create_plan(&mut messages) else {
+        let [mut messages, mut expected_output, mut output] = [const { Vec::new() }; 3];
+        let description =
+            supervisor.run_engine_task(task_function, task, &mut append_to(&mut messages))?;
+        let Some(plan) = create_plan(&messages) else {
             return Ok(description.cpu_micros);
         };
         task.plan = Some(&plan);
@@ -147,10 +157,20 @@ impl ChildServers {
                 charged_cpu_micros: 0,
             }));
         }
-        let execution = supervisor.run_engine_task(task_function, task, &mut |_| Ok(()));
+        let result =
+            supervisor.run_engine_task(task_function, task, &mut append_to(&mut expected_output));
         // The socket of a child that has not become a server is now closed.
         lock_child_sources().clear();
-        Ok(description.cpu_micros + execution?.cpu_micros + self.end_forks().0)
+        let mut cpu_micros = description.cpu_micros + result?.cpu_micros + self.end_forks().0;
+        if self.entries.iter().any(Option::is_some) {
+            let sink = &mut append_to(&mut output);
+            cpu_micros += (self.run_on_forks(supervisor, task_function, task, sink)?).cpu_micros;
+        }
+        // The engine keeps state outside its nodes, or forks do not work with this runtime.
+        if output.is_empty() || output != expected_output {
+            self.entries.clear();
+        }
+        Ok(cpu_micros)
     }
 
     /// Returns the new CPU time and the forks' peak memory. A server that does not answer is removed.
@@ -170,9 +190,13 @@ impl ChildServers {
     }
 }
 
+fn append_to(output: &mut Vec<u8>) -> impl FnMut(&[u8]) -> io::Result<()> {
+    |chunk| output.write_all(chunk)
+}
+
 /// Returns the warm-up plan for the engine that a task has described in `messages`.
-fn create_plan(messages: &mut MessageBuffer) -> Option<Vec<u8>> {
-    match decode_value(messages.pop_message()?).ok()? {
+fn create_plan(messages: &[u8]) -> Option<Vec<u8>> {
+    match decode_value(messages.get(LENGTH_PREFIX_BYTES..)?).ok()? {
         TaskMessage::Finished(Ok(TaskOutput::Description { contract, .. })) => {
             generate_warm_up_plan(&contract).ok()
         }

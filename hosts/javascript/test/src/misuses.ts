@@ -36,7 +36,8 @@ async function awaitForever(): Promise<void> {
 /** Counts its calls in an object that all nodes take from Node. */
 function countInSharedClass(): void {
   const shared = URL as { callCount?: number };
-  console.log("call", (shared.callCount = (shared.callCount ?? 0) + 1));
+  shared.callCount = (shared.callCount ?? 0) + 1;
+  setTimeout(() => undefined, shared.callCount);
 }
 
 export const MISUSES: Partial<Record<string, () => unknown>> = {
