@@ -54,7 +54,9 @@ would not install one.
 | --- | --- |
 | The default `--interrupt-budget` in forks | `release`: Yjs 1.49, the template 1.15. Each context compiles its own copy of a hot function. 400,000 gave 1.04 and 1.09; 8 and 40 million were within the noise. |
 | A low budget during the warm-up, so that forks inherit optimized host code | `quick`: 0.84 on the template, and 1.0 to 1.05 on the other three; the warm-up cost 15 to 35% more. |
+| The same with a budget of 4,000, on 500 edits | The template 0.97, Yjs 1.01, Hocuspocus 1.11 |
 | A warm-up of 120 edits, repeated twice | It took 13 s on RxDB, more than a shrink's candidates saved. It now has 40 edits. |
+| Warming up after two executions beside the process host | PouchDB spent 14 s on it, nearly all in its server, which a fork does not speed up. Such builds wait for 32. |
 | A semi-space of 1 to 4 MiB, or of at least 16 | 1.0 to 1.15; 1.0 |
 | `--no-lazy-feedback-allocation`, `--baseline-batch-compilation-threshold=0` | `release`: 1.16 to 1.45 |
 | Compacting before the fork; huge pages for `malloc` | 0.97; 0.96 to 1.0 |
@@ -64,7 +66,8 @@ Not built:
 
 - **Evaluating the bundle before the fork.** Module-level code reads the clock, draws random numbers or opens `localStorage` in most stacks.
 - **One context for all nodes.** They would share built-ins, and the classes of each evaluation would make every inline cache megamorphic.
-- **A binary protocol in shared memory.** JSON is 5 to 9% of an execution, and the pipes' system calls about 4% beside the process switches, which would remain.
+- **A binary protocol in shared memory.** The transport is now about 30% of Hocuspocus and the template. JSON is 4 to 8 points of that and Node's `readSync` and
+  `writeSync` about 5, but the process switches would remain. Only a simulator inside the Node process would remove them, and with them the runner's supervision.
 - **A code cache or a startup snapshot.** A fork has both gains, and Node 20 cannot put a `vm` context in a snapshot.
 
 ## Wrong guesses

@@ -65,7 +65,8 @@ pub struct ChildServers {
     entries: Vec<Option<ServerEntry>>,
     /// The executions since the last warm-up in which a child had no server.
     cold_execution_count: u32,
-    warm_up_count: u32,
+    /// How often `COLD_EXECUTION_COUNT` is multiplied by `RETRY_FACTOR` for the next warm-up.
+    delay_level: u32,
 }
 
 impl ChildServers {
@@ -87,13 +88,17 @@ impl ChildServers {
             self.key = (task.configuration.into(), memory_limit_bytes);
         }
         let mut warm_up_cpu_micros = 0;
-        let retry_factor = RETRY_FACTOR.saturating_pow(self.warm_up_count);
+        let retry_factor = RETRY_FACTOR.saturating_pow(self.delay_level);
         if self.cold_execution_count >= COLD_EXECUTION_COUNT.saturating_mul(retry_factor) {
             warm_up_cpu_micros = self.warm_up(supervisor, task_function, task.configuration)?;
         }
         let mut termination = self.run_on_forks(supervisor, task_function, task, forward_output)?;
         let child_count = get_shared_state().forkable_child_count.load(Relaxed);
         self.cold_execution_count += u32::from(self.entries.iter().flatten().count() < child_count);
+        // The guests of the process host make a warm-up expensive, and gain nothing from it.
+        if get_shared_state().guest_cpu_micros.load(Relaxed) != 0 {
+            self.delay_level = self.delay_level.max(1);
+        }
         termination.cpu_micros += warm_up_cpu_micros;
         Ok(termination)
     }
@@ -128,7 +133,7 @@ impl ChildServers {
     ) -> io::Result<u64> {
         self.entries.clear();
         self.cold_execution_count = 0;
-        self.warm_up_count += 1;
+        self.delay_level += 1;
         let limits = ExecutionLimits {
             cpu_timeout_millis: WARM_UP_CPU_TIMEOUT_MILLIS,
             memory_limit_bytes: self.key.1,
