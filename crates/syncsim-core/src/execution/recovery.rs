@@ -16,7 +16,7 @@ use crate::index::ProcessIndex;
 use crate::model::Model;
 use crate::plan::UnsyncedWrites;
 use crate::time::VirtualDuration;
-use crate::world::process::Crash;
+use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
 use crate::world::storage::WRITEBACK_DELAY;
 

@@ -155,7 +155,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             match kind {
                 PendingKind::Input(input) if self.world.processes[process].accepts_any_input() => {
                     self.handle_input(process, input, cause)?;
-                    if self.world.processes[process].triggered_crash.is_some() {
+                    if self.world.processes[process].crashes.is_triggered() {
                         self.advance_device(process)?;
                     }
                 }
@@ -225,7 +225,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     /// Returns true if `process` had a crash to apply.
     #[inline(always)]
     fn apply_triggered_crash(&mut self, process: ProcessIndex) -> bool {
-        let Some(crash) = self.world.processes[process].triggered_crash.take() else {
+        let Some(crash) = self.world.processes[process].crashes.take_triggered() else {
             return false;
         };
         self.world.crash_process(process, crash);

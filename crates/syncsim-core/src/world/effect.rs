@@ -5,8 +5,8 @@
 
 use std::borrow::Cow;
 
-use super::process::RunningSync;
 use super::process::lifecycle::StopScope;
+use super::process::syncs::RunningSync;
 use super::scheduler::pending::{
     Cause, Effect, Input, Internal, StorageEffect, StorageOperation, SyncCompletion,
 };
@@ -16,13 +16,10 @@ use crate::contract::AcknowledgementLevel;
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
-use crate::plan::{EffectKind, UnsyncedWrites};
-use crate::time::VirtualDuration;
+use crate::plan::EffectKind;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
-/// The duration of a sync unless a `SyncLatency` step says otherwise.
-const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
 /// The longest text that names the keys of a batch in a trace.
 const MAX_BATCH_DESCRIPTION_BYTES: usize = 512;
 
@@ -32,7 +29,7 @@ impl World {
     pub(super) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
         let process = self.handler.process;
         let state = &mut self.processes[process];
-        if state.is_blocked() || state.triggered_crash.is_some() {
+        if state.is_blocked() || state.crashes.is_triggered() {
             state.deferred_effects.push_back((effect, cause));
         } else {
             self.apply_effect(process, effect, cause);
@@ -94,16 +91,14 @@ impl World {
                 EffectKind::Acknowledgement
             }
         };
-        if !self.processes[process].armed_crashes.is_empty() && !self.handler.is_read {
-            self.advance_crash_triggers(process, kind);
+        if self.processes[process].crashes.is_armed() && !self.handler.is_read {
+            self.processes[process].crashes.count_effect(kind);
         }
     }
 
     /// Completes the oldest sync of `process` that is due, and applies the effects that waited for it.
     pub(crate) fn complete_sync(&mut self, process: ProcessIndex, cause: Cause) {
-        let state = &mut self.processes[process];
-        let index = (state.running_syncs.iter()).position(|sync| sync.completion_time <= self.now);
-        let sync = index.and_then(|index| state.running_syncs.remove(index));
+        let sync = self.processes[process].running_syncs.take_due(self.now);
         let sync = sync.expect("each completion of a running process has its sync");
         if self.fail_sync(process, &sync, cause) {
             return;
@@ -125,11 +120,13 @@ impl World {
             SyncCompletion::Blocking => self.set_device_blocked(process, false),
         }
         self.record_trace(process, || TraceEvent::SyncCompleted);
-        self.advance_crash_triggers(process, EffectKind::SyncCompletion);
+        self.processes[process]
+            .crashes
+            .count_effect(EffectKind::SyncCompletion);
         self.handler.is_read = false;
         while let state = &mut self.processes[process]
             && !state.is_blocked()
-            && state.triggered_crash.is_none()
+            && !state.crashes.is_triggered()
             && let Some((effect, cause)) = state.deferred_effects.pop_front()
         {
             self.apply_effect(process, effect, cause);
@@ -237,30 +234,17 @@ impl World {
         completion: SyncCompletion,
         cause: Cause,
     ) {
-        let latency = self
-            .faults
-            .sync_latency
-            .as_ref()
-            .map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(cause.key));
+        let latency = self.faults.draw_sync_latency(cause.key);
         let state = &mut self.processes[process];
-        let previous_completion = (state.running_syncs.iter())
-            .rfind(|earlier| match (earlier.completion, completion) {
-                (_, SyncCompletion::Unordered(_)) => earlier.scope == scope,
-                (earlier, _) => !matches!(earlier, SyncCompletion::Unordered(_)),
-            })
-            .map(|sync| sync.completion_time);
-        let completion_time = previous_completion
-            .unwrap_or_default()
-            .max(self.now + latency);
         let end_sequence = self.devices[state.get_device()].disk.issued_count;
         let start_count = state.get_start_count();
         let is_blocking = completion == SyncCompletion::Blocking;
-        state.running_syncs.push_back(RunningSync {
+        let completion_time = state.running_syncs.insert(RunningSync {
             scope,
             pages,
             end_sequence,
             completion,
-            completion_time,
+            completion_time: self.now + latency,
             has_lost_writes: false,
         });
         if is_blocking {
@@ -312,36 +296,5 @@ impl World {
                 logical_start_count,
             },
         );
-    }
-
-    fn advance_crash_triggers(&mut self, process: ProcessIndex, kind: EffectKind) {
-        let is_storage = matches!(
-            kind,
-            EffectKind::Write
-                | EffectKind::FileStart
-                | EffectKind::Delete
-                | EffectKind::SyncStart
-                | EffectKind::SyncCompletion
-        );
-        let state = &mut self.processes[process];
-        state.armed_crashes.retain_mut(|(trigger, crash)| {
-            let expected = trigger.after_effect;
-            if expected == kind
-                || expected == EffectKind::Any
-                || expected == EffectKind::Write && kind == EffectKind::FileStart
-                || expected == EffectKind::Storage && is_storage
-            {
-                trigger.count = trigger.count.saturating_sub(1);
-                // A power loss that coincides with a process crash waits for the next process.
-                let follows_process_crash = crash.unsynced_writes != UnsyncedWrites::Keep
-                    && (state.triggered_crash)
-                        .is_some_and(|first| first.unsynced_writes == UnsyncedWrites::Keep);
-                if trigger.count == 0 && !follows_process_crash {
-                    state.triggered_crash.get_or_insert(*crash);
-                    return false;
-                }
-            }
-            true
-        });
     }
 }

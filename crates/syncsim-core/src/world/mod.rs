@@ -7,15 +7,16 @@ pub(crate) mod calls;
 mod counters;
 pub(crate) mod device;
 mod effect;
+pub(crate) mod faults;
 pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod scheduler;
 pub(crate) mod storage;
 mod tracer;
 
+use self::faults::AmbientFaults;
 use std::borrow::Cow;
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use self::counters::Counters;
@@ -23,7 +24,7 @@ use self::device::Device;
 use self::device::backend_backups::BackendBackups;
 use self::device::backend_pause::BackendPause;
 use self::network::payloads::Payloads;
-use self::network::{Conditions, Connections, Proxy, ProxyRule};
+use self::network::{Connections, Proxy};
 use self::process::Process;
 use self::process::handler::{Choice, RunningHandler};
 use self::process::timers::Timers;
@@ -31,26 +32,16 @@ use self::scheduler::Scheduler;
 use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
 use self::tracer::Tracer;
 use crate::contract::Contract;
-use crate::distribution::Sampler;
 use crate::engine::EngineError;
 use crate::id::NodeId;
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::observation::{EngineFailure, Observation, ObservationRecord};
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
-use crate::random::{Probability, RandomKey};
+use crate::random::RandomKey;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::hasher::Tag;
 use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
-
-/// The faults that apply to every process. The default value has none.
-#[derive(Default)]
-pub(crate) struct AmbientFaults {
-    pub(crate) conditions: Conditions,
-    pub(crate) proxy_rules: Vec<ProxyRule>,
-    pub(crate) sync_latency: Option<Sampler<VirtualDuration>>,
-    pub(crate) fault_points: BTreeMap<String, Probability>,
-}
 
 pub(crate) struct World {
     pub(crate) now: VirtualTime,
@@ -105,10 +96,7 @@ impl World {
             payloads: Payloads::default(),
             proxy: Proxy::default(),
             backend_backups: BackendBackups::default(),
-            faults: AmbientFaults {
-                conditions: Conditions::new(contract),
-                ..AmbientFaults::default()
-            },
+            faults: AmbientFaults::new(contract),
             contract: contract.clone(),
             counters: Counters::new(contract),
             observations: Vec::new(),

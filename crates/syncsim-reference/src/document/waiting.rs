@@ -40,6 +40,10 @@ impl Document {
     /// Applies the operations that have waited for `provided`, and those that have waited for them.
     #[inline(never)]
     pub(super) fn apply_waiting_operations(&mut self, provided: Dependency) {
+        // Most operations are newer than any that is awaited.
+        if (self.waiting.0.last_key_value()).is_some_and(|(last, _)| provided > *last) {
+            return;
+        }
         let mut ready = self.waiting.0.remove(&provided).unwrap_or_default();
         while let Some(encoded) = ready.pop() {
             let operation = Operation::decode(&encoded).expect("`insert` encoded the operation");

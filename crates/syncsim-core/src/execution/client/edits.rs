@@ -1,5 +1,6 @@
 //! Handing edits to clients.
 
+use super::reads::describe_replica;
 use crate::execution::checkers::{Checkers, EditSubmission};
 use crate::world::process::operation::state::Progress;
 use std::borrow::Cow;
@@ -35,8 +36,11 @@ impl<M: Model, C> RecordingReader<'_, M, C> {
         if !world.observations.is_empty() {
             self.checkers.observe_all(&mut world.observations);
         }
-        (self.checkers)
-            .create_reader(world.describe_replica(self.reader.process, self.reader.notebook))
+        (self.checkers).create_reader(describe_replica(
+            world,
+            self.reader.process,
+            self.reader.notebook,
+        ))
     }
 }
 
@@ -130,7 +134,7 @@ impl<E: Engine> Simulation<'_, E> {
             id,
             edit: &edit,
             json: &json,
-            author: world.describe_replica(process, notebook),
+            author: describe_replica(world, process, notebook),
             wall_clock_micros: device.clock.get_micros(world.now),
             is_online: device.is_online(),
         };

@@ -8,9 +8,7 @@ use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::{Model, NotebookState, StateReader};
-use crate::trace::Handler;
 use crate::world::World;
-use crate::world::scheduler::pending::Cause;
 
 /// One notebook of one running client. A deferred read returns an error that stands for no failure,
 /// so pass every result to [`Simulation::finish_read`].
@@ -19,19 +17,6 @@ pub(crate) struct ClientReader<'a, C> {
     pub(in crate::execution) instance: &'a mut C,
     pub(in crate::execution) process: ProcessIndex,
     pub(in crate::execution) notebook: NotebookId,
-}
-
-impl World {
-    /// Enters a read handler of `process`. `argument` is hashed into the trace.
-    pub(in crate::execution) fn enter_read(&mut self, process: ProcessIndex, argument: u64) {
-        let state = &self.processes[process];
-        let key = (self.seed_key.derive_named("read"))
-            .derive(state.get_number())
-            .derive(self.now.0)
-            .derive(state.handled_event_count);
-        let cause = Cause::from_read(key, self.get_read_tag(process));
-        self.enter_handler(process, Handler::Read, cause, argument);
-    }
 }
 
 impl<C> ClientReader<'_, C> {

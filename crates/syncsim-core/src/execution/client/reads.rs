@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use super::continuation::Continuation;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
-use crate::id::{ClientId, NodeId, NotebookId};
+use crate::id::NotebookId;
 use crate::index::ProcessIndex;
 use crate::trace::TraceEvent;
 use crate::world::World;
@@ -44,9 +44,9 @@ impl<E: Engine> Simulation<'_, E> {
             };
             notebooks.pop_front();
             if self.access.is_accessible(process, notebook) {
-                let reader = self
-                    .checkers
-                    .create_reader(self.world.describe_replica(process, notebook));
+                let reader =
+                    self.checkers
+                        .create_reader(describe_replica(&self.world, process, notebook));
                 self.checkers
                     .view_log
                     .record_notebook::<E::Model>(reader, &state);
@@ -89,27 +89,17 @@ impl<E: Engine> Simulation<'_, E> {
     }
 }
 
-impl World {
-    /// Returns the client of `process`, which must not be a service of the backend.
-    pub(in crate::execution) fn get_client_id(&self, process: ProcessIndex) -> ClientId {
-        match self.get_node_id(process) {
-            NodeId::Client(client) => client,
-            NodeId::Backend => unreachable!("only clients are read and edited"),
-        }
-    }
-
-    /// Describes `notebook` on the running `process`.
-    pub(super) fn describe_replica(
-        &self,
-        process: ProcessIndex,
-        notebook: NotebookId,
-    ) -> ReplicaState {
-        ReplicaState {
-            time: self.now,
-            process,
-            notebook,
-            logical_start_count: self.processes[process].logical_start_count,
-            disk_replacement_count: self.get_device(process).get_disk_replacement_count(),
-        }
+/// Describes `notebook` on the running `process`.
+pub(super) fn describe_replica(
+    world: &World,
+    process: ProcessIndex,
+    notebook: NotebookId,
+) -> ReplicaState {
+    ReplicaState {
+        time: world.now,
+        process,
+        notebook,
+        logical_start_count: world.processes[process].logical_start_count,
+        disk_replacement_count: world.get_device(process).get_disk_replacement_count(),
     }
 }

@@ -33,7 +33,7 @@ impl<E: Engine> Simulation<'_, E> {
         }
         let faults = take(&mut world.faults);
         let armed_crashes: Vec<_> = (world.processes.iter_mut())
-            .map(|process| take(&mut process.armed_crashes))
+            .map(|process| process.crashes.replace_armed(Default::default()))
             .collect();
 
         let overloads = take(&mut self.idle.overloads);
@@ -59,7 +59,7 @@ impl<E: Engine> Simulation<'_, E> {
         let world = &mut self.world;
         world.faults = faults;
         for (process, crashes) in world.processes.iter_mut().zip(armed_crashes) {
-            process.armed_crashes = crashes;
+            process.crashes.replace_armed(crashes);
         }
         for (_, end) in &absence_ends {
             self.get_step_runner().repeat_fault(end);

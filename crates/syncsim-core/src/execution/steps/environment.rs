@@ -2,7 +2,7 @@
 
 use super::access_state::AccessState;
 use crate::contract::FaultKind;
-use crate::distribution::{Distribution, Sampler};
+use crate::distribution::Distribution;
 use crate::engine::{AccessChange, ErrorStatus};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
@@ -17,7 +17,8 @@ use crate::time::{ClockOffset, VirtualDuration};
 use crate::trace::TraceEvent;
 use crate::world::World;
 use crate::world::network::ProxyRule;
-use crate::world::process::{Crash, Process};
+use crate::world::process::Process;
+use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
 
 pub(crate) struct StepEnvironment<'a> {
@@ -149,8 +150,8 @@ impl Environment for StepEnvironment<'_> {
         };
         let state = &mut self.world.processes[process];
         match trigger {
-            Some(trigger) => state.armed_crashes.push((trigger, crash)),
-            None if state.is_running() => state.triggered_crash = Some(crash),
+            Some(trigger) => state.crashes.arm_crash(trigger, crash),
+            None if state.is_running() => state.crashes.trigger_crash(crash),
             // A power loss also empties the page cache of a process that has crashed.
             None => _ = self.world.crash_device(process, crash),
         }
@@ -203,7 +204,7 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn begin_error_responses(&mut self, client: ClientId, status: ErrorStatus, is_handled: bool) {
-        self.world.faults.proxy_rules.push(ProxyRule {
+        self.world.faults.add_proxy_rule(ProxyRule {
             step: self.step.id,
             client,
             status,
@@ -212,8 +213,7 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn end_error_responses(&mut self) {
-        let rules = &mut self.world.faults.proxy_rules;
-        rules.retain(|rule| rule.step != self.step.id);
+        self.world.faults.remove_proxy_rule(self.step.id);
     }
 
     fn add_pending_upgrade(&mut self) {
@@ -234,9 +234,7 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn evict_storage(&mut self) {
-        let process = self.get_process();
-        self.world.get_device_mut(process).pending_eviction = Some(self.cause);
-        self.world.apply_pending_eviction(process);
+        self.world.request_eviction(self.get_process(), self.cause);
     }
 
     fn add_storage_condition(&mut self, condition: StorageCondition) {
@@ -316,11 +314,10 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn set_sync_latency(&mut self, latency: &Distribution<VirtualDuration>) {
-        self.world.faults.sync_latency = Some(Sampler::new(latency));
+        self.world.faults.set_sync_latency(latency);
     }
 
     fn set_fault_point(&mut self, name: &str, probability: Probability) {
-        let fault_points = &mut self.world.faults.fault_points;
-        fault_points.insert(name.to_owned(), probability);
+        self.world.faults.set_fault_point(name, probability);
     }
 }

@@ -14,8 +14,9 @@ use crate::plan::{Plan, Step};
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
+use crate::world::World;
+use crate::world::faults::AmbientFaults;
 use crate::world::scheduler::pending::{Cause, Internal, Pending, PendingKind};
-use crate::world::{AmbientFaults, World};
 
 /// The parts of an execution that the steps of its plan change.
 pub(crate) struct StepRunner<'a> {
@@ -161,7 +162,7 @@ impl StepRunner<'_> {
         self.world
             .processes
             .iter_mut()
-            .for_each(|process| process.armed_crashes.clear());
+            .for_each(|process| _ = process.crashes.replace_armed(Default::default()));
         // Ending a `Restore` step queues a downtime, which the second pass ends.
         for (time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {

@@ -247,7 +247,7 @@ impl WorldContext<'_> {
 
     #[inline]
     pub fn should_inject_fault(&mut self, name: &str) -> bool {
-        let Some(&probability) = self.world.faults.fault_points.get(name) else {
+        let Some(probability) = self.world.faults.find_fault_point(name) else {
             return false;
         };
         let is_injected = self

@@ -17,7 +17,7 @@ use crate::world::storage::{
 pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// Files, the key-value store and syncs. Under the fault `storage_error` these reads never fail, and a
-/// change or a blocking sync that fails calls [`Context::exit_process`].
+/// change or a blocking sync that fails calls `exit_process`.
 impl WorldContext<'_> {
     pub fn open_file(&mut self, name: &str) -> FileId {
         let entry = self.get_disk().resolve_name(name);
@@ -243,8 +243,7 @@ impl WorldContext<'_> {
     #[inline]
     pub(super) fn allocate_sync_number(&mut self) -> u32 {
         let process = &mut self.world.processes[self.world.handler.process];
-        process.sync_count += 1;
-        process.sync_count
+        process.running_syncs.allocate_number()
     }
 
     pub(super) fn emit_sync(&mut self, scope: SyncScope, completion: SyncCompletion) {

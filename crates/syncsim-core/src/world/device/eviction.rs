@@ -9,9 +9,15 @@ use crate::world::World;
 use crate::world::scheduler::pending::{Cause, DeviceInput};
 
 impl World {
+    /// Clears the storage of the device of `process`, as soon as no blocking sync is running.
+    pub(crate) fn request_eviction(&mut self, process: ProcessIndex, cause: Cause) {
+        self.get_device_mut(process).pending_eviction = Some(cause);
+        self.apply_pending_eviction(process);
+    }
+
     /// Applies the device's pending eviction, unless a handler is still inside a blocking sync.
     #[inline]
-    pub(crate) fn apply_pending_eviction(&mut self, process: ProcessIndex) {
+    pub(in crate::world) fn apply_pending_eviction(&mut self, process: ProcessIndex) {
         let device = self.get_device_mut(process);
         if device.pending_eviction.is_some()
             && device.get_blocking_process().is_none()
@@ -28,7 +34,7 @@ impl World {
         self.tracer.hasher.update(Tag::Device, u64::MAX, self.now.0);
         self.record_trace(process, || TraceEvent::Evicted);
         self.get_device_mut(process).evict_disk();
-        self.get_device_mut(process).eviction_count += 1;
+
         self.observe(process, Observation::DiskReplaced { is_empty: true });
         self.visit_device_processes(process, |world, process| {
             if world.processes[process].is_running() {

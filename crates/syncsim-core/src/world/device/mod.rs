@@ -51,8 +51,8 @@ pub(crate) struct Device {
     backups: BTreeMap<StepId, Disk>,
     pub(crate) storage_errors: StorageErrors,
     /// An eviction that waits for a blocking sync.
-    pub(crate) pending_eviction: Option<Cause>,
-    pub(crate) eviction_count: u32,
+    pending_eviction: Option<Cause>,
+    eviction_count: u32,
     /// See `DeviceSession::number`.
     pub(super) session_number: u32,
     pub(super) suspension_clock: SuspensionClock,
@@ -123,12 +123,15 @@ impl Device {
             "the processes stop before their disk is replaced"
         );
         self.disk = disk;
+        self.pending_eviction = None;
+        self.session_number += 1;
         self.disk_replacement_count += 1;
     }
 
     /// Clears the disk under the running processes.
     fn evict_disk(&mut self) {
         self.disk.remove_all();
+        self.eviction_count += 1;
         self.disk_replacement_count += 1;
     }
 

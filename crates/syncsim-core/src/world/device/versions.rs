@@ -11,7 +11,7 @@ use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::world::World;
 use crate::world::calls::WorldContext;
-use crate::world::process::Crash;
+use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::Cause;
 
 /// Versions.

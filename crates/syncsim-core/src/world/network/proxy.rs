@@ -100,7 +100,7 @@ impl World {
                     false => progress.has_completed_head,
                 }
         };
-        match self.faults.proxy_rules.iter().rfind(is_due) {
+        match self.faults.list_proxy_rules().iter().rfind(is_due) {
             Some(&rule) if backend_end.state == EndState::Open => {
                 self.fail_request(connection, rule, cause);
                 rule.is_handled

@@ -1,6 +1,6 @@
 //! Processes that exit after a storage error, and reads that fail because of one.
 
-use super::Crash;
+use super::crash::Crash;
 use crate::engine::{EngineError, EngineResult};
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
@@ -99,7 +99,7 @@ impl World {
     #[cold]
     pub(in crate::world) fn trigger_exit(&mut self, process: ProcessIndex, cause: Cause) {
         let downtime = self.compute_retry_delay(process);
-        self.processes[process].triggered_crash = Some(Crash {
+        self.processes[process].crashes.trigger_crash(Crash {
             unsynced_writes: UnsyncedWrites::Keep,
             downtime,
             cause,

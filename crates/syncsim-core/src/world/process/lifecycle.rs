@@ -2,7 +2,7 @@
 //!
 //! A function that is named after the device takes any process of it.
 
-use super::Crash;
+use super::crash::Crash;
 use crate::contract::FaultKind;
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -163,8 +163,7 @@ impl World {
         });
         let is_empty = disk.change_count == 0;
         self.observe(process, Observation::DiskReplaced { is_empty });
-        self.get_device_mut(process).pending_eviction = None;
-        self.get_device_mut(process).session_number += 1;
+
         self.get_device_mut(process).replace_disk(disk);
     }
 

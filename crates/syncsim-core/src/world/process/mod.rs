@@ -1,43 +1,26 @@
 //! What the simulator knows about one process, apart from its engine's memory.
 
+pub(crate) mod crash;
 mod exit;
 pub(super) mod handler;
 pub(super) mod lifecycle;
 pub(crate) mod operation;
+mod reads;
+pub(super) mod syncs;
 mod tabs;
 pub(crate) mod timers;
 
+use self::crash::PendingCrashes;
+use self::syncs::RunningSyncs;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::operation::state::Operation;
-use super::scheduler::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
-use super::storage::{PageRange, SyncScope};
+use super::scheduler::pending::{Cause, DeviceInput, Effect, Input};
+use super::storage::SyncScope;
 use crate::engine::ConnectionId;
 use crate::id::NodeId;
 use crate::index::DeviceIndex;
-use crate::plan::{CrashTrigger, UnsyncedWrites};
 use crate::process_table::ProcessRow;
-use crate::time::{VirtualDuration, VirtualTime};
-
-#[derive(Clone, Copy)]
-pub(crate) struct Crash {
-    pub(crate) unsynced_writes: UnsyncedWrites,
-    pub(crate) downtime: VirtualDuration,
-    pub(crate) cause: Cause,
-    /// Whether the process has asked for it.
-    pub(crate) is_exit: bool,
-}
-
-pub(crate) struct RunningSync {
-    pub(crate) scope: SyncScope,
-    pub(super) pages: PageRange,
-    /// The sync covers the disk's changes before this sequence number.
-    pub(super) end_sequence: u64,
-    pub(super) completion: SyncCompletion,
-    pub(super) completion_time: VirtualTime,
-    /// Whether an earlier failure has dropped writes that the sync may cover.
-    pub(super) has_lost_writes: bool,
-}
 
 /// What the current start of a process has met of storage errors and evictions.
 #[derive(Default)]
@@ -53,7 +36,7 @@ pub(crate) struct StorageHistory {
     /// The scope whose writes are dropped when the process has exited.
     pub(super) exit_scope: Option<SyncScope>,
     /// Whether an `Effect::Exit` has been emitted.
-    pub(crate) is_exiting: bool,
+    is_exiting: bool,
 }
 
 /// The fields that every event uses come first, so that they share two cache lines. Faults overlap,
@@ -78,12 +61,8 @@ pub(crate) struct Process {
     pub(crate) handled_event_count: u64,
     /// The latest handler that sent to this process, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
-    /// The process has crashed inside its current handler, whose further effects are discarded.
-    pub(crate) triggered_crash: Option<Crash>,
-    /// Each trigger's count is the number of effects that remain.
-    pub(crate) armed_crashes: Vec<(CrashTrigger, Crash)>,
+    pub(crate) crashes: PendingCrashes,
     downtime_count: u32,
-    pub(super) sync_count: u32,
     /// The connections that are opening or open.
     pub(crate) connections: BTreeSet<ConnectionId>,
     pub(super) listening_ports: BTreeSet<u16>,
@@ -91,7 +70,7 @@ pub(crate) struct Process {
     pub(crate) inbox: VecDeque<(Input, Cause)>,
     /// The effects that follow a blocking sync.
     pub(crate) deferred_effects: VecDeque<(Effect, Cause)>,
-    pub(super) running_syncs: VecDeque<RunningSync>,
+    pub(super) running_syncs: RunningSyncs,
     /// The part of `suspension_count` that concerns this process alone.
     freeze_count: u32,
     /// A closed process does not start, and is no replica.
@@ -121,15 +100,13 @@ impl Process {
             operation: None,
             handled_event_count: 0,
             latest_sender: (0, 0),
-            triggered_crash: None,
-            armed_crashes: Vec::new(),
+            crashes: PendingCrashes::default(),
             downtime_count: 1,
-            sync_count: 0,
             connections: BTreeSet::new(),
             listening_ports: BTreeSet::new(),
             inbox: VecDeque::new(),
             deferred_effects: VecDeque::new(),
-            running_syncs: VecDeque::new(),
+            running_syncs: RunningSyncs::default(),
             freeze_count: 0,
             is_closed: row.plan.starts_closed,
             logical_start_count: 0,

@@ -1,6 +1,6 @@
 //! Opening, closing, reloading and freezing single processes of a device.
 
-use super::Crash;
+use super::crash::Crash;
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::UnsyncedWrites;

@@ -33,7 +33,7 @@ impl Cause {
         Self { key, path }
     }
 
-    pub(crate) fn from_read(key: RandomKey, tag: u16) -> Self {
+    pub(in crate::world) fn from_read(key: RandomKey, tag: u16) -> Self {
         let path = u64::from(tag) << READ_TAG_SHIFT;
         Self { key, path }
     }
@@ -60,7 +60,7 @@ impl Cause {
 
     /// Returns the tag of the read at which the causal path starts, or 0. Consecutive reads of a
     /// process have different tags, unless they belong to one attempt of an operation.
-    pub(crate) fn get_read_tag(self) -> u16 {
+    pub(in crate::world) fn get_read_tag(self) -> u16 {
         (self.path >> READ_TAG_SHIFT) as u16
     }
 

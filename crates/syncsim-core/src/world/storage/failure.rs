@@ -13,7 +13,7 @@ use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 use crate::world::World;
 use crate::world::calls::WorldContext;
-use crate::world::process::RunningSync;
+use crate::world::process::syncs::RunningSync;
 use crate::world::scheduler::pending::{Cause, DeviceInput, SyncCompletion};
 
 impl WorldContext<'_> {
@@ -167,9 +167,7 @@ impl World {
         {
             return;
         }
-        for sync in &mut self.processes[process].running_syncs {
-            sync.has_lost_writes = true;
-        }
+        self.processes[process].running_syncs.record_lost_writes();
         self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
         self.observe(process, Observation::UnsyncedWritesDropped);
         self.begin_logical_start(process);

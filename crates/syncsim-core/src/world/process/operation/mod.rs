@@ -73,7 +73,7 @@ impl World {
 
     /// Returns the tag for the cause of the next read of `process`.
     #[inline]
-    pub(crate) fn get_read_tag(&self, process: ProcessIndex) -> u16 {
+    pub(super) fn get_read_tag(&self, process: ProcessIndex) -> u16 {
         match &self.processes[process].operation {
             Some(operation) => operation.attempt.tag,
             None => self.create_read_tag(),

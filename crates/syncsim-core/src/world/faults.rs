@@ -1,0 +1,62 @@
+//! The faults that apply to every process.
+
+use std::collections::BTreeMap;
+
+use super::network::{Conditions, ProxyRule};
+use crate::contract::Contract;
+use crate::distribution::{Distribution, Sampler};
+use crate::id::StepId;
+use crate::random::{Probability, RandomKey};
+use crate::time::VirtualDuration;
+
+/// The duration of a sync unless a `SyncLatency` step says otherwise.
+const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
+
+/// The default value has none.
+#[derive(Default)]
+pub(crate) struct AmbientFaults {
+    pub(crate) conditions: Conditions,
+    proxy_rules: Vec<ProxyRule>,
+    sync_latency: Option<Sampler<VirtualDuration>>,
+    fault_points: BTreeMap<String, Probability>,
+}
+
+impl AmbientFaults {
+    pub(super) fn new(contract: &Contract) -> Self {
+        Self {
+            conditions: Conditions::new(contract),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn add_proxy_rule(&mut self, rule: ProxyRule) {
+        self.proxy_rules.push(rule);
+    }
+
+    pub(crate) fn remove_proxy_rule(&mut self, step: StepId) {
+        self.proxy_rules.retain(|rule| rule.step != step);
+    }
+
+    /// Returns the rules, the oldest first.
+    pub(super) fn list_proxy_rules(&self) -> &[ProxyRule] {
+        &self.proxy_rules
+    }
+
+    pub(crate) fn set_sync_latency(&mut self, latency: &Distribution<VirtualDuration>) {
+        self.sync_latency = Some(Sampler::new(latency));
+    }
+
+    #[inline]
+    pub(super) fn draw_sync_latency(&self, key: RandomKey) -> VirtualDuration {
+        (self.sync_latency.as_ref()).map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(key))
+    }
+
+    pub(crate) fn set_fault_point(&mut self, name: &str, probability: Probability) {
+        self.fault_points.insert(name.to_owned(), probability);
+    }
+
+    #[inline]
+    pub(super) fn find_fault_point(&self, name: &str) -> Option<Probability> {
+        self.fault_points.get(name).copied()
+    }
+}

@@ -1,0 +1,71 @@
+# Separating the world from its checkers
+
+## Problem
+
+`simulator/` had 56 entries. `World` had 31 fields, among them the ledger, the activity log, the isolation oracle and five meters, and
+any of 25 files could reach any of them. Applying an acknowledgement wrote the ledger and asked the classification of faults. The
+phases were nested calls, so a shrink candidate ran recovery and the probes even for a failure of `convergence`.
+
+## Enforcing the two directions
+
+| Option | Result |
+| --- | --- |
+| Four crates: types, world, checkers, execution | Not built. It is the only option that also hides `Model` and `Ledger`. But `pub(crate)` items of the types become public API, matches of `#[non_exhaustive]` enums lose their exhaustiveness check, and the lock file of every engine changes. |
+| `world` private to the execution, checkers at the root | Not built. The world could still name a checker, which is the direction that had gone wrong. |
+| `checkers` private to the execution | Chosen. `use crate::execution::checkers` in the world fails with E0603. A checker can name the world's types, but no function of it receives one. |
+
+Module privacy cannot hide two siblings from each other while a third sees both, so the second direction rests on ownership.
+
+## How observations travel
+
+| Option | Result |
+| --- | --- |
+| `World<O: Observer>` | Not built. `Context` is a concrete type of the SDK, so it would name the checkers again. |
+| `dyn Observer` in the world | Not built. The world would own the checkers, and every query of the execution would need a downcast. |
+| A vector of `Observation` that the execution empties after each handler | Chosen. |
+
+The test for an empty vector replaced the test for a violation, since a misuse of `Context` is now an observation too. A delivery is
+observed by the event loop itself, with a constant variant that is inlined, so it never passes through the vector.
+
+The world asked a checker in three places. `set_timer` asked the meter for the idle budget, which is in the contract. A revocation asked
+`Memberships` whether it changes anything; the count of overlapping exclusions moved to the execution. A frame had the ledger's
+length, and now counts the edit handlers.
+
+Million instructions under cachegrind, with glibc's allocator. The whole results, with hashes and coverage, are equal in all rows.
+
+| Version | full_scale.toml, seed 1 | 200 `quick` seeds | 6 `release` seeds |
+| --- | --- | --- | --- |
+| Before | 2,705 | 2,537 | 2,622 |
+| Separated | 2,749 | 2,585 | 2,654 |
+| With [the changes for speed](cost-of-an-execution.md) | 2,653 | 2,541 | 2,546 |
+
+So the separation by itself costs 1.2% to 1.9%. It did not make the core smaller either: it added about 740 lines, and the state machine
+170. Each observation is named where it is declared, emitted and matched, where a direct call was named twice.
+
+## Stages
+
+A candidate could skip more if `History` preceded `Recovery`, or if `FinalState` preceded quiescence. Both would change which oracle
+fails first, so a shortened execution could disagree with the complete one. Stages therefore only cut off a suffix.
+
+## The faults of an idle probe
+
+A probe suspended all clients for 25 hours and restarted every process for each timer that lasted, in the middle of the plan. A restart
+can hide a defect, and the restored disks excuse edits.
+
+| Option | Result |
+| --- | --- |
+| A control run in a second world | Rejected before (settlement.md): it would share statics and child processes. |
+| No control run before the barrier | Not built. An echo would run through days of a plan and fill the memory, which turns a failure into a harness error. |
+| A control run that ends the execution | Not built. A correct engine with a request loop would get no verdict. |
+| Only a loop of messages and timers gets one; any other timer waits for `Probes` | Chosen. Such a timer is within the budget of a poll, so it costs what a correct engine may cost. |
+
+The deferred timers have a list of their own. In `polling_timers` they would lose their day to calm down after settlement. An engine whose
+response sets its next fast timer is a loop, and still gets the restarts; a later violation says so. Every probe still lifts the plan's faults
+while it lasts.
+
+## Pairs and chains of faults
+
+Three pairs and three chains were functions that each built their own steps. They are now lists of `Element`, which one function turns
+into steps. The plans of 6,000 `quick` and 200 `release` seeds are unchanged, half of them under contracts that lack some faults. The first
+version differed: it took a chain's edits from `FaultTargeting`, whose copy predates the step that gives some edits to another author.
+The source grew by 70 lines, and a further chain takes about 10.
