@@ -15,7 +15,8 @@ import * as esbuild from "esbuild";
 import { writeCoverageMap } from "./coverage.js";
 import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, LOCATION_MARKERS } from "./locations.js";
-import { createPlugin, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
+import { createMissingImportPlugin } from "./missing-imports.js";
+import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
 
@@ -79,7 +80,10 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     sourcemap: "external",
     sourcesContent: false,
     logLevel,
-    plugins: [createPlugin(entry, project.outputDirectory, mayRunOnNode)],
+    plugins: [
+      createPlugin(entry, project.outputDirectory, mayRunOnNode),
+      createMissingImportPlugin(resolveToFailure),
+    ],
   });
   const findOutput = (/** @type {string} */ extension) =>
     outputFiles.find((file) => file.path.endsWith(extension))?.text ?? "";

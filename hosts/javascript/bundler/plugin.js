@@ -76,6 +76,11 @@ function generateViteModule(file, suffix) {
   );
 }
 
+/** Resolves `name` to a module whose evaluation throws, as `require` does for a missing one. @param {string} name */
+export function resolveToFailure(name) {
+  return { path: `addon ${name}`, namespace: NAMESPACE };
+}
+
 /**
  * `mayRunOnNode` is false for a bundle that only a browser evaluates.
  * @param {string} entry @param {string} outputDirectory @param {boolean} mayRunOnNode
@@ -86,10 +91,7 @@ export function createPlugin(entry, outputDirectory, mayRunOnNode) {
     name: "syncsim",
     setup(build) {
       const resolveDir = build.initialOptions.absWorkingDir ?? "";
-      build.onResolve({ filter: ADDON_PATTERN }, ({ path: name }) => ({
-        path: `addon ${name}`,
-        namespace: NAMESPACE,
-      }));
+      build.onResolve({ filter: ADDON_PATTERN }, ({ path: name }) => resolveToFailure(name));
       build.onLoad({ filter: /^addon /, namespace: NAMESPACE }, ({ path: name }) => ({
         contents: `module.exports = syncsimImports.loadAddon(${JSON.stringify(name.slice("addon ".length))});`,
       }));

@@ -181,6 +181,10 @@ impl ChildNode {
                 self.is_request_deferred = true;
                 context.exit_process();
             }
+            Effect::RestartProcess {} => {
+                self.is_request_deferred = true;
+                context.restart_process();
+            }
             Effect::DeferOperation { description } => {
                 self.is_request_deferred = true;
                 context.defer_operation(&description);

@@ -162,6 +162,14 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
 }
 
 #[test]
+fn import_of_a_missing_module_fails_only_when_it_is_reached() {
+    let Outcome::HarnessError(error) = execute_misuse("missing_module") else {
+        panic!("the import was not a harness error");
+    };
+    assert_contains(&error.message, "`require(bun:sqlite)` cannot be simulated");
+}
+
+#[test]
 fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_platform() {
     assert_eq!(execute_misuse("harmless_caught_global"), Outcome::Pass);
     for option in [

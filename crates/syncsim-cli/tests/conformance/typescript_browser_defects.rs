@@ -54,3 +54,9 @@ fn browser_resends_a_post_after_a_reset_of_a_reused_connection() {
     let violation = find_defect("post", "edit_count = 1\nconnectivity.reset_count = 6");
     assert_contains(&violation.message, "each POST is applied once");
 }
+
+#[test]
+fn page_that_reloads_itself_loses_its_memory() {
+    let violation = find_defect("reload", "edit_count = 30");
+    assert_eq!(violation.oracle, Oracle::Durability);
+}

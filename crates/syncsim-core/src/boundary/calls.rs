@@ -142,6 +142,9 @@ macro_rules! with_declared_calls {
                 /// Ends the process as a process crash does: the handler's later calls have no effect. It is restarted
                 /// after at least 1 s. Unless [`Context::may_exit_process`], this is an engine error.
                 fn exit_process(&mut self);
+                /// Ends the process as [`Context::exit_process`] does, but at the engine's own request, like
+                /// `location.reload()`. It needs no storage error. The oracles treat it as a crash of the process.
+                fn restart_process(&mut self);
                 /// Declares that the running read or `apply_edit` must wait for a timer, a sync or a lock. The client
                 /// gets no message, edit or read until it calls [`Context::complete_operation`].
                 ///

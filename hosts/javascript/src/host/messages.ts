@@ -82,6 +82,7 @@ export type Effect =
   | { type: "sync_blocking"; scope?: Scope }
   | { type: "notify_processes"; payload: Base64 }
   | { type: "exit_process" }
+  | { type: "restart_process" }
   | { type: "defer_operation"; description: string }
   | { type: "record_edit"; edit: number; data: unknown }
   | { type: "log"; message: string }

@@ -45,6 +45,8 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   file_time: () => (writeFileSync("notes.db", ""), statSync("notes.db").mtimeMs),
   caught_link: () => ignoreError(() => promises.link("notes.db", "link")),
   busy_wait: () => Array.from({ length: 2e7 }).find(() => performance.now() < 0),
+  // @ts-expect-error -- The module is not installed, and must not fail the build.
+  missing_module: () => import("bun:sqlite"),
   socket: () => connect("notes.socket"),
   key_pair: () => generateKeyPairSync("ed25519"),
   ecdsa: () => crypto.subtle.sign(ECDSA, {} as never, new Int8Array()),

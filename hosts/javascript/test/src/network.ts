@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 
 import NodeWebSocket from "ws";
 
@@ -42,6 +43,26 @@ export const NETWORK_TESTS: Record<string, Test> = {
       body: { text: "ä😀" },
     });
     assert.equal((await fetch(new Request("http://other.test/empty"))).status, 204);
+  },
+
+  "a synchronous request reads a file of the build"() {
+    const url = new URL("../package.json", import.meta.url);
+    for (const address of [url, "/package.json"]) {
+      const request = new XMLHttpRequest();
+      request.open("GET", address, false);
+      request.send();
+      assert.deepEqual([request.status, request.responseText], [200, readFileSync(url, "utf8")]);
+    }
+  },
+
+  async "a blocked port is refused"() {
+    await assert.rejects(fetch("http://backend:6000/empty"), TypeError);
+    assert.equal((await fetch("http://backend:6001/empty")).status, 204);
+    assert.deepEqual(await waitForClose(new WebSocket("ws://backend:6000/echo")), [
+      1006,
+      "",
+      false,
+    ]);
   },
 
   async "fetch streams a body"() {

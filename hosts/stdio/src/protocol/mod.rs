@@ -316,6 +316,7 @@ define_call_messages! {
             payload: Bytes<'static>,
         },
         ExitProcess {},
+        RestartProcess {},
         DeferOperation {
             description: String,
         },

@@ -1,4 +1,4 @@
-//! Processes that exit after a storage error, and reads that fail because of one.
+//! Processes that exit after a storage error or restart themselves, and reads that fail because of such an error.
 
 use super::crash::Crash;
 use crate::engine::{EngineError, EngineResult};
@@ -34,6 +34,10 @@ impl WorldContext<'_> {
                 format_args!("exited, which needs a storage error or an eviction, and the contract's `exits_on_storage_error`"),
             );
         }
+        self.restart_process();
+    }
+
+    pub fn restart_process(&mut self) {
         let process = self.world.handler.process;
         self.world.record_read_failure();
         if std::mem::replace(

@@ -44,7 +44,9 @@ export async function runInSimulation(
   files: TestFile[],
 ): Promise<SimulatedFile[]> {
   mkdirSync("project/files");
-  cpSync(join(checkout, "fetch/api/resources"), "project/files/resources", { recursive: true });
+  for (const path of ["resources", "cors/resources"]) {
+    cpSync(join(checkout, "fetch/api", path), join("project/files", path), { recursive: true });
+  }
   files.forEach((file, index) =>
     writeFileSync(`project/files/${index}.json`, JSON.stringify(file)),
   );

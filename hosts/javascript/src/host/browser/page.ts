@@ -14,6 +14,8 @@ import { getTab } from "./profile.js";
 const HIDDEN_MILLIS = 60_000;
 /** Chromium throttles the timers of a hidden page after this time. */
 const THROTTLING_DELAY_MICROS = 10_000_000;
+/** A page continues to run until the browser replaces it. */
+const UNLOAD_DELAY_MILLIS = 1;
 
 class Visibility {
   readonly documentEvents = new PlatformEventTarget();
@@ -100,19 +102,21 @@ export function createDocument(page: RealmServices): object {
   return document;
 }
 
-export function createLocation({ runtime }: RealmServices): object {
+export function createLocation({ runtime, timers }: RealmServices): object {
+  const mayExit = () => runtime.contract.exitsOnStorageError && runtime.hasMetStorageFault;
   const navigate = (): void => {
-    if (!runtime.contract.exitsOnStorageError || !runtime.hasMetStorageFault) {
-      runtime.rejectUnsupported(
-        "a navigation by the engine",
-        "reload only after a storage fault, with the contract's `exitsOnStorageError`",
-      );
-    }
+    if (!mayExit())
+      runtime.rejectUnsupported("a navigation by the engine", "use `location.reload()`");
     runtime.fail(new Error("the page reloads"));
+  };
+  const restartProcess = (): void => runtime.emitEffect({ type: "restart_process" });
+  const reload = (): void => {
+    if (mayExit()) navigate();
+    else timers.startNamedTimer("location.reload", restartProcess, UNLOAD_DELAY_MILLIS);
   };
   const url = new URL(BACKEND_ORIGIN);
   const location = {
-    reload: navigate,
+    reload,
     replace: navigate,
     assign: navigate,
     toString: () => url.href,

@@ -14,6 +14,7 @@ import {
   REDIRECT_STATUSES,
   type Response,
 } from "../web/fetch/response.js";
+import { hasBlockedPort } from "./blocked-ports.js";
 import { getConnectionPool } from "./connection-pool.js";
 import type { HttpRequest, ResponseHead } from "./http-connection.js";
 import { listHeaderTokens, listHeaderValues } from "./http-parser.js";
@@ -110,7 +111,7 @@ class FetchCall {
     let exchange: HttpRequest = { url, method, headers: this.#listHeaders(), body };
     for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
       if (this.#signal?.aborted) throw this.#signal.reason as Error;
-      if (!/^https?:/.test(exchange.url.protocol)) break;
+      if (!/^https?:/.test(exchange.url.protocol) || hasBlockedPort(exchange.url)) break;
       const message = await this.#sendRequest(exchange);
       const { status } = message.head;
       const location =

@@ -6,6 +6,7 @@ import Receiver from "../../../node_modules/ws/lib/receiver.js";
 import type { RealmServices } from "../active-realm.js";
 import type { Timeout } from "../timers.js";
 import { HeaderTable } from "../web/fetch/headers.js";
+import { hasBlockedPort } from "./blocked-ports.js";
 import type { ByteStream } from "./byte-stream.js";
 import { MAX_HEADER_BYTES } from "./http-connection.js";
 import { encodeMessage } from "./http-encoding.js";
@@ -126,6 +127,7 @@ export class WebSocketTransport {
       onEnd: () => this.#closeStream(!this.#receiver),
       onError: () => this.#closeStream(!this.#receivedStatus),
     };
+    if (hasBlockedPort(url)) this.abort();
   }
 
   /** Starts or answers the closing handshake. The server then closes the connection. */

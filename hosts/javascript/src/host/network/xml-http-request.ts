@@ -5,9 +5,10 @@ import { copyBytes } from "../bytes.js";
 import type { Timeout } from "../timers.js";
 import { PlatformEventTarget, runInTask, runWithEmptyStack } from "../web/listeners.js";
 import { Headers } from "../web/fetch/headers.js";
-import type { Response } from "../web/fetch/response.js";
+import { Response } from "../web/fetch/response.js";
 import { defineEventHandlers, ProgressEvent } from "./events.js";
 import { createFetch } from "./fetch.js";
+import { type LocalContent, readLocalContent } from "./local-content.js";
 import { BACKEND_ORIGIN } from "./network.js";
 
 const READY_STATES = { UNSENT: 0, OPENED: 1, HEADERS_RECEIVED: 2, LOADING: 3, DONE: 4 };
@@ -21,6 +22,18 @@ function dispatchProgress(target: EventTarget, types: string[], loaded = 0, tota
   for (const type of types) {
     target.dispatchEvent(new ProgressEvent(type, { loaded, total, lengthComputable: total > 0 }));
   }
+}
+
+/** No virtual time can pass within a call, so only what needs no network can be read synchronously. */
+function readSynchronously({ runtime }: RealmServices, method: string, url: URL): LocalContent {
+  // A deployed page loads the files of its build from its own origin.
+  const localUrl = url.origin === BACKEND_ORIGIN ? new URL(`file://${url.pathname}`) : url;
+  const content = /^(GET|HEAD)$/i.test(method) && readLocalContent(localUrl);
+  if (content) return content;
+  return runtime.rejectUnsupported(
+    `a synchronous \`XMLHttpRequest\` for ${url.href}`,
+    "use `fetch`, or add the file to `syncsim.files` in package.json",
+  );
 }
 
 /** Returns the `XMLHttpRequest` constructor of the node that owns `realm`. */
@@ -48,6 +61,8 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
     #chunks: Uint8Array[] = [];
     #convertedResponse: unknown;
     #mimeType: string | undefined;
+    /** It is set for a synchronous request. */
+    #synchronousContent: LocalContent | undefined;
 
     get readyState(): number {
       return this.#readyState;
@@ -79,10 +94,11 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
     }
 
     open(method: string, address: unknown, isAsync: unknown = true, user?: string, password = "") {
-      if (!isAsync)
-        realm.runtime.rejectUnsupported("a synchronous `XMLHttpRequest`", "use `fetch`");
       this.#endRequest();
       const url = new URL(String(address), BACKEND_ORIGIN).href;
+      this.#synchronousContent = isAsync
+        ? undefined
+        : readSynchronously(realm, method, new URL(url));
       this.#request = { method: method.toUpperCase(), url, headers: new Headers() };
       if (user) this.#request.headers.set("authorization", `Basic ${btoa(`${user}:${password}`)}`);
       this.#clearResponse();
@@ -108,6 +124,7 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
 
     send(content: RequestInit["body"] = null): void {
       this.#checkUnsent();
+      if (this.#synchronousContent) return this.#completeAtOnce(this.#synchronousContent);
       const body = /^(GET|HEAD)$/.test(this.#request.method) ? null : content;
       const { signal } = (this.#controller = new AbortController());
       this.#isUploading = body !== null;
@@ -131,6 +148,14 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
       if (this.#readyState !== DONE) return;
       this.#readyState = UNSENT;
       this.#clearResponse();
+    }
+
+    #completeAtOnce({ bytes, type }: LocalContent): void {
+      const headers = { "content-length": bytes.length, "content-type": type };
+      this.#head = new Response(null, { statusText: "OK", headers });
+      this.#chunks = this.#request.method === "HEAD" ? [] : [bytes];
+      this.#setReadyState(DONE);
+      dispatchProgress(this, ["load", "loadend"], bytes.length, bytes.length);
     }
 
     /** Each listener may abort the request or open another. */
@@ -194,6 +219,13 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
     }
 
     #decodeText(): string {
+      // Older loaders read binary files in this encoding, which has one character for each byte.
+      if (/charset=x-user-defined/i.test(this.#mimeType ?? "")) {
+        const text = Buffer.concat(this.#chunks).toString("latin1");
+        return text.replace(/[\x80-\xff]/g, (byte) =>
+          String.fromCharCode(0xf700 + byte.charCodeAt(0)),
+        );
+      }
       const stream = this.#readyState !== DONE;
       return new TextDecoder().decode(Buffer.concat(this.#chunks), { stream });
     }

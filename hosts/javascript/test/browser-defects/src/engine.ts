@@ -97,7 +97,24 @@ function startCounter(node: ClientNode, hasDefect: boolean): Feature {
   return createTransientState();
 }
 
+/** The page reloads itself after each edit. The defect keeps the edits in memory. */
+function startReload(node: ClientNode, hasDefect: boolean): Feature {
+  const readState = () => parseState(node.storage.getText("state"));
+  const state = readState();
+  return {
+    state,
+    async applyEdit(id) {
+      state.push(id);
+      if (!hasDefect) node.storage.put("state", JSON.stringify([...readState(), id]));
+      await node.storage.sync();
+      node.acknowledgeEdit(id, "local");
+      location.reload();
+    },
+  };
+}
+
 const FEATURES = {
+  reload: startReload,
   writable_stream: startWritableStream,
   cookie: startCookie,
   post: startPost,

@@ -57,7 +57,9 @@ function createIterableStream(iterable: AsyncIterable<unknown>): ByteStream {
     if (result.done) controller.close();
     else controller.enqueue(copyBytes(toBuffer(result.value)));
   };
-  const cancel = async () => void (await iterator.return?.());
+  async function cancel(): Promise<void> {
+    await iterator.return?.();
+  }
   return new ReadableStream({ pull, cancel }, { highWaterMark: 0 });
 }
 
