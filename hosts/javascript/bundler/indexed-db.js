@@ -9,9 +9,15 @@ import { SDK_DIRECTORY } from "./plugin.js";
 /** The module that src/host/browser/indexed-db/library.d.ts declares. */
 const INTERNALS_MODULE = [
   'export * from "./index.js";',
-  ...["Database", "FakeDOMStringList", "FakeEvent", "FakeEventTarget", "Index", "ObjectStore"].map(
-    (name) => `export { default as ${name} } from "./lib/${name}.js";`,
-  ),
+  ...[
+    "Database",
+    "FakeDOMStringList",
+    "FakeEvent",
+    "FakeEventTarget",
+    "Index",
+    "ObjectStore",
+    "RecordStore",
+  ].map((name) => `export { default as ${name} } from "./lib/${name}.js";`),
 ].join("\n");
 
 /** @type {import("esbuild").Plugin} */

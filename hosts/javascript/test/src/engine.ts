@@ -9,13 +9,20 @@
 import { defineEngine } from "syncsim";
 
 import { startBackend } from "./backend.js";
+import { LOCK_TESTS } from "./locks.js";
 import { MISUSES } from "./misuses.js";
 import { NETWORK_TESTS } from "./network.js";
 import { NODE_VERSION_TESTS } from "./node-versions.js";
 import { PLATFORM_TESTS } from "./platform.js";
 import { SERVE_HTTP_TESTS } from "./serve-http.js";
 
-const TESTS = { ...PLATFORM_TESTS, ...NODE_VERSION_TESTS, ...NETWORK_TESTS, ...SERVE_HTTP_TESTS };
+const TESTS = {
+  ...PLATFORM_TESTS,
+  ...NODE_VERSION_TESTS,
+  ...NETWORK_TESTS,
+  ...SERVE_HTTP_TESTS,
+  ...LOCK_TESTS,
+};
 
 /** Counts the starts that saw this module. It must be 1 on every node. */
 let startCount = 0;

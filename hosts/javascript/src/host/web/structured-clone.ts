@@ -25,6 +25,22 @@ function createCloneError(subject: string): DOMException {
   return new DOMException(`${subject} could not be cloned.`, "DataCloneError");
 }
 
+/** Only the `Object.prototype` of a realm has no prototype itself. */
+function isPlainObject(source: object): boolean {
+  const prototype = Object.getPrototypeOf(source) as object | null;
+  return (
+    prototype !== null &&
+    Object.getPrototypeOf(prototype) === null &&
+    !(Symbol.toStringTag in source)
+  );
+}
+
+/** Node's own function is slow, and is needed only for a buffer that is resizable or may be detached. */
+function cloneBuffer(source: ArrayBuffer): ArrayBuffer {
+  if (source.byteLength === 0 || Reflect.get(source, "resizable")) return structuredClone(source);
+  return new Uint8Array(new Uint8Array(source)).buffer;
+}
+
 class Cloner {
   readonly #copies = new Map<object, object>();
 
@@ -41,6 +57,8 @@ class Cloner {
     const { global } = this;
     if (types.isProxy(source)) throw createCloneError("A proxy");
     if (Array.isArray(source)) return this.#copyProperties(source, new global.Array(source.length));
+    if (ArrayBuffer.isView(source)) return this.#register(source, this.#cloneView(source));
+    if (isPlainObject(source)) return this.#copyProperties(source, new global.Object());
     if (types.isMap(source)) {
       const copy = this.#register(source, new global.Map());
       for (const [key, value] of [...source])
@@ -65,8 +83,11 @@ class Cloner {
     if (types.isBoxedPrimitive(source) && !types.isSymbolObject(source)) {
       return global.Object(source.valueOf()) as object;
     }
-    if (types.isArrayBuffer(source)) return structuredClone(source);
-    if (!ArrayBuffer.isView(source)) return undefined;
+    if (types.isArrayBuffer(source)) return cloneBuffer(source);
+    return undefined;
+  }
+
+  #cloneView(source: ArrayBufferView): object {
     const View = Reflect.get(
       globalThis,
       Reflect.get(source, Symbol.toStringTag) as string,
@@ -75,7 +96,7 @@ class Cloner {
     return new View(
       buffer,
       source.byteOffset,
-      types.isTypedArray(source) ? source.length : source.byteLength,
+      "length" in source ? (source.length as number) : source.byteLength,
     );
   }
 
@@ -138,8 +159,12 @@ function clonePlatformObject(source: object): object | undefined {
 export function cloneValue<Value>(
   global: Global,
   value: Value,
-  transfer: Iterable<unknown> = [],
+  transfer?: Iterable<unknown>,
 ): Value {
+  if (transfer === undefined) {
+    const isImmutable = typeof value === "string" || typeof value === "number";
+    return isImmutable ? value : (new Cloner(global).cloneValue(value) as Value);
+  }
   const buffers = [...transfer];
   if (!buffers.every(types.isArrayBuffer) || new Set(buffers).size < buffers.length) {
     throw createCloneError("A transfer list with anything but distinct buffers and ports");

@@ -3,8 +3,18 @@
  * does not promise: its output depends on how the optimizer has represented a number or a string.
  */
 
+import { types } from "node:util";
+
 import { parse, stringify } from "devalue";
 import type { Key, StoredRecord } from "fake-indexeddb:internals";
+
+import { getActiveRuntime } from "../../runtime.js";
+import { loadSharedGlobal } from "../../web/shared.js";
+
+/** The writes of one commit, by their key on the disk. An undefined value deletes its key. */
+export type Batch = Map<string, string | undefined>;
+/** The same before the encoding of its records. */
+export type RecordBatch = Map<string, StoredRecord | string | undefined>;
 
 const ERROR_CLASSES = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 
@@ -17,7 +27,7 @@ function tagKey(key: Key): unknown {
 }
 
 export function encodeKey(key: Key): string {
-  return JSON.stringify(tagKey(key));
+  return typeof key === "number" ? `{"number":"${key}"}` : JSON.stringify(tagKey(key));
 }
 
 type BlobFields = [content: Uint8Array, type: string, name?: string, lastModified?: number];
@@ -26,7 +36,7 @@ const REVIVERS = {
   Blob: ([content, type, name, lastModified]: BlobFields) =>
     name === undefined
       ? new Blob([content], { type })
-      : new File([content], name, { type, lastModified }),
+      : new (loadSharedGlobal("File") as typeof File)([content], name, { type, lastModified }),
   Error: ([name, message]: [string, string]) =>
     new (ERROR_CLASSES.find((errorClass) => errorClass.name === name) ?? Error)(message),
 };
@@ -36,28 +46,34 @@ export function decodeRecord(text: string): StoredRecord {
   return { key, value };
 }
 
-/** Returns the text of `record`. The content of a blob can only be read asynchronously. */
-export async function encodeRecord({ key, value }: StoredRecord): Promise<string> {
-  const contents = new Map<Blob, Uint8Array | undefined>();
+/** The contents of the blobs in a batch. One that has not been read yet is undefined. */
+export type BlobContents = Map<Blob, Uint8Array | undefined>;
+
+/** Returns the texts of `records`. They are incomplete if this call adds a blob to `contents`. */
+export function encodeRecords(records: RecordBatch, contents: BlobContents): Batch {
   const reduceBlob = (blob: unknown) => {
-    if (!(blob instanceof Blob)) return false;
+    if (typeof blob !== "object" || !(blob instanceof Blob)) return false;
     const { type, name, lastModified }: Partial<File> = blob;
     contents.set(blob, contents.get(blob));
     return [contents.get(blob), type, name, lastModified];
   };
-  const reducers = {
-    Blob: reduceBlob,
-    Error: (error: unknown) => error instanceof Error && [error.name, error.message],
-  };
-  const encode = (): string => {
-    try {
-      return stringify([key, value], reducers);
-    } catch (error) {
-      const subject = `a value in IndexedDB (${(error as Error).message})`;
-      return syncsimHost.realm.runtime.rejectUnsupported(subject, "store it as bytes");
+  const reduceError = (error: unknown) =>
+    typeof error === "object" && isError(error) && [error.name, error.message];
+  const reducers = { Blob: reduceBlob, Error: reduceError };
+  const batch: Batch = new Map();
+  try {
+    for (const [diskKey, record] of records) {
+      const isRecord = typeof record === "object";
+      batch.set(diskKey, isRecord ? stringify([record.key, record.value], reducers) : record);
     }
-  };
-  const text = encode();
-  for (const blob of contents.keys()) contents.set(blob, new Uint8Array(await blob.arrayBuffer()));
-  return contents.size > 0 ? encode() : text;
+  } catch (error) {
+    const subject = `a value in IndexedDB (${(error as Error).message})`;
+    getActiveRuntime().rejectUnsupported(subject, "store it as bytes");
+  }
+  return batch;
+}
+
+function isError(value: object | null): value is Error {
+  if (value === null || Array.isArray(value) || !("message" in value)) return false;
+  return types.isNativeError(value) || value instanceof Error;
 }

@@ -32,10 +32,7 @@ function failRequest(request: IDBRequest, error: unknown): void {
 /** Returns false if a transaction of `connection` has not finished. */
 function finishClosing(connection: IDBDatabase): boolean {
   const database = connection._rawDatabase;
-  const isBusy = database.transactions.some(
-    (transaction) => transaction.db === connection && transaction._state !== "finished",
-  );
-  if (isBusy) return false;
+  if (connection._openTransactionCount) return false;
   connection._closed = true;
   database.connections = database.connections.filter((other) => other !== connection);
   return true;
@@ -94,7 +91,7 @@ export class FactoryDriver implements Peer {
   #closeForcibly(database: StoredDatabase): void {
     const connections = database.connections.filter((connection) => !connection._closePending);
     for (const connection of connections) connection._closePending = true;
-    for (const transaction of [...database.transactions]) transaction._abort("UnknownError");
+    for (const transaction of [...database.openTransactions]) transaction._abort("UnknownError");
     for (const connection of [...database.connections]) finishClosing(connection);
     this.#updateConnectionLock(database.name);
     for (const connection of connections) {
@@ -140,7 +137,19 @@ export class FactoryDriver implements Peer {
     };
     prototype._createTransaction = function (...parameters) {
       const transaction = createTransaction.apply(this, parameters);
-      new TransactionDriver(transaction, () => updateConnection(this));
+      const { openTransactions, transactions } = this._rawDatabase;
+      // Only an upgrade needs the library's list and the library's own listeners.
+      if (transaction.mode !== "versionchange") {
+        transactions.pop();
+        transaction.listeners = [];
+      }
+      openTransactions.add(transaction);
+      this._openTransactionCount = (this._openTransactionCount ?? 0) + 1;
+      new TransactionDriver(transaction, () => {
+        openTransactions.delete(transaction);
+        this._openTransactionCount = (this._openTransactionCount ?? 0) - 1;
+        if (this._closePending) queueTask(() => updateConnection(this));
+      });
       return transaction;
     };
     // The library's version polls until the transactions have finished, which takes virtual time.

@@ -1,11 +1,13 @@
 /**
- * Connects the IndexedDB of one realm to its device. The other modules of this directory are
+ * Connects the IndexedDB of one realm to its device. The modules that main.ts imports are
  * bundled with `fake-indexeddb` and evaluated in the realm, so their classes and values are its own.
  */
 
 import { readFileSync } from "node:fs";
 import { constants } from "node:os";
 import { Script } from "node:vm";
+
+import type { StoredRecord } from "fake-indexeddb:internals";
 
 import type { RealmServices } from "../../active-realm.js";
 import { encodeBase64 } from "../../bytes.js";
@@ -17,7 +19,16 @@ import {
   runInTask,
   runWithEmptyStack,
 } from "../../web/listeners.js";
+import { cloneValue } from "../../web/structured-clone.js";
 import { getLockClient, type LockClient } from "../lock-table.js";
+import {
+  type Batch,
+  type BlobContents,
+  decodeRecord,
+  encodeKey,
+  encodeRecords,
+  type RecordBatch,
+} from "./encoding.js";
 
 const BUNDLE = "indexed-db.js";
 const KEY_PREFIX = `${RESERVED_PREFIX}idb/`;
@@ -47,6 +58,7 @@ function createStorageException(errno: number | undefined): DOMException {
 }
 
 export class IndexedDbHost {
+  readonly encodeKey = encodeKey;
   readonly callListener = callListener;
   readonly getListenerCallCount = getListenerCallCount;
   readonly runWithEmptyStack = runWithEmptyStack;
@@ -81,6 +93,24 @@ export class IndexedDbHost {
   readonly queueTask = (task: () => void): void =>
     this.locks.tab.queueTask(this.realm.lifetime.guardCallback(() => runWithEmptyStack(task)));
 
+  /** Returns a record whose key consists of this realm's objects. The library copies each value that it reads. */
+  decodeRecord(text: string): StoredRecord {
+    const { key, value } = decodeRecord(text);
+    return { key: cloneValue(this.realm.global, key), value };
+  }
+
+  /** Calls `onEncoded` at once, or as a task if the contents of blobs have to be read first. */
+  encodeBatch(records: RecordBatch, onEncoded: (batch: Batch) => void): void {
+    const contents: BlobContents = new Map();
+    const batch = encodeRecords(records, contents);
+    if (contents.size === 0) return onEncoded(batch);
+    const readBlob = async (blob: Blob) =>
+      contents.set(blob, new Uint8Array(await blob.arrayBuffer()));
+    void Promise.all(Array.from(contents.keys(), readBlob)).then(() =>
+      this.queueTask(() => onEncoded(encodeRecords(records, contents))),
+    );
+  }
+
   runInTask<Value>(dispatchEvents: () => Value | Promise<Value>): Promise<Value> {
     return runInTask(this.queueTask, dispatchEvents);
   }
@@ -100,8 +130,8 @@ export class IndexedDbHost {
     ]);
   }
 
-  /** Writes `batch` atomically, without a sync. An undefined value deletes its key. */
-  writeBatch(batch: Map<string, string | undefined>): void {
+  /** Writes `batch` atomically, without a sync. */
+  writeBatch(batch: Batch): void {
     const entries = Array.from(batch, ([key, value]): [string, string | null] => [
       KEY_PREFIX + key,
       value === undefined ? null : encodeBase64(value),

@@ -15,7 +15,8 @@ declare module "fake-indexeddb:internals" {
   }
 
   export class RecordStore {
-    get(key: Key): StoredRecord | undefined;
+    /** Our addition. */
+    cache?: { recordChange(key: Key, oldRecord?: StoredRecord, record?: StoredRecord): void };
     put(record: StoredRecord, noOverwrite?: boolean): StoredRecord | undefined;
     delete(range: unknown): StoredRecord[];
     clear(): StoredRecord[];
@@ -114,10 +115,12 @@ declare module "fake-indexeddb:internals" {
     db: IDBDatabase;
     mode: "readonly" | "readwrite" | "versionchange";
     durability: "default" | "relaxed" | "strict";
+    /** Our addition. It is absent while the constructor runs. */
+    _driver?: import("./transaction.js").TransactionDriver;
     _state: TransactionState;
     _scope: Set<string>;
     _requests: { request: IDBRequest }[];
-    objectStore(name: string): object;
+    objectStore(name: unknown): object;
     _start(): void;
     _abort(errorName: string | null): void;
     _markFinished(): void;
@@ -127,6 +130,8 @@ declare module "fake-indexeddb:internals" {
     _rawDatabase: import("./stored-database.js").StoredDatabase;
     _closePending: boolean;
     _closed: boolean;
+    /** Our addition. */
+    _openTransactionCount?: number;
     _createTransaction(...parameters: unknown[]): IDBTransaction;
     close(): void;
   }

@@ -5,8 +5,12 @@ import * as library from "fake-indexeddb";
 import { patchEventTargets } from "./events.js";
 import { FactoryDriver } from "./factory.js";
 import { patchNameParameters } from "./names.js";
+import { patchRecordStores } from "./store-cache.js";
+import { patchTransactions } from "./transaction.js";
 
 patchEventTargets();
 patchNameParameters();
+patchRecordStores();
+patchTransactions();
 
 export const globals = { ...library, indexedDB: new FactoryDriver().factory };

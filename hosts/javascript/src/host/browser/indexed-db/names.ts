@@ -5,7 +5,6 @@ import {
   IDBDatabase,
   IDBFactory,
   IDBObjectStore,
-  IDBTransaction,
 } from "fake-indexeddb:internals";
 
 type Method = (this: unknown, ...parameters: unknown[]) => unknown;
@@ -35,7 +34,6 @@ const METHODS: [prototype: object, name: string, convertSecond?: Converter][] = 
   [IDBObjectStore.prototype, "createIndex", convertKeyPath],
   [IDBObjectStore.prototype, "deleteIndex"],
   [IDBObjectStore.prototype, "index"],
-  [IDBTransaction.prototype, "objectStore"],
 ];
 
 export function patchNameParameters(): void {

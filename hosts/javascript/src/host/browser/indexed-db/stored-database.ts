@@ -3,11 +3,16 @@
  * so a crash keeps a prefix of the commits of all databases, as Chromium's LevelDB does.
  */
 
-import { Database, Index, type Key, type KeyPath, ObjectStore } from "fake-indexeddb:internals";
+import {
+  Database,
+  type IDBTransaction,
+  Index,
+  type KeyPath,
+  ObjectStore,
+} from "fake-indexeddb:internals";
 
-import { decodeRecord, encodeKey, encodeRecord } from "./encoding.js";
-
-export type Batch = Map<string, string | undefined>;
+import type { Batch } from "./encoding.js";
+import { StoreCache } from "./store-cache.js";
 
 interface Schema {
   name: string;
@@ -30,82 +35,13 @@ function addDeletions(batch: Batch, prefix: string): void {
   for (const [key] of syncsimHost.scanValues(prefix)) batch.set(key, undefined);
 }
 
-/** The key of a record is `prefix` and its encoded key. The key generator is at `prefix` itself. */
-class StoreCache {
-  isLoaded: boolean;
-  /** The keys on the disk that other realms have written since this one read them. */
-  readonly staleKeys = new Set<string>();
-  /** By their key on the disk, the keys that the running transaction has changed. */
-  readonly changedKeys = new Map<string, Key>();
-  /** By their key on the disk, the keys that may have a record in memory. */
-  readonly #knownKeys = new Map<string, Key>();
-  #isTracking = true;
-
-  constructor(
-    readonly store: ObjectStore,
-    readonly id: number,
-    readonly prefix: string,
-    isNew: boolean,
-  ) {
-    this.isLoaded = isNew;
-    const { records } = store;
-    const original = Object.getPrototypeOf(records) as typeof records;
-    const trackRecords = <Records extends { key: Key }[]>(changed: Records): Records => {
-      for (const { key } of this.#isTracking ? changed : []) {
-        this.changedKeys.set(prefix + encodeKey(key), key);
-      }
-      return changed;
-    };
-    records.put = (record, noOverwrite) => {
-      trackRecords([record]);
-      return original.put.call(records, record, noOverwrite);
-    };
-    records.delete = (range) => trackRecords(original.delete.call(records, range));
-    records.clear = () => trackRecords(original.clear.call(records));
-  }
-
-  /** Makes the records equal to those on the disk. The caller has the store's lock. */
-  refreshRecords(): void {
-    const entries: [string, string | undefined][] = this.isLoaded
-      ? Array.from(this.staleKeys, (key) => [key, syncsimHost.readValue(key)])
-      : syncsimHost.scanValues(this.prefix);
-    this.#isTracking = false;
-    if (!this.isLoaded) this.store.clear();
-    // All old records go first, so that no unique index sees an old and a new one together.
-    for (const [diskKey] of this.isLoaded ? entries : []) {
-      const key = this.#knownKeys.get(diskKey);
-      if (key !== undefined) this.store.deleteRecord(key);
-      this.#knownKeys.delete(diskKey);
-    }
-    for (const [diskKey, text] of entries) if (text !== undefined) this.#loadEntry(diskKey, text);
-    this.#isTracking = this.isLoaded = true;
-    this.staleKeys.clear();
-  }
-
-  async addChanges(batch: Batch): Promise<void> {
-    const { records, keyGenerator } = this.store;
-    if (keyGenerator && this.changedKeys.size > 0) batch.set(this.prefix, `${keyGenerator.num}`);
-    for (const [diskKey, key] of this.changedKeys) {
-      const record = records.get(key);
-      if (record) this.#knownKeys.set(diskKey, key);
-      batch.set(diskKey, record && (await encodeRecord(record)));
-    }
-  }
-
-  #loadEntry(diskKey: string, text: string): void {
-    const { keyGenerator } = this.store;
-    if (diskKey !== this.prefix) {
-      this.#knownKeys.set(diskKey, this.store.storeRecord(decodeRecord(text), false));
-    } else if (keyGenerator) {
-      keyGenerator.num = Number(text);
-    }
-  }
-}
-
 export class StoredDatabase extends Database {
   /** The schema as it is on the disk. */
   schemaText: string | undefined;
+  /** The transactions that have not finished. The library's own list takes linear time for each. */
+  readonly openTransactions = new Set<IDBTransaction>();
   readonly #caches = new Map<ObjectStore, StoreCache>();
+  readonly #lockNames = new Map<string, string>();
   #lastStoreId = 0;
 
   /** Reads the schema of `name`. A database that does not exist has the version 0. */
@@ -137,17 +73,26 @@ export class StoredDatabase extends Database {
     return undefined;
   }
 
+  getLockName(storeName: string): string {
+    let name = this.#lockNames.get(storeName);
+    name ??= JSON.stringify(["IndexedDB store", this.name, storeName]);
+    this.#lockNames.set(storeName, name);
+    return name;
+  }
+
   readSchemaText(): string | undefined {
     return syncsimHost.readValue(getSchemaKey(this.name));
   }
 
   /** Returns the caches of the stores in `scope` that exist. */
   listCaches(scope: Iterable<string>): StoreCache[] {
-    return [...scope].flatMap((name) => {
+    const caches: StoreCache[] = [];
+    for (const name of scope) {
       const store = this.rawObjectStores.get(name);
-      if (!store) return [];
-      return this.#caches.get(store) ?? this.#addCache(store, ++this.#lastStoreId, true);
-    });
+      if (store)
+        caches.push(this.#caches.get(store) ?? this.#addCache(store, ++this.#lastStoreId, true));
+    }
+    return caches;
   }
 
   invalidateKey(key: string): void {

@@ -3,42 +3,51 @@
 import { IDBTransaction, type TransactionState } from "fake-indexeddb:internals";
 
 import type { LockRequest } from "../lock-table.js";
-import type { Batch, StoredDatabase } from "./stored-database.js";
+import type { Batch, RecordBatch } from "./encoding.js";
+import type { StoreCache } from "./store-cache.js";
+import type { StoredDatabase } from "./stored-database.js";
 
 const { locks, queueTask, realm } = syncsimHost;
-const original = IDBTransaction.prototype;
+const { runtime } = realm;
+const { prototype } = IDBTransaction;
+const original = {
+  abort: Reflect.get(prototype, "_abort"),
+  markFinished: Reflect.get(prototype, "_markFinished"),
+  objectStore: Reflect.get(prototype, "objectStore"),
+  start: Reflect.get(prototype, "_start"),
+};
 
-/**
- * The library leaves a transaction active until it ends, and a browser only until its task does. One
- * that a listener has created is inactive in the next listener of the same event.
- */
-function limitActivityToTask(transaction: IDBTransaction): void {
-  let state = transaction._state;
-  let activeTask = realm.runtime.totalTaskCount;
-  const creationTask = transaction.mode === "versionchange" ? undefined : activeTask;
-  const creationCallCount = syncsimHost.getListenerCallCount();
-  const hasExpired = (): boolean =>
-    activeTask !== realm.runtime.totalTaskCount ||
-    (activeTask === creationTask && creationCallCount !== syncsimHost.getListenerCallCount());
-  let isLookup = false;
-  Object.defineProperty(transaction, "_state", {
-    get(): TransactionState {
-      if (isLookup && state !== "finished") return "active";
-      return state === "active" && hasExpired() ? "inactive" : state;
+/** It is true while `objectStore` runs, which needs no active transaction. */
+let isLookup = false;
+
+export function patchTransactions(): void {
+  Object.defineProperty(prototype, "_state", {
+    get(this: IDBTransaction): TransactionState {
+      return this._driver?.getState() ?? "active";
     },
-    set(value: TransactionState) {
-      state = value;
-      activeTask = realm.runtime.totalTaskCount;
+    set(this: IDBTransaction, state: TransactionState) {
+      this._driver?.setState(state);
     },
   });
-  // A store can be looked up until the transaction has finished.
-  transaction.objectStore = (name) => {
+  prototype.objectStore = function (name) {
+    if (arguments.length === 0) throw new TypeError("objectStore needs the name of a store");
+    const text = String(name);
     isLookup = true;
     try {
-      return original.objectStore.call(transaction, name);
+      return original.objectStore.call(this, text);
     } finally {
       isLookup = false;
     }
+  };
+  prototype._start = function () {
+    this._driver?.runNextRequest();
+  };
+  // The library aborts again if a listener of a request's error has aborted.
+  prototype._abort = function (errorName) {
+    if (this._state !== "finished") original.abort.call(this, errorName);
+  };
+  prototype._markFinished = function () {
+    this._driver?.finish();
   };
 }
 
@@ -46,41 +55,79 @@ export class TransactionDriver {
   readonly #transaction: IDBTransaction;
   readonly #database: StoredDatabase;
   readonly #lock: LockRequest;
-  #hasBegun = false;
+  readonly #onFinish: () => void;
+  #state: TransactionState = "active";
+  /** The task in which `#state` was last set. */
+  #activeTask = runtime.totalTaskCount;
+  readonly #creationTask = runtime.totalTaskCount;
+  readonly #creationCallCount = syncsimHost.getListenerCallCount();
+  /** Those of its stores, from the grant of their locks. */
+  #caches: StoreCache[] = [];
 
   /** `onFinish` runs when the transaction has released its locks. */
   constructor(transaction: IDBTransaction, onFinish: () => void) {
     this.#transaction = transaction;
     this.#database = transaction.db._rawDatabase;
-    limitActivityToTask(transaction);
-    const names = Array.from(transaction._scope, (store) =>
-      JSON.stringify(["IndexedDB store", this.#database.name, store]),
-    );
+    this.#onFinish = onFinish;
+    transaction._driver = this;
+    const names: string[] = [];
+    for (const store of transaction._scope) names.push(this.#database.getLockName(store));
     const mode = transaction.mode === "readonly" ? "shared" : "exclusive";
     this.#lock = locks.requestLock(names, mode, () =>
       syncsimHost.runWithEmptyStack(() => this.#begin()),
     );
-    transaction._start = () => this.#runNextRequest();
-    // The library aborts again if a listener of a request's error has aborted.
-    transaction._abort = (errorName) => {
-      if (!this.#isFinished()) original._abort.call(transaction, errorName);
-    };
-    transaction._markFinished = () => {
-      original._markFinished.call(transaction);
-      if (mode === "exclusive" && this.#hasBegun) {
-        for (const cache of this.#listCaches()) cache.changedKeys.clear();
-      }
-      locks.releaseLock(this.#lock);
-      queueTask(onFinish);
-    };
+  }
+
+  /**
+   * The library leaves a transaction active until it ends, and a browser only until its task does. One
+   * that a listener has created is inactive in the next listener of the same event.
+   */
+  getState(): TransactionState {
+    const state = this.#state;
+    if (isLookup && state !== "finished") return "active";
+    if (state !== "active") return state;
+    if (this.#activeTask !== runtime.totalTaskCount) return "inactive";
+    const isNew = this.#activeTask === this.#creationTask && !this.#isUpgrade();
+    return isNew && this.#creationCallCount !== syncsimHost.getListenerCallCount()
+      ? "inactive"
+      : state;
+  }
+
+  setState(state: TransactionState): void {
+    this.#state = state;
+    this.#activeTask = runtime.totalTaskCount;
+  }
+
+  runNextRequest(): void {
+    const transaction = this.#transaction;
+    if (this.#isFinished()) return;
+    // A store that an upgrade has just created gets its cache before its first record.
+    if (this.#isUpgrade()) this.#caches = this.#database.listCaches(transaction._scope);
+    const hasRequest = transaction._requests.some(({ request }) => request.readyState !== "done");
+    if (hasRequest || transaction.mode === "readonly") return original.start.call(transaction);
+    this.setState("committing");
+    const records: RecordBatch = new Map();
+    for (const cache of this.#caches) cache.addChanges(records);
+    syncsimHost.encodeBatch(records, (batch) => this.#commit(batch));
+  }
+
+  finish(): void {
+    // The library lists only upgrades in its database, and removes them here.
+    if (this.#isUpgrade()) original.markFinished.call(this.#transaction);
+    else this.setState("finished");
+    if (this.#transaction.mode !== "readonly") {
+      for (const cache of this.#caches) cache.discardChanges();
+    }
+    locks.releaseLock(this.#lock);
+    this.#onFinish();
   }
 
   #isFinished(): boolean {
-    return this.#transaction._state === "finished";
+    return this.#state === "finished";
   }
 
-  #listCaches() {
-    return this.#database.listCaches(this.#transaction._scope);
+  #isUpgrade(): boolean {
+    return this.#transaction.mode === "versionchange";
   }
 
   #abort(error: unknown): void {
@@ -90,65 +137,53 @@ export class TransactionDriver {
 
   #begin(): void {
     if (this.#isFinished()) return;
+    const caches = this.#database.listCaches(this.#transaction._scope);
     try {
-      for (const cache of this.#listCaches()) cache.refreshRecords();
+      for (const cache of caches) cache.refreshRecords();
     } catch (error) {
       return this.#abort(error);
     }
-    this.#hasBegun = true;
-    this.#runNextRequest();
-  }
-
-  #runNextRequest(): void {
-    const transaction = this.#transaction;
-    if (this.#isFinished()) return;
-    // A store that an upgrade has just created gets its cache before its first record.
-    if (transaction.mode === "versionchange") this.#listCaches();
-    const hasRequest = transaction._requests.some(({ request }) => request.readyState !== "done");
-    if (hasRequest || transaction.mode === "readonly") return original._start.call(transaction);
-    transaction._state = "committing";
-    void this.#collectChanges().then((batch) => queueTask(() => this.#commit(batch)));
-  }
-
-  async #collectChanges(): Promise<Batch> {
-    const batch: Batch = new Map();
-    for (const cache of this.#listCaches()) await cache.addChanges(batch);
-    return batch;
+    this.#caches = caches;
+    this.runNextRequest();
   }
 
   #commit(batch: Batch): void {
     const transaction = this.#transaction;
     if (this.#isFinished()) return;
-    const isStrict = transaction.durability === "strict" && batch.size > 0;
-    const oldValues: Batch = new Map();
     try {
-      const isUpgrade = transaction.mode === "versionchange";
-      const schemaText = isUpgrade ? this.#database.addSchemaChange(batch) : undefined;
-      for (const key of isStrict ? batch.keys() : []) {
-        oldValues.set(key, syncsimHost.readValue(key));
-      }
+      const schemaText = this.#isUpgrade() ? this.#database.addSchemaChange(batch) : undefined;
       if (batch.size > 0) syncsimHost.writeBatch(batch);
-      if (isUpgrade) this.#database.schemaText = schemaText;
+      if (this.#isUpgrade()) this.#database.schemaText = schemaText;
     } catch (error) {
       return this.#abort(error);
     }
-    if (!isStrict) return original._start.call(transaction);
+    if (transaction.durability !== "strict" || batch.size === 0) {
+      return queueTask(() => this.#complete());
+    }
     syncsimHost.syncWrites((error) => {
-      if (this.#isFinished()) return;
-      if (!error) return original._start.call(transaction);
-      this.#undoBatch(batch, oldValues);
-      this.#abort(error);
+      if (!error) this.#complete();
+      else if (!this.#isFinished()) this.#undoBatch(batch, error);
     });
   }
 
+  #complete(): void {
+    if (!this.#isFinished()) original.start.call(this.#transaction);
+  }
+
   /** An aborted transaction has no effect, also if the failed sync has left its writes readable. */
-  #undoBatch(batch: Batch, oldValues: Batch): void {
-    try {
-      const isPresent = [...batch].every(([key, value]) => syncsimHost.readValue(key) === value);
-      if (isPresent) syncsimHost.writeBatch(oldValues);
-    } catch (error) {
-      // As with LevelDB after two errors, the commit is then visible although it was aborted.
-      if (!(error instanceof DOMException)) throw error;
-    }
+  #undoBatch(batch: Batch, syncError: DOMException): void {
+    const records: RecordBatch = new Map();
+    for (const cache of this.#caches) cache.addOldRecords(records);
+    syncsimHost.encodeBatch(records, (oldValues) => {
+      if (this.#isFinished()) return;
+      try {
+        const isPresent = [...batch].every(([key, value]) => syncsimHost.readValue(key) === value);
+        if (isPresent) syncsimHost.writeBatch(oldValues);
+      } catch (error) {
+        // As with LevelDB after two errors, the commit is then visible although it was aborted.
+        if (!(error instanceof DOMException)) throw error;
+      }
+      this.#abort(syncError);
+    });
   }
 }
