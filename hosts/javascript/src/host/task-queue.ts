@@ -43,6 +43,16 @@ export class TaskQueue {
     });
   }
 
+  /** Returns `value` at the point at which `sequenceOperation` would, without a turn of Node's event loop. */
+  sequenceResult<Value>(value: Value, isContinuation: boolean): Promise<Value> {
+    return new Promise((resolve) => {
+      (isContinuation ? this.#continuations : this.#tasks).push({
+        isContinuation,
+        run: () => resolve(Promise.resolve(value)),
+      });
+    });
+  }
+
   /**
    * Returns the outcome of an operation whose number of microtasks depends on the version of Node.
    * The operations that settled in one task are delivered after it, in the order of their calls.

@@ -96,6 +96,7 @@ export class Network {
   /** `host` selects a service by its name, first label or address. Any other is the main process. */
   #findServiceIndex(host: string): number {
     const { services } = this.#identity;
+    if (services.length <= 1) return 0;
     const name = host.toLowerCase();
     const indexes = [
       services.indexOf(name),

@@ -8,13 +8,34 @@ import type { ByteStream, Endpoint, StreamListener } from "./byte-stream.js";
 /** The runner is asked for backpressure only after this many bytes, because that costs a call. */
 const UNCHECKED_WRITE_BYTES = 64 << 10;
 
+/** A `write_stream` effect that can grow. It encodes each chunk at once, so it needs no copy of it. */
+class StreamWrite {
+  readonly effect: Extract<Effect, { type: "write_stream" }>;
+  /** The text before `#lastText`, which has no padding. */
+  #earlierText = "";
+  #lastText: string;
+
+  constructor(stream: number, chunk: Buffer) {
+    this.#lastText = chunk.toString("base64");
+    this.effect = { type: "write_stream", stream, data: this.#lastText };
+  }
+
+  appendBytes(chunk: Buffer): void {
+    // The last group of four characters may have padding, so it is encoded again.
+    const lastGroup = Buffer.from(this.#lastText.slice(-4), "base64");
+    this.#earlierText += this.#lastText.slice(0, -4);
+    this.#lastText = Buffer.concat([lastGroup, chunk]).toString("base64");
+    this.effect.data = this.#earlierText + this.#lastText;
+  }
+}
+
 export class RemoteStream implements ByteStream {
   listener: StreamListener | undefined;
   readonly #runtime: Runtime;
   readonly #table: Map<number, RemoteStream>;
   readonly #id: number;
   readonly #runInContext = captureAsyncContext();
-  #lastWrite: { effect: Effect; chunks: Buffer[] } | undefined;
+  #lastWrite: StreamWrite | undefined;
   #shutdown: Effect | undefined;
   #uncheckedByteCount = 0;
   #isPaused = false;
@@ -38,21 +59,11 @@ export class RemoteStream implements ByteStream {
    */
   write(chunk: Buffer): boolean {
     if (chunk.length === 0 || !this.#table.has(this.#id)) return true;
-    // The engine may reuse its buffer once the write has completed.
-    const copy = Buffer.from(chunk);
     if (this.#lastWrite && this.#runtime.isLastEffect(this.#lastWrite.effect)) {
-      this.#lastWrite.chunks.push(copy);
+      this.#lastWrite.appendBytes(chunk);
     } else {
-      const chunks = [copy];
-      const effect: Effect = {
-        type: "write_stream",
-        stream: this.#id,
-        get data() {
-          return Buffer.concat(chunks).toString("base64");
-        },
-      };
-      this.#lastWrite = { effect, chunks };
-      this.#runtime.emitEffect(effect);
+      this.#lastWrite = new StreamWrite(this.#id, chunk);
+      this.#runtime.emitEffect(this.#lastWrite.effect);
     }
     this.#uncheckedByteCount += chunk.length;
     if (this.#uncheckedByteCount < UNCHECKED_WRITE_BYTES) return true;

@@ -5,7 +5,7 @@ import { hash } from "node:crypto";
 import Receiver from "../../../node_modules/ws/lib/receiver.js";
 import type { RealmServices } from "../active-realm.js";
 import type { Timeout } from "../timers.js";
-import { HeaderTable } from "../web/fetch/headers.js";
+import type { HeaderTable } from "../web/fetch/headers.js";
 import { hasBlockedPort } from "./blocked-ports.js";
 import type { ByteStream } from "./byte-stream.js";
 import { MAX_HEADER_BYTES } from "./http-connection.js";
@@ -45,7 +45,7 @@ function formatHandshake(
   url: URL,
   key: string,
   protocols: string[],
-  extraHeaders: object | undefined,
+  extraHeaders: HeaderTable | undefined,
 ) {
   const cookie = realm.getCookieJar()?.formatHeader(url);
   const headers = new Map([["host", url.host]]);
@@ -54,11 +54,7 @@ function formatHandshake(
   headers.set("sec-websocket-version", "13").set("sec-websocket-key", key);
   if (protocols.length > 0) headers.set("sec-websocket-protocol", protocols.join(", "));
   if (realm.isBrowser) headers.set("origin", url.origin.replace(/^ws/, "http"));
-  if (extraHeaders) {
-    const table = new HeaderTable("none");
-    table.appendInit(extraHeaders);
-    for (const [name, value] of table.values) headers.set(name, value);
-  }
+  for (const [name, value] of extraHeaders?.values ?? []) headers.set(name, value);
   let text = `GET ${url.pathname}${url.search} HTTP/1.1\r\n`;
   for (const [name, value] of headers) text += `${name}: ${value}\r\n`;
   return `${text}\r\n`;
@@ -93,13 +89,12 @@ export class WebSocketTransport {
     realm: RealmServices,
     url: URL,
     protocols: string[],
-    extraHeaders: object | undefined,
+    extraHeaders: HeaderTable | undefined,
     listener: TransportListener,
   ) {
     this.#realm = realm;
     this.#listener = listener;
     const key = realm.runtime.random.fillBytes(Buffer.alloc(16)).toString("base64");
-    const handshake = formatHandshake(realm, url, key, protocols, extraHeaders);
     this.#timer = this.#startTimer("WebSocket handshake timeout", HANDSHAKE_TIMEOUT_MILLIS);
     const stream = (this.#stream = realm.network.connect(url.hostname, getPort(url)));
     this.writer = new FrameWriter(stream, (byteCount) => listener.onWritten(byteCount));
@@ -114,7 +109,9 @@ export class WebSocketTransport {
       MAX_HEADER_BYTES,
     );
     stream.listener = {
-      onConnect: () => void stream.write(encodeMessage(handshake, "")),
+      onConnect: () => {
+        stream.write(encodeMessage(formatHandshake(realm, url, key, protocols, extraHeaders), ""));
+      },
       onData: (chunk) => {
         try {
           parser.parseChunk(chunk);

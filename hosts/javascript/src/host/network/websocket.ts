@@ -4,7 +4,7 @@ import { inspect, types } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { copyBytes, toBuffer } from "../bytes.js";
-import { parseUrl } from "../web/fetch/urls.js";
+import { HeaderTable } from "../web/fetch/headers.js";
 import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { CloseEvent, defineEventHandlers, MessageEvent } from "./events.js";
 import { BACKEND_ORIGIN } from "./network.js";
@@ -23,13 +23,25 @@ interface Options {
   dispatcher?: unknown;
 }
 
-function parseSocketUrl(address: unknown): URL {
+/** A client that is offline connects to one address again and again. */
+let lastAddress: { text: string; url: URL; origin: string } | undefined;
+
+function parseAddress(address: unknown): { url: URL; origin: string } {
   const text = String(address);
-  const url = URL.canParse(text, BACKEND_ORIGIN) ? parseUrl(text, "browser") : undefined;
+  if (lastAddress?.text === text) return lastAddress;
+  const url = URL.canParse(text, BACKEND_ORIGIN) ? new URL(text, BACKEND_ORIGIN) : undefined;
   if (!url || !/^(http|ws)s?:$/.test(url.protocol) || text.includes("#")) {
     throw new DOMException(`invalid WebSocket URL ${text}`, "SyntaxError");
   }
-  return parseUrl(url.href.replace(/^http/, "ws"), "browser");
+  url.protocol = url.protocol.replace("http", "ws");
+  lastAddress = { text, url, origin: url.origin };
+  return lastAddress;
+}
+
+function parseHeaders(init: unknown): HeaderTable {
+  const table = new HeaderTable("none");
+  table.appendInit(init);
+  return table;
 }
 
 function convertPayload(data: unknown): Blob | Uint8Array | string {
@@ -55,28 +67,36 @@ export function createWebSocketClass(realm: RealmServices): object {
 
     constructor(address: unknown, protocols?: string | string[] | Options, options?: Options) {
       super();
-      this.#url = parseSocketUrl(address);
-      this.#origin = this.#url.origin;
+      ({ url: this.#url, origin: this.#origin } = parseAddress(address));
       const isList = typeof protocols === "string" || Array.isArray(protocols);
       const settings: Options = { ...(isList ? { protocols } : protocols), ...options };
       if (settings.dispatcher) {
         runtime.rejectUnsupported("the option `dispatcher` of `WebSocket`", "omit it");
       }
-      const protocolList = [settings.protocols ?? []].flat();
-      this.#transport = new WebSocketTransport(realm, this.#url, protocolList, settings.headers, {
-        onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
-        onMessage: (data, isBinary) =>
-          runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
-        onWritten: (byteCount) => this.#recordWrite(byteCount),
-        onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
-        onClose: (status, hasFailed) =>
-          runtime.tasks.queueTask(() => {
-            this.#readyState = CLOSED;
-            if (hasFailed) fireEvent(this, new Event("error"));
-            const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
-            fireEvent(this, new CloseEvent("close", fields));
-          }),
-      });
+      const protocolList =
+        typeof settings.protocols === "string"
+          ? [settings.protocols]
+          : [...(settings.protocols ?? [])];
+      this.#transport = new WebSocketTransport(
+        realm,
+        this.#url,
+        protocolList,
+        settings.headers && parseHeaders(settings.headers),
+        {
+          onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
+          onMessage: (data, isBinary) =>
+            runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
+          onWritten: (byteCount) => this.#recordWrite(byteCount),
+          onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
+          onClose: (status, hasFailed) =>
+            runtime.tasks.queueTask(() => {
+              this.#readyState = CLOSED;
+              if (hasFailed) fireEvent(this, new Event("error"));
+              const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
+              fireEvent(this, new CloseEvent("close", fields));
+            }),
+        },
+      );
     }
 
     get url(): string {

@@ -3,7 +3,7 @@
 import type * as NodeCrypto from "node:crypto";
 import { types } from "node:util";
 
-import { toBuffer } from "../bytes.js";
+import { copyBytes, toBuffer } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
 
 type Method = (typeof METHODS)[number];
@@ -87,6 +87,14 @@ function generateKey(
   return importKeyPair(der, algorithm, isExtractable, usages);
 }
 
+/** A switch to Node's thread pool costs more than most digests. Returns nothing for unusual arguments. */
+function computeUsualDigest(algorithm: unknown, data: unknown): ArrayBuffer | undefined {
+  const name = typeof algorithm === "string" ? algorithm : (Object(algorithm) as Algorithm).name;
+  const isUnshared = types.isArrayBuffer(ArrayBuffer.isView(data) ? data.buffer : data);
+  if (!isUnshared || !/^SHA-(1|256|384|512)$/.test(name)) return undefined;
+  return copyBytes(loadNodeCrypto().hash(name.replace("-", ""), toBuffer(data), "buffer")).buffer;
+}
+
 function createSubtle(runtime: Runtime): object {
   const isBrowser = runtime.platform === "browser";
   const wrapMethod =
@@ -110,8 +118,15 @@ function createSubtle(runtime: Runtime): object {
         isBrowser && !usesThread,
       );
     };
+  const digestOnThread = wrapMethod("digest");
   return {
     ...Object.fromEntries(METHODS.map((method) => [method, wrapMethod(method)])),
+    digest(algorithm: unknown, data: unknown): Promise<unknown> {
+      const digest = computeUsualDigest(algorithm, data);
+      return digest
+        ? runtime.tasks.sequenceResult(digest, isBrowser)
+        : digestOnThread(algorithm, data);
+    },
     generateKey: (algorithm: unknown, isExtractable: boolean, usages: KeyUsage[]) =>
       runtime.tasks.sequenceOperation(
         generateKey(runtime, normalizeAlgorithm(algorithm), isExtractable, usages),
