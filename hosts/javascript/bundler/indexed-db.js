@@ -30,6 +30,9 @@ const INTERNALS_PLUGIN = {
       contents: INTERNALS_MODULE,
       resolveDir: path.join(SDK_DIRECTORY, "node_modules/fake-indexeddb/build/esm"),
     }));
+    build.onLoad({ filter: /[/\\]binarySearchTree\.js$/ }, () => ({
+      contents: "export default syncsimHost.SortedRecords;",
+    }));
   },
 };
 

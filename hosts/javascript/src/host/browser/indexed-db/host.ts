@@ -29,6 +29,7 @@ import {
   encodeRecords,
   type RecordBatch,
 } from "./encoding.js";
+import { SortedRecords } from "./sorted-records.js";
 
 const BUNDLE = "indexed-db.js";
 const KEY_PREFIX = `${RESERVED_PREFIX}idb/`;
@@ -58,6 +59,7 @@ function createStorageException(errno: number | undefined): DOMException {
 }
 
 export class IndexedDbHost {
+  readonly SortedRecords = SortedRecords;
   readonly encodeKey = encodeKey;
   readonly callListener = callListener;
   readonly getListenerCallCount = getListenerCallCount;
