@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use syncsim_core::id::Seed;
-use syncsim_executor::{BuildTarget, ExecutorPool, PlanSource};
+use syncsim_executor::{BuildTarget, CoverageMap, PlanSource};
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{Project, execute_seed, read_scenario};
@@ -61,9 +61,8 @@ fn defective_function_is_a_suspect_and_unreached_code_is_listed() {
 fn measurement_covers_tabs_and_workers_and_changes_no_result() {
     let project = Project::new("hosts/javascript/test/tabs", BuildTarget::Native);
     let scenario = read_scenario("hosts/javascript/test/tabs/scenario.toml");
-    let pool = ExecutorPool::start(project.get_build().clone(), None).unwrap();
-    let map = pool.get_coverage_map();
     let mut executor = project.start_executor(&[("store", "opfs")]).unwrap();
+    let map = &CoverageMap::load(executor.get_build(), executor.get_description());
     let mut files = BTreeSet::new();
     for seed in 0..3 {
         let source = PlanSource::Seed(&scenario, Seed(seed));
