@@ -58,6 +58,16 @@ A worker is a second realm in its tab's process. As a process of its own it coul
 advance, and the oracles would take it for a replica. The price is the shared worker, which cannot outlive its first tab. Starting it
 again in another tab would silently drop its memory, so that case is `unsupported`.
 
+## Loops of tasks
+
+Tasks take no virtual time, and only the 50,001st of a handler waited a millisecond. A loop that posts messages until a timer of 20 ms fires
+needed a million tasks, and one that gives up after 40,000 never saw the timer, although it does in Chromium. A loop of IndexedDB requests did the same.
+
+Charging every task some microseconds was rejected: an edit that the adapter declares to be immediate would no longer be, and each
+transaction would cost several events. A lower limit for all tasks would split large transactions for no reason. So messages have a limit of
+1,000 and other tasks keep 50,000, and after either the tab runs 100 tasks a millisecond. Delayed tasks now wait in one queue; with a timer
+for each, a later task of another handler could overtake them. Both loops are probes, which print `false` on 823fabe and `true` in Chromium and now.
+
 ## What the adapters showed
 
 The 32 new probes agreed with Chromium at first, except two: an exception went to the wrong one of two workers with the same script,

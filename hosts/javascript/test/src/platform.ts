@@ -7,6 +7,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type ClientNode, resolveParent } from "syncsim";
 
+import { copyAsJson } from "../../src/host/json-copy.js";
+
 export type Test = (node: ClientNode) => void | Promise<void>;
 
 const encodeText = (text: string) => new TextEncoder().encode(text);
@@ -163,6 +165,54 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     const start = performance.now();
     await storage.sync();
     assert.ok(performance.now() > start);
+  },
+
+  "scanPrefix is complete after any number of writes"({ storage }) {
+    const expected = new Set<string>();
+    for (const writeCount of [3, 50, 12_000, 3]) {
+      const batch = Array.from({ length: writeCount }, (): [string, string | null] => [
+        `many/${Math.floor(Math.random() * Math.min(writeCount, 2000))}`,
+        Math.random() < 0.5 ? null : "",
+      ]);
+      storage.writeBatch(batch);
+      for (const [key, value] of batch) expected[value === null ? "delete" : "add"](key);
+      const keys = Array.from(storage.scanPrefix("many/"), ([key]) => key);
+      assert.deepEqual(keys, [...expected].sort());
+    }
+  },
+
+  "the copy of a read has the JSON text of the original"() {
+    const leaves = [
+      null,
+      undefined,
+      -0,
+      1.5,
+      true,
+      "ä",
+      new Date(0),
+      new Uint8Array(2),
+      { toJSON: () => 7 },
+    ];
+    const keys = ["b", "a", "2", "1", "__proto__"];
+    const drawIndex = (count: number) => Math.floor(Math.random() * count);
+    function generateValue(depth: number): unknown {
+      if (depth === 0) return leaves[drawIndex(leaves.length)];
+      const children = Array.from({ length: drawIndex(4) }, () => generateValue(drawIndex(depth)));
+      if (drawIndex(2) === 0) return children;
+      return Object.fromEntries(children.map((child) => [keys[drawIndex(keys.length)], child]));
+    }
+    for (let step = 0; step < 300; step++) {
+      const value = [generateValue(4)];
+      const expected = JSON.stringify(value);
+      const copy = copyAsJson("the value", value);
+      value.push(step);
+      assert.equal(JSON.stringify(copy), expected);
+    }
+    const cycle: unknown[] = [];
+    cycle.push(cycle);
+    for (const value of [cycle, { a: [NaN] }, [() => 1], { a: { b: new Set() } }, [1n]]) {
+      assert.throws(() => copyAsJson("the value", value), TypeError);
+    }
   },
 
   "scanPrefix agrees with a sorted map under random writes"({ storage }) {
