@@ -1,12 +1,11 @@
 //! Reads scenario files and failure files.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
-use syncsim_runner::failure::{Failure, FailureDirectory};
+use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
+use syncsim_runner::text_file::read_text_file;
 
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;
@@ -17,7 +16,6 @@ pub const FAILURES_DIRECTORY_NAME: &str = "failures";
 const CAMPAIGN_FILE_NAMES: [&str; 2] = ["campaign.json", "summary.json"];
 /// How many failure files are in memory at once.
 const BATCH_FILE_COUNT: usize = 1_024;
-const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
 
 /// Returns the preset `name`, or else parses the file `name`.
 pub fn load_scenario(name: &Path) -> CliResult<Scenario> {
@@ -57,23 +55,12 @@ pub fn visit_failure_files(paths: &[PathBuf], mut visit: impl FnMut(Failure)) ->
     Ok(())
 }
 
-fn read_text(path: &Path, max_size_bytes: usize) -> CliResult<String> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(max_size_bytes as u64 + 1).read_to_end(&mut bytes))
-        .map_err(CliError::from_io("read", path))?;
-    if bytes.len() > max_size_bytes {
-        let message = format!(
-            "{} is larger than the limit of {max_size_bytes} bytes",
-            path.display()
-        );
-        return Err(CliError::InvalidInput(message));
-    }
-    String::from_utf8(bytes).map_err(|error| {
-        CliError::InvalidInput(format!(
-            "{} is not UTF-8 text ({error}); save it as UTF-8",
-            path.display()
-        ))
+pub fn read_text(path: &Path, max_size_bytes: usize) -> CliResult<String> {
+    read_text_file(path, max_size_bytes).map_err(|error| {
+        match error.to_string().strip_prefix("it ") {
+            Some(cause) => CliError::InvalidInput(format!("{} {cause}", path.display())),
+            None => CliError::from_io("read", path)(error),
+        }
     })
 }
 

@@ -2,8 +2,16 @@
 
 use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_DOCUMENT_BYTES;
+
+/// A compressed document is a JSON object with only this key.
+const COMPRESSED_PREFIX: &str = r#"{"zstd_base64":""#;
+const COMPRESSED_SUFFIX: &str = r#""}"#;
+const MAX_UNCOMPRESSED_BYTES: usize = 64 << 20;
 
 /// The JSON text of a value that has its own versioned format, such as a scenario or shrunk failure.
 ///
@@ -19,11 +27,50 @@ impl Document {
         Self(text.into())
     }
 
+    /// Like [`Self::from_value`], but compresses a value that would exceed the limit, as the
+    /// description of an engine with a very large schema does.
+    pub fn from_large_value(value: &impl Serialize) -> Self {
+        let document = Self::from_value(value);
+        if !(MAX_DOCUMENT_BYTES + 1..=MAX_UNCOMPRESSED_BYTES).contains(&document.0.len()) {
+            return document;
+        }
+        let frame =
+            zstd::bulk::compress(document.0.as_bytes(), 0).expect("zstd compresses any input");
+        Self(
+            format!(
+                "{COMPRESSED_PREFIX}{}{COMPRESSED_SUFFIX}",
+                BASE64_STANDARD.encode(frame)
+            )
+            .into(),
+        )
+    }
+
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, serde_json::Error> {
-        serde_json::from_str(&self.0)
+        let Some(text) = self.0.strip_prefix(COMPRESSED_PREFIX) else {
+            return serde_json::from_str(&self.0);
+        };
+        let frame = BASE64_STANDARD.decode(text.trim_end_matches(COMPRESSED_SUFFIX));
+        let bytes = zstd::bulk::decompress(&frame.map_err(Error::custom)?, MAX_UNCOMPRESSED_BYTES);
+        serde_json::from_slice(&bytes.map_err(Error::custom)?)
     }
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_value_above_the_limit_is_compressed() {
+        let largest_text = "a".repeat(MAX_DOCUMENT_BYTES - 2);
+        let document = Document::from_large_value(&largest_text);
+        assert!(document == Document::from_value(&largest_text));
+        let text = largest_text + "a";
+        let document = Document::from_large_value(&text);
+        assert!(document.as_str().len() < 1000);
+        assert!(document.parse::<String>().unwrap() == text);
     }
 }

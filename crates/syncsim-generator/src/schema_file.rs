@@ -61,17 +61,25 @@ enum TypeName {
     Reference,
 }
 
+/// The limit of a schema file. Parsing takes about 20 times its size in memory.
+pub const MAX_SCHEMA_BYTES: usize = 8 << 20;
+
 /// Parses the TOML `text` of the schema file `file_name`.
 ///
 /// # Errors
 /// For any mistake, with its line.
 pub fn parse_schema(file_name: &str, text: &str) -> Result<Schema, SchemaError> {
+    if text.len() > MAX_SCHEMA_BYTES {
+        return Err(SchemaError {
+            location: file_name.into(),
+            problem: SchemaProblem::Syntax(format!(
+                "it is larger than the limit of {MAX_SCHEMA_BYTES} bytes"
+            )),
+        });
+    }
+    let line_ends = Vec::from_iter(text.match_indices('\n').map(|(offset, _)| offset));
     let format_location = |offset: usize| {
-        let line = 1 + text
-            .bytes()
-            .take(offset)
-            .filter(|&byte| byte == b'\n')
-            .count();
+        let line = 1 + line_ends.partition_point(|&end| end < offset);
         format!("{file_name}:{line}")
     };
     let convert_error = |error: toml::de::Error| SchemaError {

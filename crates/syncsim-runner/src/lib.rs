@@ -19,6 +19,7 @@ pub mod session;
 pub mod source_path;
 pub mod stack;
 pub mod termination;
+pub mod text_file;
 pub mod warm_up;
 pub mod watchdog;
 

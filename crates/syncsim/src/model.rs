@@ -29,4 +29,4 @@ pub use syncsim_core::ledger::{EditRecord, Ledger, Requirement};
 pub use syncsim_core::model::*;
 pub use syncsim_core::plan::{EditIntent, Plan};
 pub use syncsim_core::result::{Coverage, Oracle, Violation, Witness};
-pub use syncsim_generator::schema_file::{SchemaDeclaration, parse_schema};
+pub use syncsim_generator::schema_file::{MAX_SCHEMA_BYTES, SchemaDeclaration, parse_schema};

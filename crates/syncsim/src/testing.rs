@@ -20,11 +20,12 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessError, Outcome};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::Attempt;
-use syncsim_runner::failure::{Failure, FailureDirectory};
+use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
 use syncsim_runner::hang::retry_after_hang;
 use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
 use syncsim_runner::server_pair::ServerPair;
 use syncsim_runner::session::{PlanSource, Session};
+use syncsim_runner::text_file::read_text_file;
 use syncsim_sandbox::RunnerProcess;
 
 /// A started runner. Its methods panic when their assertion does not hold or an input is invalid.
@@ -216,7 +217,7 @@ fn require_value<T>(result: Result<T, impl Display>, path: &Path) -> T {
 
 #[track_caller]
 fn read_file(path: &Path) -> String {
-    require_value(std::fs::read_to_string(path), path)
+    require_value(read_text_file(path, MAX_FAILURE_FILE_BYTES), path)
 }
 
 #[track_caller]

@@ -8,6 +8,7 @@ use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::SeedRange;
+use syncsim_farm::limits::MAX_DOCUMENT_BYTES;
 use syncsim_farm::message::{CampaignSpec, CampaignStatus};
 use syncsim_generator::scenario::Scenario;
 use syncsim_problems::CoverageSampler;
@@ -63,7 +64,7 @@ impl CampaignInput {
                 .clone()
                 .unwrap_or_else(|| truncate_text(&default_name, 60).into_owned()),
             build: build.get_digest(),
-            engine: Document::from_value(&description),
+            engine: encode_description(&description)?,
             scenario: Document::from_value(&scenario),
             seeds,
             execution_count: arguments.execution_count,
@@ -118,6 +119,18 @@ impl CampaignInput {
     ) -> CliResult<CampaignStatus> {
         client.upload_blobs(self.build.list_blobs()).await?;
         Ok(client.submit_campaign(idempotency_key, &self.spec).await?)
+    }
+}
+
+/// Fails for an engine that no campaign could run.
+pub fn encode_description(description: &EngineDescription) -> CliResult<Document> {
+    let document = Document::from_large_value(description);
+    match document.as_str().len() {
+        ..=MAX_DOCUMENT_BYTES => Ok(document),
+        size_bytes => Err(CliError::InvalidInput(format!(
+            "the engine's contract has {size_bytes} bytes; the limit is {MAX_DOCUMENT_BYTES}. Shorten \
+             the names in its schema"
+        ))),
     }
 }
 

@@ -11,7 +11,7 @@ mod status;
 
 pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_farm};
 pub use self::identity::{check_identity, find_campaign};
-pub use self::input::{CampaignInput, parse_document};
+pub use self::input::{CampaignInput, encode_description, parse_document};
 pub use self::problems::{EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_failure};
 pub use self::progress::{CampaignWatcher, describe_group};
 pub use self::progress_line::ProgressLine;

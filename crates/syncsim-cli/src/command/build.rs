@@ -4,6 +4,7 @@ use syncsim_executor::{BuildTarget, build_project};
 use syncsim_report::text::escape_control_characters;
 
 use crate::arguments::{BuildArguments, Target};
+use crate::campaign::encode_description;
 use crate::engine::{Engine, add_engine_options, add_previous_engines};
 use crate::error::{CliResult, ExitStatus};
 use crate::output::{AtomicFile, check_output_path};
@@ -23,6 +24,7 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     let engine = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
     let build = &engine.build;
     let description = &engine.description;
+    encode_description(description)?;
     file.write_with(|writer| build.write_to(writer))?;
     file.commit()?;
     print_line(format_args!(

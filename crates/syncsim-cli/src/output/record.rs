@@ -14,7 +14,9 @@ use syncsim_runner::failure::Failure;
 
 use super::paths::RECORD_FILE_NAME;
 use crate::error::{CliError, CliResult};
+use crate::input::read_text;
 
+const MAX_RECORD_BYTES: usize = 16 << 20;
 const RECORD_VERSION: u32 = 1;
 
 /// The content of `campaign.json`.
@@ -77,8 +79,7 @@ impl CampaignRecord {
         if !path.exists() {
             return Ok(None);
         }
-        let bytes = std::fs::read(&path).map_err(CliError::from_io("read", &path))?;
-        match serde_json::from_slice::<Self>(&bytes) {
+        match serde_json::from_str::<Self>(&read_text(&path, MAX_RECORD_BYTES)?) {
             Ok(record) if record.version == RECORD_VERSION => Ok(Some(record)),
             _ => Err(CliError::InvalidInput(format!(
                 "{} is not a syncsim campaign record of version {RECORD_VERSION}; choose another directory",

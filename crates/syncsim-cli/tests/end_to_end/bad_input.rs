@@ -177,3 +177,109 @@ fn cargo_features_reach_cargo_and_are_refused_elsewhere() {
     let output = workspace.run_command("check --engine reference --features b", 2);
     assert_contains(&output.stderr, "project directory");
 }
+
+#[test]
+fn invalid_projects_name_the_file_and_the_cause() {
+    let workspace = Workspace::new();
+    let stdio = "version = 1\ncommand = ['python3']\n";
+    let process = "version = 1\nhost = 'process'\n";
+    let client = "[client]\ncommand = ['true']";
+    for (manifest, expected) in [
+        (
+            format!("{stdio}files = ['absent.py']"),
+            "files has \"absent.py\", which cannot be read",
+        ),
+        (
+            format!("{process}files = ['absent.py']\n{client}"),
+            "files has \"absent.py\"",
+        ),
+        (
+            format!("{process}system_files = ['/absent']\n{client}"),
+            "system_files has \"/absent\"",
+        ),
+        (
+            format!("{process}{client}\ninitial_files = {{ data = 'absent' }}"),
+            "initial_files has",
+        ),
+        (
+            format!("version = 1\nhost = 'Process'\n{client}"),
+            "host is \"Process\", expected \"process\"",
+        ),
+        (
+            "version = 1\nclient = '.'\n[[services]]\nname = 'api'\nproject = '.'".into(),
+            "line 2: \".\" is this project itself",
+        ),
+        (format!("{stdio}{}", "a".repeat(1 << 20)), "line 3"),
+        (
+            "#".repeat((8 << 20) + 1),
+            "larger than the limit of 8388608 bytes",
+        ),
+    ] {
+        workspace.write_file("project/syncsim.toml", manifest);
+        let stderr = workspace
+            .run_command("build project --output engine.build", 2)
+            .stderr;
+        assert_contains(&stderr, "project/syncsim.toml: ");
+        assert_contains(&stderr, expected);
+        assert!(stderr.len() < 2000, "{} bytes", stderr.len());
+    }
+}
+
+#[test]
+fn oversized_files_are_refused_by_name() {
+    let workspace = Workspace::new();
+    let create_sparse_file = |path: &str, mebibytes: u64| {
+        workspace.write_file(path, "");
+        let file = std::fs::File::options()
+            .write(true)
+            .open(workspace.get_path(path));
+        file.unwrap().set_len(mebibytes << 20).unwrap();
+    };
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/schema/python");
+    for name in ["engine.py", "syncsim.toml"] {
+        let content = std::fs::read(format!("{example}/{name}")).unwrap();
+        workspace.write_file(&format!("schema/{name}"), content);
+    }
+    create_sparse_file("schema/schema.toml", 9);
+    create_sparse_file("client.toml", 200);
+    create_sparse_file("out/campaign.json", 200);
+    workspace.write_file(
+        "large/syncsim.toml",
+        "version = 1\ncommand = ['sh']\nfiles = ['.']",
+    );
+    create_sparse_file("large/model.bin", 1500);
+    create_sparse_file("large/runtime.bin", 600);
+    for (arguments, expected) in [
+        (
+            "check --engine schema",
+            "\"schema.toml\": it is larger than the limit",
+        ),
+        (
+            "farm status --farm client.toml",
+            "client.toml: it is larger than the limit",
+        ),
+        (
+            "run --output-directory out",
+            "campaign.json is larger than the limit",
+        ),
+        (
+            "check --engine large",
+            "1500.0 MiB  large/model.bin\n     600.0 MiB  large/runtime.bin",
+        ),
+    ] {
+        assert_contains(&workspace.run_command(arguments, 2).stderr, expected);
+    }
+}
+
+#[test]
+fn replay_reads_every_failure_file_of_a_directory() {
+    let workspace = Workspace::new();
+    let failure = workspace.read_text(&workspace.create_failure_file());
+    workspace.write_file("regressions/upper.JSON", &failure);
+    workspace.write_file("regressions/failures/nested.json", &failure);
+    workspace.write_file("regressions/saved.json.orig", &failure);
+    let output = workspace.run_command("replay regressions --engine reference", 1);
+    assert_contains(&output.stdout, "upper.JSON");
+    assert_contains(&output.stdout, "nested.json");
+    assert_contains(&output.stderr, "saved.json.orig is not read");
+}

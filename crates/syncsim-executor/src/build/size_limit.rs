@@ -26,7 +26,7 @@ impl SizeBudget {
     /// Counts a file. One that cannot be read is left for its reader to report.
     pub fn add_file(&mut self, path: &Path) {
         if let Ok(metadata) = path.metadata() {
-            let entry = (metadata.len(), path.to_owned());
+            let entry = (metadata.len(), path.components().collect());
             let previous = self.files.insert((metadata.dev(), metadata.ino()), entry);
             self.total_bytes += previous.map_or(metadata.len(), |_| 0);
             self.read_bytes += metadata.len();

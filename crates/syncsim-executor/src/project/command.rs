@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use serde::Deserialize;
 use syncsim_blob::map_in_parallel;
 
-use super::manifest::{UnsupportedVersion, check_version, read_manifest};
+use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
 use crate::ExecutorError::{self, InvalidInput};
 use crate::build::SizeBudget;
 use crate::{Build, BuildContent, read_bundled_runner};
@@ -37,6 +37,7 @@ enum ManifestError {
 pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
     let manifest = read_manifest(directory, validate_manifest)?;
     run_build_command(&manifest.build_command, directory)?;
+    check_listed_files(directory, "files", manifest.files.iter().map(Path::new))?;
     create_stdio_build(
         &manifest.command,
         directory,

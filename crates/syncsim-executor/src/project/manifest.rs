@@ -4,10 +4,15 @@ use std::fmt::Display;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+use syncsim_process::manifest::{HOST_KEY, HOST_NAME};
+use syncsim_runner::text_file::read_text_file;
 
 use crate::ExecutorError::{self, InvalidInput};
 
 pub const MANIFEST_NAME: &str = "syncsim.toml";
+/// It leaves room for the largest schema, which a manifest may hold.
+pub const MAX_MANIFEST_BYTES: usize = 8 << 20;
+const MAX_QUOTED_CHARACTER_COUNT: usize = 300;
 const MANIFEST_VERSION: u32 = 1;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +33,7 @@ pub fn read_manifest_table(directory: &Path) -> toml::Table {
 }
 
 pub fn read_manifest_text(directory: &Path) -> Result<String, ExecutorError> {
-    std::fs::read_to_string(directory.join(MANIFEST_NAME))
+    read_text_file(&directory.join(MANIFEST_NAME), MAX_MANIFEST_BYTES)
         .map_err(|error| report_manifest_problem(directory, error))
 }
 
@@ -38,9 +43,60 @@ pub fn read_manifest<T: DeserializeOwned, E: Display>(
     validate: impl FnOnce(&T) -> Result<(), E>,
 ) -> Result<T, ExecutorError> {
     let manifest = toml::from_str(&read_manifest_text(directory)?)
-        .map_err(|error| report_manifest_problem(directory, error))?;
+        .map_err(|error| report_syntax_error(directory, &error))?;
     validate(&manifest).map_err(|problem| report_manifest_problem(directory, problem))?;
     Ok(manifest)
+}
+
+/// Checks that the manifest in `directory`, if there is one, is readable and selects a known form.
+pub fn check_manifest_form(directory: &Path) -> Result<(), ExecutorError> {
+    let path = directory.join(MANIFEST_NAME);
+    if path.symlink_metadata().is_err() {
+        return Ok(());
+    }
+    if !path.is_file() {
+        return Err(report_manifest_problem(
+            directory,
+            "it is not a regular file",
+        ));
+    }
+    let table: toml::Table = (read_manifest_text(directory)?.parse())
+        .map_err(|error| report_syntax_error(directory, &error))?;
+    match table.get(HOST_KEY) {
+        Some(host) if host.as_str() != Some(HOST_NAME) => Err(report_manifest_problem(
+            directory,
+            format_args!(
+                "host is {:.100}, expected \"{HOST_NAME}\", or no such key for an engine that speaks \
+                 the stdio protocol",
+                host.to_string()
+            ),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Checks that each of `paths`, which the manifest's `key` lists, exists.
+pub fn check_listed_files<'a>(
+    directory: &Path,
+    key: &str,
+    paths: impl IntoIterator<Item = &'a Path>,
+) -> Result<(), ExecutorError> {
+    for path in paths {
+        if let Err(error) = directory.join(path).metadata() {
+            let problem = format_args!("{key} has {path:?}, which cannot be read: {error}");
+            return Err(report_manifest_problem(directory, problem));
+        }
+    }
+    Ok(())
+}
+
+/// The parser's own text quotes the whole line, however long it is.
+fn report_syntax_error(directory: &Path, error: &toml::de::Error) -> ExecutorError {
+    let text = error.to_string();
+    let lines = text
+        .lines()
+        .map(|line| format!("{line:.MAX_QUOTED_CHARACTER_COUNT$}"));
+    report_manifest_problem(directory, Vec::from_iter(lines).join("\n"))
 }
 
 /// Returns an error that names the manifest in `directory`.

@@ -27,10 +27,12 @@ pub fn build_project(
     target: BuildTarget,
     cargo_options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
+    manifest::check_manifest_form(directory)?;
     if !services::has_services(directory) {
         return build_engine_project(directory, target, cargo_options);
     }
     services::build_service_project(directory, |directory| {
+        manifest::check_manifest_form(directory)?;
         let options = match directory.join("Cargo.toml").is_file() {
             true => cargo_options,
             false => &CargoOptions::default(),

@@ -46,6 +46,10 @@ enum Problem {
     MissingProject(PathBuf),
     #[error("{0:?} has services or versions of its own, expected one engine")]
     NestedProject(PathBuf),
+    #[error(
+        "{0:?} is this project itself, which has no Cargo.toml or package.json; name the directory of the engine's project"
+    )]
+    OwnProject(PathBuf),
 }
 
 /// Returns whether the manifest in `directory` names other projects.
@@ -126,6 +130,13 @@ fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathB
     let path = path.map_err(|_| Problem::MissingProject(project.clone()))?;
     // The manifest's own directory may hold a Cargo or npm project too.
     let is_own_directory = directory.canonicalize().is_ok_and(|it| it == path);
+    if is_own_directory
+        && !["Cargo.toml", "package.json"]
+            .iter()
+            .any(|name| path.join(name).is_file())
+    {
+        return Err(Problem::OwnProject(project.clone()));
+    }
     if !is_own_directory && has_services(&path) {
         return Err(Problem::NestedProject(project.clone()));
     }
@@ -141,6 +152,7 @@ mod tests {
     #[test]
     fn invalid_manifests_name_the_line_and_the_value() {
         let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("package.json"), "{}").unwrap();
         let header = "version = 1\nclient = '.'\n[[services]]\nname = 'api'\nproject = '.'\n";
         for (rest, expected) in [
             ("host = 'wasm'", "line 6: unknown field `host`"),

@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use include_dir::{Dir, include_dir};
+use syncsim_runner::text_file::read_text_file;
 use syncsim_runner::warm_up::FORK_SERVER_KEY;
 
 use super::command::{create_stdio_build, run_tool};
+use super::manifest::MAX_MANIFEST_BYTES;
 use crate::Build;
 use crate::ExecutorError::{self, Host, InvalidInput};
 
@@ -126,7 +128,7 @@ fn install_sdk_dependencies(sdk_directory: &Path) -> Result<(), ExecutorError> {
 /// Looks where Node does, because a member of a workspace has its packages in a parent directory.
 fn has_missing_dependency(directory: &Path) -> Result<bool, ExecutorError> {
     let path = directory.join("package.json");
-    let text = fs::read_to_string(&path).map_err(|error| error.to_string());
+    let text = read_text_file(&path, MAX_MANIFEST_BYTES).map_err(|error| error.to_string());
     let manifest: serde_json::Value = text
         .and_then(|text| {
             serde_json::from_str(text.trim_start_matches('\u{feff}'))

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use syncsim_runner::text_file::read_text_file;
 
 use super::invalid_setting::InvalidSetting;
 use crate::registry::Certificate;
@@ -74,11 +75,13 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     }
 }
 
+/// The limit of a configuration, certificate, key or registry.
+const MAX_FILE_BYTES: usize = 8 << 20;
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
-    std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
+    read_text_file(path, MAX_FILE_BYTES).map_err(ConfigError::from_io("read", path))
 }
 
 pub(crate) fn read_certificate(path: &Path) -> Result<Certificate, ConfigError> {

@@ -15,7 +15,7 @@ use super::admitted_peer::AdmittedPeer;
 use super::policy::{Policy, Rejection};
 use super::registry_files::RegistryFiles;
 use super::tls_state::TlsState;
-use crate::config::file::read_certificate;
+use crate::config::file::{read_certificate, read_text};
 use crate::config::{ConfigError, FarmAccess};
 use crate::id::ClusterId;
 use crate::identity::Identity;
@@ -316,6 +316,7 @@ fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ConfigError> 
         let path = path.to_owned();
         return Err(ConfigError::ExposedKey { path, mode });
     }
-    let content = std::fs::read(path).map_err(ConfigError::from_io("read", path))?;
-    PrivateKeyDer::from_pem_slice(&content).map_err(|error| ConfigError::from_message(path, error))
+    let content = read_text(path)?;
+    PrivateKeyDer::from_pem_slice(content.as_bytes())
+        .map_err(|error| ConfigError::from_message(path, error))
 }

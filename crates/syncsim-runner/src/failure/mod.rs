@@ -19,6 +19,8 @@ pub use self::signature::{FailureSignature, Symptom};
 use crate::BuildDigest;
 use crate::hang::HANG_KIND;
 
+pub const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
+
 /// A failing seed. The serde form is for messages; files use `to_json` and `from_json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {

@@ -17,7 +17,8 @@ use self::file_set::FileSet;
 use super::cargo::{CargoOptions, build_executables};
 use super::command::run_build_command;
 use super::manifest::{
-    UnsupportedVersion, check_version, read_manifest, read_manifest_table, report_manifest_problem,
+    UnsupportedVersion, check_listed_files, check_version, read_manifest, read_manifest_table,
+    report_manifest_problem,
 };
 use crate::ExecutorError::{self, IncompatibleHost};
 use crate::{Build, BuildContent, read_bundled_runner};
@@ -90,6 +91,15 @@ pub fn build_process_project(
         true => build_executables(&directory, cargo_options)?,
         false => Vec::new(),
     };
+    let programs = project.backend.iter().chain(&project.client);
+    let initial_files = programs.flat_map(|program| program.initial_files.values());
+    check_listed_files(&directory, "files", project.files.iter().map(Path::new))?;
+    check_listed_files(
+        &directory,
+        "system_files",
+        project.system_files.iter().map(Path::new),
+    )?;
+    check_listed_files(&directory, "initial_files", initial_files.map(Path::new))?;
     let mut files = FileSet::new(&directory);
     for path in &project.files {
         files.add_project_tree(path)?;
