@@ -13,6 +13,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::fs::Access;
 use syncsim_runner::BuildDigest;
 use tempfile::NamedTempFile;
 
@@ -77,6 +78,19 @@ impl BlobCache {
         let mut builder = fs::DirBuilder::new();
         builder.recursive(true).mode(0o700).create(&path)?;
         Ok(path)
+    }
+
+    /// Fails if the directory is read-only or forbids execution. A full disk is no such failure.
+    pub fn check_usable(&self) -> io::Result<()> {
+        let check = || {
+            let file = NamedTempFile::new_in(self.create_subdirectory(BLOBS_DIRECTORY_NAME)?)?;
+            (file.as_file()).set_permissions(Permissions::from_mode(Self::FILE_MODE))?;
+            io::Result::Ok(rustix::fs::access(file.path(), Access::EXEC_OK)?)
+        };
+        match check() {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
     }
 
     /// The blob need not be in the cache yet.

@@ -201,3 +201,42 @@ fn campaign_starts_anew_if_the_local_farm_has_lost_its_data() {
         1_000_000
     );
 }
+
+#[test]
+fn output_directories_share_a_read_only_build_and_replay_when_moved() {
+    use std::os::unix::fs::MetadataExt;
+    let workspace = Workspace::new();
+    let read_metadata = |directory: &str| {
+        let name = workspace
+            .list_directory(&format!("{directory}/builds"))
+            .remove(0);
+        workspace
+            .get_path(&format!("{directory}/builds/{name}"))
+            .metadata()
+            .unwrap()
+    };
+    for directory in ["nights/first", "nights/second", "elsewhere/third"] {
+        let mut command = workspace.create_command(&format!(
+            "run --scenario small.toml --engine-option bug=utf16_index --seed-count 8 \
+             --max-shrink-count 1 --output-directory {directory}"
+        ));
+        let output = command
+            .env("XDG_CACHE_HOME", workspace.get_path("cache"))
+            .output();
+        assert_eq!(output.unwrap().status.code(), Some(1));
+        let metadata = read_metadata(directory);
+        assert!(metadata.permissions().readonly());
+        assert_eq!(metadata.ino(), read_metadata("nights/first").ino());
+        if directory == "nights/first" {
+            // The second one finds its neighbor without the record of locations.
+            std::fs::remove_dir_all(workspace.get_path("cache")).unwrap();
+        }
+    }
+    std::fs::remove_dir_all(workspace.get_path("nights")).unwrap();
+    std::fs::rename(
+        workspace.get_path("elsewhere/third"),
+        workspace.get_path("moved"),
+    )
+    .unwrap();
+    workspace.run_command("replay moved", 1);
+}

@@ -102,3 +102,17 @@ fn corrupt_cached_build_is_downloaded_again() {
         workspace.read_verdicts("second")
     );
 }
+
+#[test]
+fn worker_without_a_usable_cache_directory_runs_builds_from_a_temporary_one() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    workspace.write_file("worker/blobs", "not a directory");
+    let mut worker = start_worker(&workspace, "worker");
+    workspace.run_command(
+        "run --farm farm --scenario small.toml --seed-count 2 --timeout 5m",
+        0,
+    );
+    send_signal(worker.get_process_id(), Signal::TERM);
+    assert_contains(&worker.wait_for_exit(Some(0)), "using TMPDIR instead");
+}

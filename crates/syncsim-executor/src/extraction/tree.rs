@@ -1,7 +1,8 @@
 //! Writes and verifies the files of a build.
 //!
 //! A large file of a cached build is a hard link to its blob, so that builds share its disk space
-//! and its page cache. Any other file is a copy.
+//! and its page cache. Any other file is a copy. Equal large files of one build are links to each
+//! other in either case, because a dynamic loader would notice the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -59,9 +60,9 @@ impl<'a> FileTree<'a> {
         self.directories.iter().try_for_each(fs::create_dir_all)?;
         let modified_at = SystemTime::now() - BlobCache::INITIAL_FILE_AGE;
         self.visit_files(|path, content| {
-            if let Content::Whole(file) = content
-                && let Some(source) = file.get_blob().get_cache_path()
-                && is_linked(file)
+            if let Content::Whole(file, first_path) = content
+                && file.get_size() >= MIN_LARGE_FILE_BYTES
+                && let Some(source) = first_path.or(file.get_blob().get_cache_path())
                 && fs::hard_link(source, path).is_ok()
             {
                 return Ok(());
@@ -70,7 +71,7 @@ impl<'a> FileTree<'a> {
             options.write(true).create_new(true);
             let mut output = options.mode(BlobCache::FILE_MODE).open(path)?;
             match content {
-                Content::Whole(file) => file.get_blob().copy_to(&mut output)?,
+                Content::Whole(file, _) => file.get_blob().copy_to(&mut output)?,
                 Content::Part(bytes) => output.write_all(bytes)?,
             }
             output.set_modified(modified_at)
@@ -84,10 +85,10 @@ impl<'a> FileTree<'a> {
                 metadata.is_file() && metadata.permissions().mode() & 0o500 == 0o500
             });
             let has_content = match content {
-                Content::Whole(file) => file.get_blob().get_id().matches_file(path),
+                Content::Whole(file, _) => file.get_blob().get_id().matches_file(path),
                 Content::Part(expected) => fs::read(path).is_ok_and(|bytes| bytes == expected),
             };
-            if let (Content::Whole(file), false) = (content, has_content) {
+            if let (Content::Whole(file, _), false) = (content, has_content) {
                 // This deletes the blob if the damage is in the cache.
                 file.get_blob().verify_content()?;
             }
@@ -106,11 +107,15 @@ impl<'a> FileTree<'a> {
         let files = self.files.iter().map(|(path, file)| (path, *file));
         let visit_blob = |(blob, files): (&Blob, Vec<(&PathBuf, &FileContent)>)| {
             let is_whole = files.iter().all(|(_, file)| file.is_whole_blob());
+            let first_path = files[0].0.as_path();
             let content = (!is_whole).then(|| blob.read_content()).transpose()?;
             files
                 .into_iter()
                 .try_for_each(|(path, file)| match &content {
-                    None => visit(path, Content::Whole(file)),
+                    None => visit(
+                        path,
+                        Content::Whole(file, Some(first_path).filter(|first| first != path)),
+                    ),
                     Some(content) => visit(path, Content::Part(file.select_bytes(content))),
                 })
         };
@@ -121,8 +126,8 @@ impl<'a> FileTree<'a> {
 
 #[derive(Clone, Copy)]
 enum Content<'a> {
-    /// A blob that need not fit into memory.
-    Whole(&'a FileContent),
+    /// A blob that need not fit into memory, and the path of an earlier file that has it.
+    Whole(&'a FileContent, Option<&'a Path>),
     Part(&'a [u8]),
 }
 

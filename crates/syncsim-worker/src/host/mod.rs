@@ -22,6 +22,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use syncsim_blob::BlobCache;
 use syncsim_executor::{check_confinement, protect_path};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::config::InvalidSetting;
@@ -33,6 +34,7 @@ use syncsim_farm::id::{ClusterId, MachineId, generate_random_u64};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_JOB_COUNT;
 use syncsim_farm::message::{FarmError, Reply, Request, Response};
+use tempfile::TempDir;
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 
@@ -85,7 +87,8 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
     let client = FarmClient::new(transport.clone(), farm.cluster_id, store_count);
     let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
     let job_count = config.job_count.unwrap_or(core_count.min(MAX_JOB_COUNT));
-    let mut backend = create_backend(&config, client.clone(), tls.clone(), job_count)?;
+    let (cache, _temporary_cache) = select_cache(&config)?;
+    let mut backend = create_backend(&config, cache, client.clone(), tls.clone(), job_count)?;
 
     let mut background_tasks = JoinSet::new();
     background_tasks.spawn(async move { keep_connected(transport.get_connections()).await });
@@ -135,8 +138,26 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
     Err(run_worker_logic(options, client, &backend).await.into())
 }
 
+/// Returns the configured cache, or one in a temporary directory if builds cannot run from that.
+fn select_cache(config: &WorkerConfig) -> Result<(BlobCache, Option<TempDir>), WorkerError> {
+    let cache = config.create_cache();
+    let Err(error) = cache.check_usable() else {
+        return Ok((cache, None));
+    };
+    let path = config.cache_directory.display();
+    tracing::warn!(%error, "cannot run builds from cache_directory {path}; using TMPDIR instead");
+    let directory = tempfile::Builder::new().prefix("syncsim-cache-").tempdir();
+    let directory = directory.map_err(describe_io("create a cache in TMPDIR".into()))?;
+    let config = WorkerConfig {
+        cache_directory: directory.path().into(),
+        ..config.clone()
+    };
+    Ok((config.create_cache(), Some(directory)))
+}
+
 fn create_backend(
     config: &WorkerConfig,
+    cache: BlobCache,
     client: FarmClient,
     tls: TlsContext,
     job_count: u32,
@@ -148,7 +169,6 @@ fn create_backend(
     let slots = (0..2 * job_count as usize)
         .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
-    let cache = config.create_cache();
     let metrics = WorkerMetrics::default();
     Ok(NativeBackend {
         fetcher: BuildFetcher {
