@@ -7,14 +7,63 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 
-use crate::failure_set::VariantKey;
+use crate::failure_set::{Origin, VariantKey};
 use crate::symptom::Symptom;
 
 /// The simplest observations of a cluster that stand for it in the costly terms.
 const MAX_COMPARED_COUNT: usize = 12;
 
+pub const TERM_COUNT: usize = 13;
+/// What the affinity of two clusters is a weighted sum of, in the order of [`Weights::FITTED`].
+pub type Terms = [f64; TERM_COUNT];
+
+/// The parameters of the clustering. `scripts/fit-problems` computes them.
+#[derive(Clone, Copy, Debug)]
+pub struct Weights {
+    /// Those of a logistic regression over pairs of clusters with known bugs.
+    pub terms: Terms,
+    /// Clusters are merged above these log odds.
+    pub merge_threshold: f64,
+    /// Above these, the rarer problem is marked as a variant of the other.
+    pub variant_threshold: f64,
+}
+
+impl Weights {
+    pub const FITTED: Self = Self {
+        terms: [
+            -3.12, // The constant
+            -0.35, // The logarithm of the smaller cluster's samples
+            3.90,  // Similar words
+            0.76,  // Overlapping symptoms
+            1.46,  // The same specific symptom
+            0.90,  // The same kind of witness edit
+            0.86,  // Similar triggers
+            0.59,  // The smaller cluster has the larger one's trigger
+            -1.10, // Passing executions that only the common trigger admits
+            -1.62, // Passing neighbors that have the common trigger
+            1.24,  // Similar necessary features
+            1.54,  // A neighbor with the other cluster's symptom
+            1.23,  // A neighbor with its symptom and its trigger
+        ],
+        merge_threshold: 0.2,
+        variant_threshold: -1.0,
+    };
+
+    /// Returns log odds, shifted so that clusters are merged above 0.
+    pub(crate) fn compute_affinity(&self, terms: &Terms) -> f64 {
+        let products = self
+            .terms
+            .iter()
+            .zip(terms)
+            .map(|(weight, term)| weight * term);
+        products.sum::<f64>() - self.merge_threshold
+    }
+}
+
 /// Samples of one variant whose executions have the same features. Each bit of a set is one feature.
 pub struct Observation<'a> {
+    /// The first of the samples.
+    pub origin: Origin,
     pub variant: &'a VariantKey,
     pub symptom: Symptom,
     pub sample_count: usize,
@@ -127,27 +176,26 @@ fn find_maximum(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(0.0, f64::max)
 }
 
-/// Returns log odds, shifted so that clusters are merged above 0.
-///
-/// The weights are those of a logistic regression over pairs of clusters with known bugs.
-pub fn compute_affinity(
+pub fn compute_terms(
     first: &Cluster<'_>,
     second: &Cluster<'_>,
     passing: &PassingExecutions,
-) -> f64 {
+) -> Terms {
     let (small, large) = match first.get_size() > second.get_size() {
         true => (second, first),
         false => (first, second),
     };
     let sample_count: usize = small.observations.iter().map(|it| it.sample_count).sum();
-    -3.32 - 0.35 * (sample_count as f64).ln()
-        + compare_findings(small, large)
-        + compare_triggers(small, large, passing)
-        + compare_neighbours(small, large, passing)
+    let mut terms = [0.0; TERM_COUNT];
+    terms[..2].copy_from_slice(&[1.0, (sample_count as f64).ln()]);
+    terms[2..6].copy_from_slice(&compare_findings(small, large));
+    terms[6..10].copy_from_slice(&compare_triggers(small, large, passing));
+    terms[10..].copy_from_slice(&compare_neighbours(small, large, passing));
+    terms
 }
 
-/// Weighs what the oracles said.
-fn compare_findings(small: &Cluster<'_>, large: &Cluster<'_>) -> f64 {
+/// Compares what the oracles said.
+fn compare_findings(small: &Cluster<'_>, large: &Cluster<'_>) -> [f64; 4] {
     let match_words = |words: &&BTreeSet<String>| {
         find_maximum((large.word_sets.iter()).map(|other| compute_jaccard_index(words, other)))
     };
@@ -162,32 +210,41 @@ fn compare_findings(small: &Cluster<'_>, large: &Cluster<'_>) -> f64 {
     let specific_share =
         small.compute_share(|it| it.symptom.is_specific() && large.has_symptom(&it.symptom));
     let shares_witness_kind = !small.witness_kinds.is_disjoint(&large.witness_kinds);
-    3.9 * word_similarity
-        + 0.76 * symptom_overlap
-        + 1.46 * specific_share
-        + 0.9 * f64::from(shares_witness_kind)
+    [
+        word_similarity,
+        symptom_overlap,
+        specific_share,
+        shares_witness_kind.into(),
+    ]
 }
 
-/// Weighs how well the common trigger still separates failing from passing executions.
-fn compare_triggers(small: &Cluster<'_>, large: &Cluster<'_>, passing: &PassingExecutions) -> f64 {
+/// Measures how well the common trigger still separates failing from passing executions.
+fn compare_triggers(
+    small: &Cluster<'_>,
+    large: &Cluster<'_>,
+    passing: &PassingExecutions,
+) -> [f64; 4] {
     let trigger = &small.trigger & &large.trigger;
     let added_passing_share = passing.compute_share_with(&trigger) - large.passing_share;
     let has_large_trigger = passing.sum_weights(large.trigger.difference(&trigger)) == 0.0;
     let neighbours = || small.list_simplest().flat_map(|it| &it.passing_neighbours);
     let unexplained_count = neighbours().filter(|it| trigger.is_subset(it)).count();
     let unexplained_share = (unexplained_count as f64 + 0.5) / (neighbours().count() + 1) as f64;
-    0.86 * passing.compute_similarity(&small.trigger, &large.trigger)
-        + 0.59 * f64::from(has_large_trigger)
-        - 1.1 * added_passing_share
-        - 1.62 * unexplained_share
+    let similarity = passing.compute_similarity(&small.trigger, &large.trigger);
+    [
+        similarity,
+        has_large_trigger.into(),
+        added_passing_share,
+        unexplained_share,
+    ]
 }
 
-/// Weighs whether the steps have the same effects, and whether removing one turns a failure into the other.
+/// Measures whether the steps have the same effects, and whether removing one turns a failure into the other.
 fn compare_neighbours(
     small: &Cluster<'_>,
     large: &Cluster<'_>,
     passing: &PassingExecutions,
-) -> f64 {
+) -> [f64; 3] {
     let similarity = find_maximum(small.list_simplest().take(3).flat_map(|first| {
         (large.list_simplest().take(8)).map(|second| {
             passing.compute_similarity(&first.necessary_features, &second.necessary_features)
@@ -202,5 +259,5 @@ fn compare_neighbours(
             large.has_symptom(symptom) && large.trigger.is_subset(features)
         })
     });
-    1.24 * similarity + 1.54 * changed_symptom_share + 1.23 * reduced_share
+    [similarity, changed_symptom_share, reduced_share]
 }

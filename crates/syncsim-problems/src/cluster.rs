@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
-use crate::affinity::{Cluster, Observation, PassingExecutions, compute_affinity};
+use crate::affinity::{Cluster, Observation, PassingExecutions, Terms, compute_terms};
 use crate::evidence::Evidence;
 use crate::failure_set::{FailureSet, Origin};
 use crate::features::{Feature, list_plan_features};
@@ -36,12 +36,40 @@ impl<'a> FeatureIndexes<'a> {
     }
 }
 
-/// Returns, for each cluster, the samples that represent it. A variant's samples without evidence are left out, except
-/// for its first if none has any.
+/// Returns the affinity of two clusters from their terms.
+pub type ScoreFunction<'a> = &'a (dyn Fn(&Terms, [&Cluster<'_>; 2]) -> f64 + Sync);
+
+struct Comparator<'a> {
+    passing: PassingExecutions,
+    compute_score: ScoreFunction<'a>,
+}
+
+impl Comparator<'_> {
+    fn create_cluster<'a>(&self, observations: Vec<&'a Observation<'a>>) -> Cluster<'a> {
+        Cluster::new(observations, &self.passing)
+    }
+
+    fn compute_affinity(&self, first: &Cluster<'_>, second: &Cluster<'_>) -> f64 {
+        (self.compute_score)(
+            &compute_terms(first, second, &self.passing),
+            [first, second],
+        )
+    }
+}
+
+pub struct Clustering {
+    /// For each cluster, the samples that represent it. A variant's samples without evidence are left
+    /// out, except for its first if none has any.
+    pub origins: Vec<Vec<Origin>>,
+    /// The affinity of each cluster to each other one.
+    pub affinities: Vec<Vec<f64>>,
+}
+
 pub fn cluster_samples(
     failures: &FailureSet,
     evidence: &BTreeMap<Origin, Evidence>,
-) -> Vec<Vec<Origin>> {
+    compute_score: ScoreFunction<'_>,
+) -> Clustering {
     let mut plan_evidence = BTreeMap::new();
     for variant in failures.variants.values() {
         let has_evidence =
@@ -65,22 +93,25 @@ pub fn cluster_samples(
     let passing = passing
         .map(|it| indexes.encode_features(&it.features))
         .collect();
-    let passing = PassingExecutions::new(passing, indexes.0.len());
+    let comparator = Comparator {
+        passing: PassingExecutions::new(passing, indexes.0.len()),
+        compute_score,
+    };
     let executed = list_observations(failures, evidence, &indexes);
     let unexecuted = list_observations(failures, &plan_evidence, &indexes);
 
     let mut clusters = merge_clusters(
-        assign_observations(executed.iter().map(|(it, _)| it), &passing),
-        &passing,
+        assign_observations(executed.iter().map(|(it, _)| it), &comparator),
+        &comparator,
     );
     let mut origins = collect_origins(&clusters, &executed);
     // These lack the features of an execution, so they join a cluster without changing its trigger.
     let mut unmatched = Vec::new();
     for (observation, samples) in &unexecuted {
         match find_closest_cluster(
-            &Cluster::new(vec![observation], &passing),
+            &comparator.create_cluster(vec![observation]),
             &clusters,
-            &passing,
+            &comparator,
         ) {
             Some((index, affinity)) if affinity > -IMMEDIATE_AFFINITY => {
                 origins[index].extend(samples)
@@ -88,12 +119,21 @@ pub fn cluster_samples(
             _ => unmatched.push(observation),
         }
     }
-    clusters = assign_observations(unmatched.into_iter(), &passing);
-    origins.extend(collect_origins(
-        &merge_clusters(clusters, &passing),
-        &unexecuted,
-    ));
-    origins
+    let other_clusters = assign_observations(unmatched.into_iter(), &comparator);
+    let other_clusters = merge_clusters(other_clusters, &comparator);
+    origins.extend(collect_origins(&other_clusters, &unexecuted));
+    clusters.extend(other_clusters);
+    let list_affinities = |cluster: &Cluster<'_>| {
+        let compare = |other: &Cluster<'_>| match std::ptr::addr_eq(cluster, other) {
+            true => f64::INFINITY,
+            false => comparator.compute_affinity(cluster, other),
+        };
+        clusters.iter().map(compare).collect()
+    };
+    Clustering {
+        origins,
+        affinities: clusters.par_iter().map(list_affinities).collect(),
+    }
 }
 
 type Observations<'a> = Vec<(Observation<'a>, Vec<Origin>)>;
@@ -119,6 +159,7 @@ fn list_observations<'a>(
                 continue;
             }
             let mut observation = Observation {
+                origin: *origin,
                 variant: key,
                 symptom: Symptom::from(&failure.violation),
                 sample_count: 1,
@@ -160,24 +201,24 @@ fn collect_origins(clusters: &[Cluster<'_>], observations: &Observations<'_>) ->
 fn find_closest_cluster(
     cluster: &Cluster<'_>,
     others: &[Cluster<'_>],
-    passing: &PassingExecutions,
+    comparator: &Comparator<'_>,
 ) -> Option<(usize, f64)> {
     let affinities = others
         .par_iter()
-        .map(|other| compute_affinity(cluster, other, passing));
+        .map(|other| comparator.compute_affinity(cluster, other));
     (affinities.enumerate()).max_by(|(_, first), (_, second)| first.total_cmp(second))
 }
 
 fn assign_observations<'a>(
     observations: impl Iterator<Item = &'a Observation<'a>>,
-    passing: &PassingExecutions,
+    comparator: &Comparator<'_>,
 ) -> Vec<Cluster<'a>> {
     let mut clusters = Vec::<Cluster<'a>>::new();
     for observation in observations {
-        let cluster = Cluster::new(vec![observation], passing);
-        match find_closest_cluster(&cluster, &clusters, passing) {
+        let cluster = comparator.create_cluster(vec![observation]);
+        match find_closest_cluster(&cluster, &clusters, comparator) {
             Some((index, affinity)) if affinity > IMMEDIATE_AFFINITY => {
-                clusters[index] = join_clusters(&clusters[index], &cluster, passing)
+                clusters[index] = join_clusters(&clusters[index], &cluster, comparator)
             }
             _ => clusters.push(cluster),
         }
@@ -188,16 +229,13 @@ fn assign_observations<'a>(
 fn join_clusters<'a>(
     first: &Cluster<'a>,
     second: &Cluster<'a>,
-    passing: &PassingExecutions,
+    comparator: &Comparator<'_>,
 ) -> Cluster<'a> {
-    Cluster::new(
-        [&first.observations[..], &second.observations].concat(),
-        passing,
-    )
+    comparator.create_cluster([&first.observations[..], &second.observations].concat())
 }
 
 /// Merges the closest two clusters for as long as their affinity is positive.
-fn merge_clusters<'a>(initial: Vec<Cluster<'a>>, passing: &PassingExecutions) -> Vec<Cluster<'a>> {
+fn merge_clusters<'a>(initial: Vec<Cluster<'a>>, comparator: &Comparator<'_>) -> Vec<Cluster<'a>> {
     let mut clusters = BTreeMap::<usize, Cluster<'a>>::new();
     let mut pairs = Vec::<(f64, usize, usize)>::new();
     let mut unpaired = initial;
@@ -212,7 +250,7 @@ fn merge_clusters<'a>(initial: Vec<Cluster<'a>>, passing: &PassingExecutions) ->
                 let Some(&(_, first, second)) = best else {
                     break;
                 };
-                let merged = join_clusters(&clusters[&first], &clusters[&second], passing);
+                let merged = join_clusters(&clusters[&first], &clusters[&second], comparator);
                 clusters.retain(|id, _| ![first, second].contains(id));
                 pairs.retain(|(_, first, second)| {
                     clusters.contains_key(first) && clusters.contains_key(second)
@@ -221,7 +259,7 @@ fn merge_clusters<'a>(initial: Vec<Cluster<'a>>, passing: &PassingExecutions) ->
             }
         };
         let pair_with = |(other_id, other): (&usize, &Cluster<'_>)| {
-            (compute_affinity(&cluster, other, passing), *other_id, id)
+            (comparator.compute_affinity(&cluster, other), *other_id, id)
         };
         pairs.par_extend(
             (clusters.par_iter().map(pair_with)).filter(|(affinity, ..)| *affinity > 0.0),

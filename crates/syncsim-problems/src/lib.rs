@@ -9,14 +9,17 @@ mod cluster;
 mod evidence;
 mod failure_set;
 mod features;
+mod fitting;
 mod line_coverage;
 mod problem;
 mod suspects;
 mod symptom;
 mod title;
 
+pub use self::affinity::Weights;
 pub use self::evidence::{Investigator, SavedPlanResult};
 pub use self::failure_set::{FailureSet, Origin};
+pub use self::fitting::{LabeledCampaign, fit_weights};
 pub use self::line_coverage::CoverageSampler;
-pub use self::problem::{FoundProblem, find_problems, make_ids_unique};
+pub use self::problem::{FoundProblem, find_problems, find_weighted_problems, make_ids_unique};
 pub use self::title::{create_problem_id, create_title};

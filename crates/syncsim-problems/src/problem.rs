@@ -8,6 +8,7 @@ use syncsim_runner::failure::{
     FailureGroupKey, FailureSignature, ShrunkFailure, get_step_kind_name,
 };
 
+use crate::affinity::{Cluster, Terms, Weights};
 use crate::cluster::cluster_samples;
 use crate::evidence::Investigator;
 use crate::failure_set::{FailureSet, Origin};
@@ -31,6 +32,8 @@ pub struct FoundProblem {
     /// Those of its failures that are not saved ones.
     pub signatures: BTreeSet<FailureSignature>,
     pub suspects: Vec<Suspect>,
+    /// The example of the more frequent problem of which this is probably a variant.
+    pub parent_example: Option<Origin>,
 }
 
 impl FoundProblem {
@@ -49,21 +52,45 @@ struct Members<'a> {
     origins_by_group: BTreeMap<&'a FailureGroupKey, Vec<Origin>>,
 }
 
-/// Returns new problems before known ones, and frequent before rare ones. Without an `investigator`, only the findings
-/// and the steps decide, which merges more bugs.
+/// Returns new problems before known ones, variants after the others, and frequent before rare ones. Without an
+/// `investigator`, only the findings and the steps decide, which merges more bugs.
 pub fn find_problems(
     failures: &FailureSet,
     investigator: Option<&Investigator>,
 ) -> Vec<FoundProblem> {
+    find_weighted_problems(failures, investigator, &Weights::FITTED)
+}
+
+/// Like [`find_problems`], with other weights.
+pub fn find_weighted_problems(
+    failures: &FailureSet,
+    investigator: Option<&Investigator>,
+    weights: &Weights,
+) -> Vec<FoundProblem> {
     let no_evidence = BTreeMap::new();
-    let clusters = cluster_samples(
-        failures,
-        investigator.map_or(&no_evidence, |it| &it.evidence),
+    let evidence = investigator.map_or(&no_evidence, |investigator| &investigator.evidence);
+    let compute_score = |terms: &Terms, _: [&Cluster<'_>; 2]| weights.compute_affinity(terms);
+    let clustering = cluster_samples(failures, evidence, &compute_score);
+    let members = assign_failures(failures, &clustering.origins);
+    let mut problems = Vec::from_iter(
+        (members
+            .iter()
+            .map(|members| describe_problem(members, investigator)))
+        .enumerate(),
     );
-    let mut problems: Vec<_> = (assign_failures(failures, &clusters).iter())
-        .map(|members| describe_problem(members, investigator))
-        .collect();
-    problems.sort_by_cached_key(|it| (it.is_known(), Reverse(it.count_seeds()), it.example.0));
+    problems.sort_by_cached_key(|(_, problem)| (Reverse(problem.count_seeds()), problem.example.0));
+    let min_affinity = weights.variant_threshold - weights.merge_threshold;
+    for position in 0..problems.len() {
+        let affinities = &clustering.affinities[problems[position].0];
+        let parent = (problems[..position].iter())
+            .filter(|(index, other)| {
+                other.parent_example.is_none() && affinities[*index] > min_affinity
+            })
+            .max_by(|first, second| affinities[first.0].total_cmp(&affinities[second.0]));
+        problems[position].1.parent_example = parent.map(|(_, parent)| parent.example.0);
+    }
+    let mut problems = Vec::from_iter(problems.into_iter().map(|(_, problem)| problem));
+    problems.sort_by_key(|problem| (problem.is_known(), problem.parent_example.is_some()));
     make_ids_unique(&mut problems);
     problems
 }
@@ -169,5 +196,6 @@ fn describe_problem(members: &Members<'_>, investigator: Option<&Investigator>) 
             .map(|(_, failure)| failure.get_signature())
             .collect(),
         suspects,
+        parent_example: None,
     }
 }

@@ -77,6 +77,8 @@ pub struct ComparedProblem {
     pub status: ProblemStatus,
     /// For a persisting problem, the IDs that it had in the old campaign.
     pub old_ids: Vec<String>,
+    /// The failing seeds that it had in the old campaign. It is 0 for a new problem.
+    pub old_failure_count: u64,
     #[serde(flatten)]
     pub problem: Problem,
 }

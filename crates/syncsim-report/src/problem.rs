@@ -21,6 +21,9 @@ pub struct Problem {
     pub status: Option<FailureStatus>,
     /// Whether `status` is `known`. The summary of an earlier release has only this field.
     pub is_known: bool,
+    /// The `id` of a more frequent problem that probably has the same root cause.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub variant_of: Option<String>,
     /// Indexes into `failure_groups`. A group can have failures of several problems.
     pub groups: Vec<usize>,
     /// The most suspicious first. It is empty if the build has no line coverage.

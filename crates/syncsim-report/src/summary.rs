@@ -9,6 +9,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle};
 use syncsim_generator::list_disabled_features;
 use syncsim_generator::scenario::Scenario;
+use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
 use crate::excused::{ExcusedCounts, describe_excuses};
@@ -166,6 +167,34 @@ impl CampaignOutcome {
 }
 
 impl Summary {
+    /// Returns the problems with their indexes, each followed by its variants.
+    pub fn list_problems_with_variants(&self) -> Vec<(usize, &Problem)> {
+        let mut problems = Vec::from_iter(self.problems.iter().enumerate());
+        problems.sort_by_cached_key(|&(index, problem)| {
+            let is_parent = |other: &Problem| Some(&other.id) == problem.variant_of.as_ref();
+            let parent_index = self.problems.iter().position(is_parent);
+            (parent_index.unwrap_or(index), parent_index.is_some())
+        });
+        problems
+    }
+
+    /// Returns the number of problems, and of variants if there are any.
+    pub fn describe_problem_count(&self) -> String {
+        let variants = self
+            .problems
+            .iter()
+            .filter(|problem| problem.variant_of.is_some());
+        let variant_count = variants.count() as u64;
+        let problems = format_quantity(self.problems.len() as u64 - variant_count, "problem");
+        match variant_count {
+            0 => problems,
+            _ => format!(
+                "{problems} with {}",
+                format_quantity(variant_count, "variant")
+            ),
+        }
+    }
+
     pub fn get_outcome(&self) -> CampaignOutcome {
         match CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
         {
@@ -256,6 +285,14 @@ pub fn describe_reduced_checks(engine: &EngineDescription) -> String {
 }
 
 impl FailureGroup {
+    pub fn get_key(&self) -> FailureGroupKey {
+        FailureGroupKey {
+            oracle: self.oracle,
+            kind: self.kind.clone(),
+            step_kinds: self.step_kinds.clone(),
+        }
+    }
+
     /// Returns the oracle and the failure kind.
     pub fn describe_signature(&self) -> String {
         format!("{}: {}", self.oracle, self.kind)

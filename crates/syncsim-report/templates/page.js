@@ -1,7 +1,9 @@
 "use strict";
 
 const SEED_PAGE_SIZE = 10;
-const RELOAD_INTERVAL_MILLISECONDS = 5000;
+const UPDATE_INTERVAL_MILLISECONDS = 5000;
+/** The name of the hidden frame in which a running page loads its next version. */
+const UPDATE_FRAME_NAME = "syncsim-update";
 const STALE_AGE_MILLISECONDS = 5 * 60 * 1000;
 
 /** Returns the shell-quoted directory of a page that was opened as a file, or an empty string. */
@@ -35,15 +37,24 @@ function setUpCommands() {
   });
 }
 
+/** Returns the ID of the element that explains the verdict of the seed `word`, if that is one. */
+function findSeedTarget(word) {
+  const form = document.getElementById("seed-filter");
+  if (!form || !/^\d+$/.test(word)) return undefined;
+  const [seed, code] = listSeeds(form, BigInt(word), "").next().value ?? [];
+  return seed === BigInt(word) ? form.elements.verdict.querySelector(`[value="${code}"]`).dataset.target : undefined;
+}
+
 function filterCards(input) {
   const section = input.closest("section");
   const words = input.value.toLowerCase().split(/\s+/);
+  const seedTargets = words.map((word) => findSeedTarget(word.replaceAll(",", "")));
   const cards = [...section.querySelectorAll(".card")];
   for (const card of cards) {
     // Every diagram has the same legend, so diagrams are not searched.
     const parts = [...card.children].filter((child) => !child.matches(".sequence"));
     const text = parts.map((part) => part.textContent).join(" ").toLowerCase();
-    card.hidden = !words.every((word) => text.includes(word));
+    card.hidden = !words.every((word, index) => text.includes(word) || seedTargets[index] === card.id);
   }
   section.querySelector(".no-match").hidden = cards.some((card) => !card.hidden);
 }
@@ -95,6 +106,11 @@ function showSeeds(form) {
     }
   }
   nextButton.disabled = nextButton.value === "";
+  const firstSeed = BigInt(form.dataset.firstSeed);
+  const lastSeed = firstSeed + BigInt(form.dataset.seedCount) - 1n;
+  if (/^\d+$/.test(digits) && (BigInt(digits) < firstSeed || BigInt(digits) > lastSeed)) {
+    items.unshift(createElement("li", `Seed ${digits} is outside the campaign's range, ${firstSeed} to ${lastSeed}.`));
+  }
   if (items.length === 0) items.push(createElement("li", "No such seed is listed."));
   document.getElementById("seed-list").replaceChildren(...items);
 }
@@ -120,43 +136,117 @@ function revealTarget(hash) {
   }
   const target = document.getElementById(seed ? "seeds" : hash.slice(1));
   if (!target) return;
-  target.hidden = false;
-  for (let element = target; element; element = element.parentElement) {
+  const shown = openAncestors(target);
+  shown.scrollIntoView();
+  shown.querySelector(":scope > summary")?.focus({ preventScroll: true });
+}
+
+/** Returns `target`, or the card of which it is a former ID. */
+function openAncestors(target) {
+  const shown = target.matches(".former-id") ? target.closest(".card") : target;
+  shown.hidden = false;
+  for (let element = shown; element; element = element.parentElement) {
     if (element.matches("details")) element.open = true;
   }
-  target.scrollIntoView();
-  target.querySelector(":scope > summary")?.focus({ preventScroll: true });
+  return shown;
 }
 
-/** Reloads the page of a running campaign, unless the reader is typing or selecting. */
-function setUpReloading(progress) {
-  const age = Date.now() - Date.parse(progress.dataset.updateTime);
-  document.getElementById("stale").hidden = age < STALE_AGE_MILLISECONDS;
-  setInterval(() => {
-    if (!getSelection().isCollapsed || document.querySelector(".filter")?.value) return;
-    const openIds = [...document.querySelectorAll("details[id][open]")].map(({ id }) => id);
-    const focusedId = document.activeElement.closest("details[id]")?.id;
-    history.replaceState({ openIds, focusedId, scrollY }, "");
-    location.reload();
-  }, RELOAD_INTERVAL_MILLISECONDS);
+/** Gives `node` the content of `next`. What is equal stays, and with it the selection and the focus. */
+function updateNode(node, next) {
+  if (node.nodeType !== Node.ELEMENT_NODE) {
+    if (node.nodeValue !== next.nodeValue) node.nodeValue = next.nodeValue;
+    return;
+  }
+  for (const name of new Set([...node.getAttributeNames(), ...next.getAttributeNames()])) {
+    const value = next.getAttribute(name);
+    // The reader decides what is open.
+    if (name === "open" || node.getAttribute(name) === value) continue;
+    if (value === null) node.removeAttribute(name);
+    else node.setAttribute(name, value);
+  }
+  const getKey = (child) => `${child.nodeName} ${child.id ?? ""} ${child.classList?.[0] ?? ""}`;
+  const unmatched = [...node.childNodes];
+  const children = [...next.childNodes].map((nextChild) => {
+    const index = unmatched.findIndex((child) => getKey(child) === getKey(nextChild));
+    if (index < 0) return nextChild;
+    const [child] = unmatched.splice(index, 1);
+    updateNode(child, nextChild);
+    return child;
+  });
+  for (const child of unmatched) child.remove();
+  // Moving a node would end its selection and focus, so the others move around it.
+  const isInUse = (child) => child.contains(document.activeElement) || child.contains(getSelection().anchorNode);
+  children.forEach((child, index) => {
+    if (child.parentNode === node && isInUse(child)) {
+      while (node.childNodes[index] !== child) node.childNodes[index].remove();
+    } else if (node.childNodes[index] !== child) {
+      node.insertBefore(child, node.childNodes[index] ?? null);
+    }
+  });
 }
 
-/** Restores what the reader saw before the page reloaded itself. */
-function restoreView({ openIds, focusedId, scrollY }) {
-  for (const details of document.querySelectorAll("details[id]")) details.open = openIds.includes(details.id);
-  document.getElementById(focusedId)?.querySelector("summary").focus({ preventScroll: true });
-  scrollTo(0, scrollY);
-  history.replaceState(null, "");
+function updatePage({ title, parts }) {
+  const openIds = [...document.querySelectorAll(".card[open]")].map(({ id }) => id);
+  document.title = title;
+  for (const [selector, html] of parts) {
+    const template = createElement("template", "", { innerHTML: html });
+    updateNode(document.querySelector(selector), template.content.firstChild);
+  }
+  for (const id of openIds) {
+    const target = document.getElementById(id);
+    if (target) openAncestors(target);
+  }
+  document.querySelectorAll(".filter").forEach(filterCards);
+  document.querySelectorAll("#seed-filter").forEach(setUpSeeds);
+}
+
+/** Keeps the page of a running campaign current. A file can read no file, but can load one in a frame. */
+function setUpUpdates() {
+  let frame;
+  const showAge = () => {
+    const progress = document.getElementById("progress");
+    if (!progress) return;
+    const age = Date.now() - Date.parse(progress.dataset.updateTime);
+    document.getElementById("stale").hidden = age < STALE_AGE_MILLISECONDS;
+  };
+  const loadPage = () => {
+    frame?.remove();
+    showAge();
+    if (!document.getElementById("progress")) return;
+    const url = new URL(location.href);
+    url.hash = "";
+    url.searchParams.set("update", Date.now());
+    frame = createElement("iframe", "", { name: UPDATE_FRAME_NAME, hidden: true, src: url });
+    frame.addEventListener("load", () => setTimeout(loadPage, UPDATE_INTERVAL_MILLISECONDS), { once: true });
+    document.body.append(frame);
+  };
+  addEventListener("message", ({ source, data }) => {
+    if (!frame || source !== frame.contentWindow) return;
+    updatePage(data);
+    showAge();
+  });
+  showAge();
+  setTimeout(loadPage, UPDATE_INTERVAL_MILLISECONDS);
+}
+
+function sendUpdate() {
+  const parts = ["header", "main"].map((selector) => [selector, document.querySelector(selector).outerHTML]);
+  // A file has no origin that could be named, but only another file can load it in a frame.
+  parent.postMessage({ title: document.title, parts }, location.protocol === "file:" ? "*" : location.origin);
+}
+
+function setUpPage() {
+  document.querySelectorAll("#seed-filter").forEach(setUpSeeds);
+  document.querySelectorAll("#progress").forEach(setUpUpdates);
+  document.addEventListener("input", ({ target }) => target.matches(".filter") && filterCards(target));
+  document.addEventListener("click", ({ target }) => {
+    // A link to the current fragment causes no `hashchange`.
+    if (target.closest("a")?.getAttribute("href") === location.hash) revealTarget(location.hash);
+  });
+  addEventListener("hashchange", () => revealTarget(location.hash));
+  revealTarget(location.hash);
 }
 
 setUpCommands();
-document.querySelectorAll("#seed-filter").forEach(setUpSeeds);
-document.querySelectorAll("#progress").forEach(setUpReloading);
-document.addEventListener("input", ({ target }) => target.matches(".filter") && filterCards(target));
-document.addEventListener("click", ({ target }) => {
-  // A link to the current fragment causes no `hashchange`.
-  if (target.closest("a")?.getAttribute("href") === location.hash) revealTarget(location.hash);
-});
-addEventListener("hashchange", () => revealTarget(location.hash));
-if (history.state) restoreView(history.state);
-else revealTarget(location.hash);
+if (window.name === UPDATE_FRAME_NAME) sendUpdate();
+else setUpPage();

@@ -2,9 +2,11 @@
 
 mod fixture;
 
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -156,6 +158,9 @@ fn check_report(launch: BrowserLauncher) {
     for screen in SCREENS {
         let mut expected = create_expected_observations(screen, &command);
         expected["seed_lookup"] = json!(["49999", "#problem-00000031"]);
+        expected["problems_of_seed"] = json!(["problem-00000031"]);
+        expected["seed_outside_range"] =
+            json!("Seed 50000 is outside the campaign's range, 0 to 49999.");
         expected["passing_seeds"] = json!(["1"]);
         assert_eq!(
             observe_page(launch, directory.path(), &page, "group-405", screen),
@@ -168,7 +173,14 @@ fn check_comparison(launch: BrowserLauncher) {
     let page = render_comparison(HOSTILE_TEXT);
     let directory = tempfile::tempdir().unwrap();
     for screen in SCREENS {
-        let expected = create_expected_observations(screen, "syncsim replay out/failures/0.json");
+        let mut expected =
+            create_expected_observations(screen, "syncsim replay out/failures/0.json");
+        expected["persisting_links"] = json!([
+            "report.html#problem-00000000",
+            "../old/report.html#problem-0ld",
+            "#problem-2"
+        ]);
+        expected["shows_old_count"] = json!(true);
         assert_eq!(
             observe_page(launch, directory.path(), &page, "problem-5", screen),
             expected
@@ -196,37 +208,82 @@ fn comparison_works_in_firefox() {
     check_comparison(create_firefox_command);
 }
 
-#[test]
-fn running_report_reloads_and_keeps_an_open_problem() {
-    // Before the reload, it opens the second problem. After it, it logs the open ones, and cancels
-    // the page's timers, because Chromium does not exit while a page keeps reloading.
-    let script = r##"<script>
-      if (performance.getEntriesByType("navigation")[0].type !== "reload") {
-        document.querySelectorAll("#problems .card")[1].open = true;
-      } else {
-        console.log(`open:${[...document.querySelectorAll(".card[open]")].map(({ id }) => id)};`);
-        for (let id = setTimeout(() => {}); id > 0; id--) clearInterval(id);
-      }
-    </script>"##;
-    let summary = create_summary("engine", 3);
+/// Returns a report with `problem_count` problems, which is that of a running campaign unless it
+/// has `former_ids`.
+fn render_version(problem_count: usize, former_ids: &[(&str, &str)]) -> String {
+    let mut summary = create_summary("engine", problem_count);
+    summary.problems.reverse();
+    summary
+        .problems
+        .retain(|problem| former_ids.iter().all(|(id, _)| *id != problem.id));
     let mut details = create_details(&summary, "engine");
-    details.update_time = summary.submitted_at.clone();
+    details.update_time = summary
+        .submitted_at
+        .clone()
+        .filter(|_| former_ids.is_empty());
+    details.former_ids = former_ids
+        .iter()
+        .map(|&(old, new)| (old.into(), new.into()))
+        .collect();
+    render_html(&summary, &details)
+}
+
+#[test]
+fn running_report_updates_in_place_while_the_reader_filters_and_selects() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("report.html");
-    std::fs::write(&path, render_html(&summary, &details) + script).unwrap();
-    // Chromium dumps only a top-level page that does not navigate.
-    let frame_path = directory.path().join("frame.html");
-    std::fs::write(
-        &frame_path,
-        "<!doctype html><iframe src=report.html></iframe>",
-    )
-    .unwrap();
+    let script = format!("<script>{}</script>", include_str!("live_probe.js"));
+    std::fs::write(&path, render_version(3, &[]) + &script).unwrap();
     let mut command = create_chromium_command(directory.path(), SCREENS[0]);
-    let output = command
-        .arg("--virtual-time-budget=30000")
-        .arg(frame_path)
-        .output()
-        .unwrap();
-    let log = String::from_utf8_lossy(&output.stderr);
-    assert!(log.contains("open:problem-00000001;"), "{log}");
+    // Without this option the browser stays open.
+    let arguments = Vec::from_iter(
+        command
+            .get_args()
+            .filter(|word| *word != "--dump-dom")
+            .map(OsString::from),
+    );
+    command = Command::new(command.get_program());
+    command.args(arguments).arg(&path).stderr(Stdio::piped());
+    let mut browser = Browser(command.spawn().unwrap());
+    let lines = BufReader::new(browser.0.stderr.take().unwrap())
+        .lines()
+        .map_while(Result::ok);
+    let mut observations = lines.filter_map(|line| {
+        let text = line.split_once("observations:")?.1.split(';').next()?;
+        serde_json::from_str::<Value>(&decode_percent_escapes(text)).ok()
+    });
+    let mut expected = json!({
+        "is_running": true,
+        "problem_count": 3,
+        "open_ids": ["problem-00000001"],
+        "shown_ids": ["problem-00000001"],
+        "has_selection": true,
+        "has_focus": true,
+        "is_reloaded": false,
+    });
+    assert_eq!(observations.next().as_ref(), Some(&expected));
+
+    let replace_page = |page: String| {
+        std::fs::write(path.with_extension("new"), page).unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
+    };
+    replace_page(render_version(5, &[]));
+    expected["problem_count"] = json!(5);
+    assert_eq!(observations.next().as_ref(), Some(&expected));
+
+    replace_page(render_version(5, &[("00000001", "00000004")]));
+    let observed = observations.next().unwrap();
+    assert_eq!(observed["is_running"], false);
+    assert_eq!(observed["open_ids"], json!(["problem-00000004"]));
+    assert_eq!(observed["is_reloaded"], false);
+}
+
+/// It ends the browser when the test ends.
+struct Browser(Child);
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
 }

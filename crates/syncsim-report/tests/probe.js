@@ -45,9 +45,16 @@ addEventListener("load", () => {
     type(form.elements.seed, "49,999");
     const [seed, verdict] = listSeeds()[0];
     observations.seed_lookup = [seed.textContent, verdict.hash];
+    type(document.querySelector("#problems .filter"), "49999");
+    observations.problems_of_seed = findAll("#problems .card:not([hidden])").map(({ id }) => id);
+    type(form.elements.seed, "50000");
+    observations.seed_outside_range = document.querySelector("#seed-list li").textContent;
     type(form.elements.seed, "");
     type(form.elements.verdict, form.querySelector("[data-class=pass]").value);
     observations.passing_seeds = listSeeds().map(([seed]) => seed.textContent);
+  } else {
+    observations.persisting_links = findAll("#problem-2 > p a").map((link) => link.getAttribute("href"));
+    observations.shows_old_count = document.querySelector("#problem-2 .count").textContent.includes("before 343");
   }
   observations.is_injected = window.isInjected === true || document.images.length > 0;
   observations.resource_count = performance.getEntriesByType("resource").length;

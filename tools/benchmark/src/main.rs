@@ -2,6 +2,7 @@
 
 mod detection;
 mod generation;
+mod problems;
 mod runner;
 mod shrinking;
 mod statistics;
@@ -50,6 +51,8 @@ enum Benchmark {
     Generation,
     /// The correct engine, which must pass every seed.
     FalseAlarms,
+    /// Fits the clustering of problems to half of the bugs, and evaluates it on the others.
+    Problems,
 }
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
@@ -69,6 +72,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         Benchmark::Ablation => detection::print_detection_table(&arguments, &scenario, true),
         Benchmark::Shrinking => shrinking::print_shrinking_table(&arguments, &scenario),
         Benchmark::Generation => generation::print_generation_time(&arguments, &scenario),
+        Benchmark::Problems => problems::print_fitted_weights(&arguments, &scenario),
         Benchmark::FalseAlarms => detection::print_false_alarms(&arguments, &scenario),
     };
     Ok(if is_success {

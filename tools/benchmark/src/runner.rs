@@ -24,12 +24,15 @@ fn exit_on_error<T>(result: Result<T, ExecutorError>) -> T {
     })
 }
 
+pub fn create_build(bugs: &[Bug]) -> Build {
+    let names: Vec<_> = bugs.iter().map(Bug::to_string).collect();
+    let options = (!bugs.is_empty()).then(|| ("bug".to_owned(), names.join(",")));
+    exit_on_error(REFERENCE_BUILD.replace_options(&options.into_iter().collect()))
+}
+
 impl Runner {
     pub fn start(bugs: &[Bug]) -> Self {
-        let names: Vec<_> = bugs.iter().map(Bug::to_string).collect();
-        let options = (!bugs.is_empty()).then(|| ("bug".to_owned(), names.join(",")));
-        let build = exit_on_error(REFERENCE_BUILD.replace_options(&options.into_iter().collect()));
-        Self(exit_on_error(Executor::start(&build, None)))
+        Self(exit_on_error(Executor::start(&create_build(bugs), None)))
     }
 
     /// Returns the outcome and the CPU seconds that it took.

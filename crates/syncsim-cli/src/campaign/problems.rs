@@ -3,7 +3,7 @@
 //! It executes nothing, so it merges more bugs than the analysis of an export does.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use syncsim_core::id::Seed;
@@ -36,6 +36,9 @@ pub struct EstimatedProblem {
     pub seed: Seed,
     #[serde(skip)]
     pub example: ShrunkFailure,
+    /// The keys of its shrunk groups.
+    #[serde(skip)]
+    pub group_keys: BTreeSet<FailureGroupKey>,
 }
 
 /// It keeps each group's example, so that a later estimate requests only those of new groups.
@@ -79,6 +82,7 @@ impl ProblemEstimator {
                 groups: indexes,
                 seed: problem.example.0.get_seed()?,
                 example: problem.example.1,
+                group_keys: problem.groups,
             })
         };
         let problems = find_problems(&failures, None).into_iter();

@@ -1,7 +1,9 @@
 //! `syncsim compare`: which problems of a campaign are new, and which of an earlier one are fixed.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use syncsim_report::comparison::{ComparedProblem, Comparison, ComparisonOutcome, ProblemStatus};
 use syncsim_report::html::{DiagramError, PlanDetail, write_html_comparison};
 use syncsim_report::text::format_quantity;
@@ -11,8 +13,12 @@ use crate::compare::{RepeatedFailures, SavedCampaign, format_comparison, match_p
 use crate::confinement::protect_local_farms;
 use crate::error::{CliResult, ExitStatus};
 use crate::input::load_failure;
-use crate::output::{AtomicFile, COMPARISON_FILE_NAME, check_output_path, create_plan_details};
+use crate::output::{
+    AtomicFile, COMPARISON_FILE_NAME, HTML_REPORT_FILE_NAME, check_output_path, create_plan_details,
+};
 use crate::terminal::{print_diagnostic, print_json, print_line};
+
+const URL_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
     protect_local_farms(None);
@@ -47,7 +53,7 @@ pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
         ComparisonOutcome::NewProblem => ExitStatus::Failure,
         ComparisonOutcome::HarnessError => ExitStatus::HarnessError,
     };
-    write_page(&comparison, &new, &path)?;
+    write_page(&comparison, &new, &path, arguments)?;
     let text = format!(
         "{}\n  Report: {}",
         format_comparison(&comparison, status),
@@ -62,7 +68,12 @@ pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
     Ok(status)
 }
 
-fn write_page(comparison: &Comparison, new: &SavedCampaign, path: &Path) -> CliResult<()> {
+fn write_page(
+    comparison: &Comparison,
+    new: &SavedCampaign,
+    path: &Path,
+    arguments: &CompareArguments,
+) -> CliResult<()> {
     let get_path = |entry: &ComparedProblem| PathBuf::from(&entry.problem.failure_file);
     let paths = Vec::from_iter(comparison.problems.iter().map(get_path));
     let new_count =
@@ -76,6 +87,22 @@ fn write_page(comparison: &Comparison, new: &SavedCampaign, path: &Path) -> CliR
         ));
     }
     let mut file = AtomicFile::create_with_parents(path)?;
-    file.write_with(|writer| write_html_comparison(comparison, &details, writer))?;
+    let urls = [&arguments.old, &arguments.new].map(|directory| create_report_url(path, directory));
+    file.write_with(|writer| write_html_comparison(comparison, &details, &urls, writer))?;
     file.commit()
+}
+
+/// Returns the URL of the report in `directory` relative to `page`, so that both may move together.
+fn create_report_url(page: &Path, directory: &Path) -> String {
+    let [base, target] = [&page.with_file_name("."), directory]
+        .map(|path| path.canonicalize().unwrap_or_else(|_| path.to_owned()));
+    let common_count = base
+        .iter()
+        .zip(&target)
+        .take_while(|(first, second)| first == second)
+        .count();
+    let parents = base.iter().skip(common_count).map(|_| "..".to_owned());
+    let encode = |name: &OsStr| percent_encode(name.as_encoded_bytes(), URL_ESCAPES).to_string();
+    let names = parents.chain(target.iter().skip(common_count).map(encode));
+    Vec::from_iter(names.chain([HTML_REPORT_FILE_NAME.to_owned()])).join("/")
 }

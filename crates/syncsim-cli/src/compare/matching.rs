@@ -66,6 +66,7 @@ pub fn match_problems(
             problems.push(ComparedProblem {
                 status,
                 old_ids: Vec::new(),
+                old_failure_count: problem.failure_count,
                 problem: locate_problem(problem, old),
             });
         }
@@ -80,6 +81,9 @@ pub fn match_problems(
                 false => ProblemStatus::Persisting,
             },
             old_ids: old_ids.cloned().collect(),
+            old_failure_count: (old_indexes.iter())
+                .map(|&index| old.summary.problems[index].failure_count)
+                .sum(),
             problem: locate_problem(problem, new),
         });
     }

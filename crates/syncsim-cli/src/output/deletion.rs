@@ -42,7 +42,12 @@ pub fn delete_results(
     }
     delete_masked_failures(directory)?;
     remove_files(
-        &[COMPARISON_FILE_NAME, GATE_PROGRESS_FILE_NAME].map(|name| directory.join(name)),
+        &[
+            COMPARISON_FILE_NAME,
+            GATE_PROGRESS_FILE_NAME,
+            PROBLEM_IDS_FILE_NAME,
+        ]
+        .map(|name| directory.join(name)),
     )?;
     remove_files(&saved_failure_paths)?;
     remove_files(&[directory

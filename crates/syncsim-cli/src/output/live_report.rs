@@ -16,6 +16,7 @@ use super::export::export_single_failure;
 use super::file::AtomicFile;
 use super::groups::format_replay_options;
 use super::paths::{HTML_REPORT_FILE_NAME, get_relative_failure_path};
+use super::problem_ids::ShownProblemIds;
 use super::problems::create_problem;
 use super::summary::create_summary;
 use crate::campaign::{CampaignInput, EstimatedProblem, ProblemEstimator};
@@ -31,6 +32,7 @@ pub struct LiveReport<'a> {
     input: &'a CampaignInput,
     directory: &'a OutputDirectory,
     estimator: ProblemEstimator,
+    shown_ids: ShownProblemIds,
     /// The examples whose failure files are written.
     exported_seeds: BTreeSet<Seed>,
     next_update_time: Instant,
@@ -42,6 +44,7 @@ impl<'a> LiveReport<'a> {
             input,
             directory,
             estimator: ProblemEstimator::default(),
+            shown_ids: ShownProblemIds::load(&directory.path),
             exported_seeds: BTreeSet::new(),
             next_update_time: Instant::now(),
         }
@@ -58,14 +61,20 @@ impl<'a> LiveReport<'a> {
             return Ok(());
         }
         self.next_update_time = start + MAX_UPDATE_INTERVAL;
-        let problems = self.estimator.estimate_problems(client, status).await?;
-        for problem in &problems {
+        let mut problems = self.estimator.estimate_problems(client, status).await?;
+        for problem in &mut problems {
+            let has_group = |group: &_| problem.group_keys.contains(group);
+            let example_group = problem.example.get_group_key();
+            problem.id = (self.shown_ids).assign_id(&problem.id, example_group, has_group);
             if !self.exported_seeds.contains(&problem.seed) {
                 let campaign = status.overview.id;
                 export_single_failure(client, campaign, problem.seed, self.input, self.directory)
                     .await?;
                 self.exported_seeds.insert(problem.seed);
             }
+        }
+        if !problems.is_empty() {
+            self.shown_ids.save(&self.directory.path)?;
         }
         self.write_page(status, &problems)?;
         let interval = start.elapsed() * INTERVAL_FACTOR;
@@ -104,6 +113,12 @@ impl<'a> LiveReport<'a> {
             problems: problems.iter().map(create_detail).collect(),
             replay_options: format_replay_options(&self.input.spec),
             update_time: Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string()),
+            former_ids: self.shown_ids.resolve_ids(|group| {
+                let problem = problems
+                    .iter()
+                    .find(|problem| problem.group_keys.contains(group));
+                problem.map(|problem| &problem.id)
+            }),
             ..ReportDetails::default()
         };
         let mut file = AtomicFile::create(&self.directory.path.join(HTML_REPORT_FILE_NAME))?;

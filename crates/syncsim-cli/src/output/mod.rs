@@ -12,6 +12,7 @@ mod integrity;
 mod live_report;
 mod paths;
 mod plan_details;
+mod problem_ids;
 mod problems;
 mod protection;
 mod provenance;

@@ -65,6 +65,9 @@ pub fn get_relative_masked_path(seed: Seed, number: usize) -> String {
 /// The conclusions of an unfinished comparison with the known failures.
 pub const GATE_PROGRESS_FILE_NAME: &str = "gate_progress.jsonl";
 
+/// The problem IDs that the page of an unfinished campaign has shown.
+pub const PROBLEM_IDS_FILE_NAME: &str = "problem_ids.json";
+
 pub const HANGS_DIRECTORY_NAME: &str = "hangs";
 
 pub fn get_relative_hang_path(seed: Seed) -> String {

@@ -15,7 +15,7 @@ use syncsim_problems::{
 use syncsim_report::problem::{FailureStatus, KnownFailures, Problem};
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::failure::{Failure, FailureGroupKey};
+use syncsim_runner::failure::Failure;
 use syncsim_task::TaskQueue;
 
 use super::file::AtomicFile;
@@ -132,7 +132,16 @@ impl ProblemAnalyzer<'_> {
         let mut problems = Vec::new();
         let mut problem_indexes = BTreeMap::new();
         for (index, (status, problem)) in found.iter().enumerate() {
-            problems.push(self.describe_problem(problem, *status));
+            let is_parent = |other: &&(FailureStatus, FoundProblem)| {
+                other.0 == *status && Some(other.1.example.0) == problem.parent_example
+            };
+            problems.push(Problem {
+                variant_of: found
+                    .iter()
+                    .find(is_parent)
+                    .map(|parent| parent.1.id.clone()),
+                ..self.describe_problem(problem, *status)
+            });
             for origin in &problem.origins {
                 if let Origin::Seed(seed) = origin {
                     problem_indexes.insert(*seed, index);
@@ -155,19 +164,14 @@ impl ProblemAnalyzer<'_> {
             Origin::Remainder(_, number) => get_relative_masked_path(seed, *number),
             _ => get_relative_failure_path(seed),
         };
-        let has_group = |group: &FailureGroup| {
-            problem.groups.contains(&FailureGroupKey {
-                oracle: group.oracle,
-                kind: group.kind.clone(),
-                step_kinds: group.step_kinds.clone(),
-            })
-        };
+        let has_group = |group: &FailureGroup| problem.groups.contains(&group.get_key());
         Problem {
             id: problem.id.clone(),
             title: problem.title.clone(),
             failure_count: problem.count_seeds() as u64,
             status: Some(status),
             is_known: status == FailureStatus::Known,
+            variant_of: None,
             groups: (0..self.groups.len())
                 .filter(|&index| has_group(&self.groups[index]))
                 .collect(),
@@ -194,15 +198,17 @@ impl ProblemAnalyzer<'_> {
             }
             let failure =
                 load_failure(&self.directory.join(get_relative_failure_path(group.seed)))?;
+            let file = group.failure_file.clone();
+            let mut problem = create_problem(self.directory, group.seed, &failure.violation, file);
+            // Kinds that differ only in a line number give equal IDs.
+            let is_similar = |other: &&Problem| other.id.starts_with(&problem.id);
+            if let count @ 1.. = problems.iter().filter(is_similar).count() {
+                problem.id += &format!("-{}", count + 1);
+            }
             problems.push(Problem {
                 failure_count: group.failure_count,
                 groups: vec![index],
-                ..create_problem(
-                    self.directory,
-                    group.seed,
-                    &failure.violation,
-                    group.failure_file.clone(),
-                )
+                ..problem
             });
         }
         Ok(())
@@ -223,6 +229,7 @@ pub(super) fn create_problem(
         failure_count: 1,
         status: Some(FailureStatus::New),
         is_known: false,
+        variant_of: None,
         groups: Vec::new(),
         suspects: Vec::new(),
         seed,

@@ -20,8 +20,10 @@ use super::directory::OutputDirectory;
 use super::file::{AtomicFile, remove_path};
 use super::groups::{GroupAnalyzer, format_replay_options};
 use super::integrity::SavedResults;
+use super::paths::PROBLEM_IDS_FILE_NAME;
 use super::paths::*;
 use super::plan_details::create_plan_details;
+use super::problem_ids::ShownProblemIds;
 use super::problems::ProblemAnalyzer;
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::CampaignInput;
@@ -133,6 +135,11 @@ impl ResultWriter<'_> {
             verdicts: verdict_index,
             replay_options: format_replay_options(&input.spec),
             update_time: None,
+            former_ids: ShownProblemIds::load(&directory.path).resolve_ids(|key| {
+                let index = groups.iter().position(|group| group.get_key() == *key)?;
+                let mut problems = analysis.problems.iter();
+                Some(&problems.find(|problem| problem.groups.contains(&index))?.id)
+            }),
         };
         summary.shrunk_count = collector.shrunk_count;
         summary.failure_groups = groups;
@@ -156,6 +163,9 @@ impl ResultWriter<'_> {
             .is_some_and(|outcome| outcome != GateOutcome::Incomplete)
         {
             remove_path(&directory.path.join(GATE_PROGRESS_FILE_NAME))?;
+        }
+        if summary.complete {
+            remove_path(&directory.path.join(PROBLEM_IDS_FILE_NAME))?;
         }
         Ok(summary)
     }

@@ -27,11 +27,9 @@ const MAX_MESSAGE_CHARACTER_COUNT: usize = 2_000;
 pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliResult<ExitStatus> {
     let status = summary.get_outcome().into();
     let mut lines = Vec::new();
-    let problems = summary
-        .problems
-        .iter()
-        .take(MAX_PRINTED_PROBLEM_COUNT)
-        .enumerate();
+    let mut problems = summary.list_problems_with_variants();
+    problems.retain(|(index, _)| *index < MAX_PRINTED_PROBLEM_COUNT);
+    let problems = problems.into_iter();
     lines.extend(problems.map(|(index, problem)| format_problem(index, problem, summary)));
     if let Some(count @ 1..) = summary
         .problems
@@ -43,7 +41,7 @@ pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliR
             format_quantity(count as u64, "more problem")
         ));
     }
-    if summary.problems.len() > MAX_DETAILED_PROBLEM_COUNT {
+    if lines.last().is_some_and(|line| !line.ends_with('\n')) {
         lines.push(String::new());
     }
     lines.extend(
@@ -109,6 +107,9 @@ fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String 
         format_quantity(problem.failure_count, "seed")
     );
     let command = escape_control_characters(&problem.replay_command);
+    if problem.variant_of.is_some() {
+        return format!("  Probably a variant of it: {heading}: {command}\n");
+    }
     if index >= MAX_DETAILED_PROBLEM_COUNT {
         return format!("{heading}: {command}");
     }

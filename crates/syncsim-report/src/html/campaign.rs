@@ -10,7 +10,7 @@ use super::prose::{escape_text, format_line_ranges, format_prose};
 use super::{PlanDetail, VerdictClass, VerdictIndex};
 use crate::excused::describe_excuses;
 use crate::line_coverage::{FileCoverage, LineCoverage};
-use crate::problem::{FailureStatus, SavedPlanStatus};
+use crate::problem::{FailureStatus, Problem, SavedPlanStatus};
 use crate::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, Summary};
 use crate::text::{self, format_count, format_quantity};
 use crate::trace_text;
@@ -25,8 +25,10 @@ pub struct ReportDetails {
     pub verdicts: VerdictIndex,
     /// The options that `syncsim replay --seed` needs beside the build and the scenario.
     pub replay_options: String,
-    /// While the campaign runs, the time of writing. The page then reloads itself.
+    /// While the campaign runs, the time of writing. The page then updates itself.
     pub update_time: Option<String>,
+    /// From each ID that an earlier version of the page showed to the ID that its problem has now.
+    pub former_ids: BTreeMap<String, String>,
 }
 
 #[derive(Template)]
@@ -113,8 +115,12 @@ impl ReportPage<'_> {
             parts.push(format!("{errors} ({reasons})"));
         }
         let failures = format_quantity(summary.fail_count, "failing seed");
-        let problems = format_quantity(summary.problems.len() as u64, "problem");
-        let new_count = summary.problems.iter().filter(|it| !it.is_known).count();
+        let problems = summary.describe_problem_count();
+        let new_count = summary
+            .problems
+            .iter()
+            .filter(|problem| !problem.is_known)
+            .count();
         match (
             summary.fail_count,
             summary.problems.len(),
@@ -145,6 +151,29 @@ impl ReportPage<'_> {
                 format_quantity(summary.fail_count, "failure") + " are",
             ),
             count => format!("{} of {seeds} have no verdict", format_count(count)),
+        }
+    }
+
+    fn list_former_ids(&self, problem: &Problem) -> Vec<&str> {
+        let is_in_use = |id: &str| self.summary.problems.iter().any(|other| other.id == id);
+        (self.details.former_ids.iter())
+            .filter(|(former_id, id)| **id == problem.id && !is_in_use(former_id))
+            .map(|(former_id, _)| former_id.as_str())
+            .collect()
+    }
+
+    fn explain_missing_suspects(&self, problem: &Problem) -> &'static str {
+        let mut problems = self.summary.problems.iter();
+        let has_coverage = self.summary.line_coverage.is_some()
+            || problems.any(|other| !other.suspects.is_empty());
+        if self.is_running() {
+            "they are ranked when the campaign ends"
+        } else if problem.step_count.is_none() {
+            "no failure of this problem was shrunk"
+        } else if has_coverage {
+            "its plans execute no line that similar passing plans lack, or none of them was sampled"
+        } else {
+            "no line coverage was measured for this build"
         }
     }
 

@@ -32,7 +32,23 @@ impl PlanDetail {
     ) -> Self {
         let mut steps = explainer.explain_steps(&shrunk.plan, shrunk.violation.witness.edit);
         steps.retain(|step| step.number <= MAX_SHOWN_STEP_COUNT || step.is_witness);
+        let mut states = shrunk.violation.compare_states();
+        // An oracle names the edit, whose value only the plan and the trace have.
+        if let Some(edit) = shrunk.violation.witness.edit
+            && let Some(step) = steps.iter().find(|step| step.is_witness)
+            && (states.expected.iter()).any(|line| line.contains(&edit.to_string()))
+        {
+            states.expected.push(format!(
+                "{edit} is step {}: {}",
+                step.number, step.description
+            ));
+            let is_content = |line: &&String| line.starts_with(&format!("{edit}: "));
+            states
+                .expected
+                .extend(step.observations.iter().find(is_content).cloned());
+        }
         Self {
+            states,
             shrink_status: Some(shrunk.status),
             omitted_step_count: (shrunk.plan.steps.len() - steps.len()) as u64,
             steps,
