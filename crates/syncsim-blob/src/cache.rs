@@ -22,6 +22,7 @@ use crate::{Blob, BlobId, map_in_parallel};
 const BLOBS_DIRECTORY_NAME: &str = "blobs";
 const LISTS_DIRECTORY_NAME: &str = "lists";
 const LOCKS_DIRECTORY_NAME: &str = "locks";
+const SUSPENSION_LOCK_NAME: &str = "suspension";
 const EVICTION_LOCK_NAME: &str = "eviction";
 /// A process that is paused while it evicts delays the others this long.
 const EVICTION_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,7 +47,7 @@ impl Drop for CachePin {
     }
 }
 
-/// An exclusive lock among the processes that use a cache.
+/// A lock among the processes that use a cache.
 pub struct CacheLock(File);
 
 impl Drop for CacheLock {
@@ -121,15 +122,36 @@ impl BlobCache {
         })
     }
 
+    fn add_blob(&self, blob: &Blob) -> io::Result<()> {
+        let mut writer = self.create_writer(blob.get_id())?;
+        blob.copy_to(&mut writer)?;
+        writer.commit()
+    }
+
+    /// Adds `blob` unless the cache has an intact file of it.
+    pub fn add_verified_blob(&self, blob: &Blob) -> io::Result<()> {
+        let id = blob.get_id();
+        match self.contains(id) && self.get_blob(id).verify_content().is_ok() {
+            true => Ok(()),
+            false => self.add_blob(blob),
+        }
+    }
+
+    /// Evicts what exceeds the limit, and then nothing while the result exists, so that blobs may be
+    /// added before their build is known.
+    pub fn suspend_eviction(&self) -> io::Result<CacheLock> {
+        let lock = self.lock_file(EVICTION_LOCK_NAME, EVICTION_LOCK_TIMEOUT)?;
+        lock.as_ref().inspect(|_| self.evict_builds(self.max_bytes));
+        let file = self.open_file(LOCKS_DIRECTORY_NAME, SUSPENSION_LOCK_NAME)?;
+        file.try_lock_shared()?;
+        Ok(CacheLock(file))
+    }
+
     /// Adds those of `blobs` that the cache lacks. The first is the root of the others.
     pub fn add_build(&self, blobs: &[Blob]) -> io::Result<CachePin> {
         let pin = self.pin_build(&Vec::from_iter(blobs.iter().map(Blob::get_id)))?;
         let missing_blobs = blobs.iter().filter(|blob| !self.contains(blob.get_id()));
-        let results = map_in_parallel(missing_blobs, |blob| {
-            let mut writer = self.create_writer(blob.get_id())?;
-            blob.copy_to(&mut writer)?;
-            writer.commit()
-        });
+        let results = map_in_parallel(missing_blobs, |blob| self.add_blob(blob));
         results.into_iter().collect::<io::Result<()>>()?;
         Ok(pin)
     }
@@ -181,6 +203,9 @@ impl BlobCache {
 
     /// An error only leaves a file in place.
     fn evict_builds(&self, max_bytes: u64) {
+        let Ok(Some(_lock)) = self.lock_file(SUSPENSION_LOCK_NAME, Duration::ZERO) else {
+            return;
+        };
         let read_use = |path: PathBuf| {
             let file = File::open(&path).ok()?;
             let is_pinned = file.try_lock().is_err();

@@ -210,7 +210,7 @@ fn comparison_works_in_firefox() {
 
 /// Returns a report with `problem_count` problems, which is that of a running campaign unless it
 /// has `former_ids`.
-fn render_version(problem_count: usize, former_ids: &[(&str, &str)]) -> String {
+fn render_version(problem_count: u64, former_ids: &[(&str, &str)]) -> String {
     let mut summary = create_summary("engine", problem_count);
     summary.problems.reverse();
     summary

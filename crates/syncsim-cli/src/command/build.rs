@@ -1,5 +1,7 @@
 //! `syncsim build`.
 
+use std::io::Write;
+
 use syncsim_executor::{BuildTarget, build_project};
 use syncsim_report::text::escape_control_characters;
 
@@ -21,11 +23,23 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     let options = arguments.cargo.to_options();
     let build = build_project(&arguments.project_directory, target, &options)?;
     let build = add_previous_engines(build, &arguments.previous_engine, &options)?;
-    let engine = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
-    let build = &engine.build;
+    let build = add_engine_options(build, &arguments.engine_options)?;
+    let engine = std::thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            file.write_with(|writer| {
+                build.write_to(writer)?;
+                writer.flush()?;
+                writer.get_ref().as_file().sync_data()
+            })
+        });
+        let engine = Engine::start(build.clone(), None)?;
+        writing
+            .join()
+            .expect("writing does not panic")
+            .map(|()| engine)
+    })?;
     let description = &engine.description;
     encode_description(description)?;
-    file.write_with(|writer| build.write_to(writer))?;
     file.commit()?;
     print_line(format_args!(
         "Wrote {}: engine {}, {}, {:.1} MiB, build {}",

@@ -219,7 +219,7 @@ async fn export_results(
         Some(target.campaign),
     );
     let directory = OutputDirectory::claim(path, record, should_overwrite)?;
-    directory.save_inputs(&input.build, &input.scenario)?;
+    directory.prepare_inputs(&input.build, &input.scenario)()?;
     let farm = client.clone().with_retry_timeout(WAITING_RETRY_TIMEOUT);
     let analysis = Analysis {
         input: &input,

@@ -242,7 +242,9 @@ impl CampaignRun<'_> {
     async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
         let input = &self.input;
         let directory = &mut self.directory;
-        directory.save_inputs(&input.build, &input.scenario)?;
+        // Writing a large build takes longer than uploading its changes.
+        let saving =
+            tokio::task::spawn_blocking(directory.prepare_inputs(&input.build, &input.scenario));
         let status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
             None => {
@@ -252,6 +254,7 @@ impl CampaignRun<'_> {
             }
         };
         directory.save_campaign_id(status.overview.id)?;
+        saving.await.expect("saving the inputs does not panic")?;
         self.announce_campaign(&status);
         Ok(status)
     }

@@ -113,13 +113,19 @@ impl OutputDirectory {
         write_json_file(&self.path.join(RECORD_FILE_NAME), &self.record)
     }
 
-    /// Saves what replaying a seed needs.
-    pub fn save_inputs(&self, build: &Build, scenario: &Scenario) -> CliResult<()> {
-        save_build(&self.path.join(BUILDS_DIRECTORY_NAME), build)?;
-        write_file_atomically(
-            &self.path.join(SCENARIO_FILE_NAME),
-            scenario.to_toml().as_bytes(),
-        )
+    /// Returns the function that saves what replaying a seed needs.
+    pub fn prepare_inputs(
+        &self,
+        build: &Build,
+        scenario: &Scenario,
+    ) -> impl FnOnce() -> CliResult<()> + use<> {
+        let directory = self.path.clone();
+        let build = build.clone();
+        let scenario = scenario.to_toml();
+        move || {
+            write_file_atomically(&directory.join(SCENARIO_FILE_NAME), scenario.as_bytes())?;
+            save_build(&directory.join(BUILDS_DIRECTORY_NAME), &build)
+        }
     }
 
     /// Records the digests of the other files and then writes `summary`, which vouches for them.

@@ -7,7 +7,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use syncsim_executor::Build;
+use syncsim_executor::{Build, find_user_cache_directory};
 use syncsim_runner::BuildDigest;
 
 use super::file::{AtomicFile, TEMPORARY_FILE_PREFIX};
@@ -84,10 +84,7 @@ fn link_build(source: &Path, path: &Path, digest: BuildDigest) -> bool {
 
 /// It has a symbolic link to the latest saved file of each build, and may be deleted at any time.
 fn get_locations_directory() -> Option<PathBuf> {
-    let cache_directory = (std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from))
-        .filter(|path| path.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".cache")))?;
-    Some(cache_directory.join("syncsim/saved-builds"))
+    Some(find_user_cache_directory()?.join("saved-builds"))
 }
 
 /// A failure only costs a later output directory a copy.

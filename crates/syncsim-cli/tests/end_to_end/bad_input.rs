@@ -264,7 +264,7 @@ fn oversized_files_are_refused_by_name() {
         ),
         (
             "check --engine large",
-            "1500.0 MiB  large/model.bin\n     600.0 MiB  large/runtime.bin",
+            "1500.0 MiB  large/model.bin\n       600.0 MiB  large/runtime.bin",
         ),
     ] {
         assert_contains(&workspace.run_command(arguments, 2).stderr, expected);

@@ -240,3 +240,56 @@ fn output_directories_share_a_read_only_build_and_replay_when_moved() {
     .unwrap();
     workspace.run_command("replay moved", 1);
 }
+
+#[test]
+fn large_build_gives_equal_verdicts_with_a_damaged_or_unusable_local_cache() {
+    use std::os::unix::fs::MetadataExt;
+    let workspace = Workspace::new();
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/conformance");
+    workspace.write_file(
+        "project/engine.py",
+        std::fs::read(format!("{example}/python/engine.py")).unwrap(),
+    );
+    workspace.write_file(
+        "project/syncsim.toml",
+        "version = 1\ncommand = ['python3', 'engine.py']\nfiles = ['.']",
+    );
+    let library = std::fs::File::create(workspace.get_path("project/library")).unwrap();
+    library.set_len(257 << 20).unwrap();
+    let replay_seed = |cache: &str| {
+        let arguments =
+            format!("replay --engine project --scenario '{example}/scenario.toml' --seed 1 --json");
+        let mut command = workspace.create_command(&arguments);
+        let output = command
+            .env("XDG_CACHE_HOME", workspace.get_path(cache))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        [result["trace_hash"].clone(), result["build"].clone()]
+    };
+    let expected = replay_seed("cache");
+    let directory = "cache/syncsim/builds/blobs";
+    let paths = workspace
+        .list_directory(directory)
+        .into_iter()
+        .map(|name| workspace.get_path(&format!("{directory}/{name}")));
+    let blob = paths
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
+    let metadata = blob.metadata().unwrap();
+    assert_eq!(replay_seed("cache"), expected);
+    assert_eq!(blob.metadata().unwrap().mtime_nsec(), metadata.mtime_nsec());
+
+    std::fs::remove_file(&blob).unwrap();
+    std::fs::write(&blob, "damage").unwrap();
+    std::fs::File::options()
+        .write(true)
+        .open(&blob)
+        .unwrap()
+        .set_len(metadata.len())
+        .unwrap();
+    std::fs::set_permissions(&blob, metadata.permissions()).unwrap();
+    assert_eq!(replay_seed("cache"), expected);
+    assert_eq!(replay_seed("small.toml"), expected);
+}

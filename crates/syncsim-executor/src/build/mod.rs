@@ -6,6 +6,7 @@
 
 mod file_content;
 mod index;
+mod local_cache;
 mod packing;
 mod size_limit;
 mod version_1;
@@ -26,6 +27,7 @@ use syncsim_runner::protocol::EngineConfiguration;
 
 pub use self::file_content::FileContent;
 pub use self::index::BuildLayout;
+pub use self::local_cache::{find_local_cache, find_user_cache_directory, store_file};
 pub use self::packing::MIN_LARGE_FILE_BYTES;
 pub use self::size_limit::SizeBudget;
 use crate::ExecutorError::{self, Host, IncompatibleHost, InvalidInput};
@@ -77,6 +79,30 @@ impl Build {
             runner: content.runner.into(),
             files: BTreeMap::from_iter(map_in_parallel(content.files, hash_file)),
         })
+    }
+
+    /// Returns the build of a project whose engine runs in child processes.
+    pub(crate) fn from_project_files(
+        files: BTreeMap<String, FileContent>,
+        metadata: BTreeMap<String, String>,
+    ) -> Result<Self, ExecutorError> {
+        let options = EngineOptions::new();
+        Self::from_layout(BuildLayout {
+            configuration: EngineConfiguration { options, metadata },
+            runner: read_bundled_runner("syncsim-stdio-runner")?.into(),
+            files,
+        })
+    }
+
+    /// Returns the same build with its blobs in `cache`.
+    pub(crate) fn copy_to_cache(&self, cache: &BlobCache) -> Result<Self, ExecutorError> {
+        cache.add_build(&self.0.blobs).map_err(report_read_error)?;
+        let blobs = self
+            .0
+            .blobs
+            .iter()
+            .map(|blob| cache.get_blob(blob.get_id()));
+        Self::from_blobs(blobs.collect(), Some(cache.clone()))
     }
 
     pub(crate) fn from_layout(layout: BuildLayout) -> Result<Self, ExecutorError> {

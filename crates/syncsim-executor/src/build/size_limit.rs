@@ -33,6 +33,10 @@ impl SizeBudget {
         }
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.read_bytes
+    }
+
     pub fn check_limit(&self) -> Result<(), ExecutorError> {
         let size_bytes = self.total_bytes.max(self.read_bytes / 2);
         if size_bytes <= MAX_BUILD_BYTES {

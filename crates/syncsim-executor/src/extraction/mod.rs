@@ -20,7 +20,7 @@ use self::directory::{ExtractionDirectory, list_directories};
 pub use self::directory::{delete_abandoned_extractions, delete_own_extractions};
 use self::tree::describe_change;
 pub use self::tree::{FILES_DIRECTORY_NAME, FileTree, RUNNER_FILE_NAME};
-use crate::build::FileContent;
+use crate::build::{FileContent, find_local_cache};
 use crate::change_detector::ChangeDetector;
 use crate::confinement::list_runtime_files;
 use crate::fixed_address::fix_load_address;
@@ -67,6 +67,18 @@ impl Extraction {
         if let Some(extraction) = latest.upgrade().filter(|it| it.check_intact().is_ok()) {
             return Ok(extraction);
         }
+        let local_cache =
+            find_local_cache(build.count_bytes()).filter(|_| build.get_cache().is_none());
+        // After damage to the cache, the second attempt replaces the deleted blobs.
+        let mut cached_attempts = local_cache.into_iter().cycle().take(2);
+        let extraction =
+            cached_attempts.find_map(|cache| Self::create(&build.copy_to_cache(cache).ok()?).ok());
+        let extraction = Arc::new(extraction.map_or_else(|| Self::create(build), Ok)?);
+        *latest = Arc::downgrade(&extraction);
+        Ok(extraction)
+    }
+
+    fn create(build: &Build) -> Result<Self, ExecutorError> {
         let fixed_runner = fix_load_address(&build.get_runner().read_bytes()?);
         let source = Source {
             build,
@@ -84,9 +96,7 @@ impl Extraction {
                 )
             }),
         };
-        let extraction = Arc::new(result.map_err(ExecutorError::Host)?);
-        *latest = Arc::downgrade(&extraction);
-        Ok(extraction)
+        result.map_err(ExecutorError::Host)
     }
 
     /// Fails if a file of the build or its runtime's program has changed since the extraction.

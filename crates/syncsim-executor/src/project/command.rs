@@ -8,9 +8,9 @@ use serde::Deserialize;
 use syncsim_blob::map_in_parallel;
 
 use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
+use crate::Build;
 use crate::ExecutorError::{self, InvalidInput};
-use crate::build::SizeBudget;
-use crate::{Build, BuildContent, read_bundled_runner};
+use crate::build::{SizeBudget, store_file};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,7 +84,7 @@ pub fn create_stdio_build(
     file_paths.values().for_each(|path| budget.add_file(path));
     budget.check_limit()?;
     let read_file = |(name, path): (String, PathBuf)| match std::fs::read(&path) {
-        Ok(bytes) => Ok((name, bytes)),
+        Ok(bytes) => Ok((name, store_file(bytes, budget.count_bytes()))),
         Err(error) => Err(InvalidInput(format!(
             "cannot add {}: {error}",
             path.display()
@@ -92,12 +92,7 @@ pub fn create_stdio_build(
     };
     let files = map_in_parallel(file_paths, read_file).into_iter();
     metadata.insert("command".into(), serde_json::json!(command).to_string());
-    Build::new(BuildContent {
-        runner: read_bundled_runner("syncsim-stdio-runner")?,
-        files: files.collect::<Result<_, _>>()?,
-        metadata,
-        ..BuildContent::default()
-    })
+    Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
 }
 
 /// Runs a manifest's `build_command` in `directory`, unless it is empty.

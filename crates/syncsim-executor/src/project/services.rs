@@ -81,6 +81,13 @@ pub fn build_service_project(
         parts.extend(index.is_none().then_some((path, project)));
     }
     let load_part = |(path, project): &(PathBuf, &Spanned<PathBuf>)| {
+        let has_engine = ["Cargo.toml", "package.json"]
+            .iter()
+            .any(|name| path.join(name).is_file());
+        if has_services(path) && !has_engine {
+            let problem = Problem::OwnProject(project.get_ref().clone());
+            return Err(report((project.span(), problem)));
+        }
         let build = if path.is_dir() {
             build_part(path)?
         } else {
@@ -130,13 +137,6 @@ fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathB
     let path = path.map_err(|_| Problem::MissingProject(project.clone()))?;
     // The manifest's own directory may hold a Cargo or npm project too.
     let is_own_directory = directory.canonicalize().is_ok_and(|it| it == path);
-    if is_own_directory
-        && !["Cargo.toml", "package.json"]
-            .iter()
-            .any(|name| path.join(name).is_file())
-    {
-        return Err(Problem::OwnProject(project.clone()));
-    }
     if !is_own_directory && has_services(&path) {
         return Err(Problem::NestedProject(project.clone()));
     }
@@ -152,7 +152,6 @@ mod tests {
     #[test]
     fn invalid_manifests_name_the_line_and_the_value() {
         let directory = tempfile::tempdir().unwrap();
-        std::fs::write(directory.path().join("package.json"), "{}").unwrap();
         let header = "version = 1\nclient = '.'\n[[services]]\nname = 'api'\nproject = '.'\n";
         for (rest, expected) in [
             ("host = 'wasm'", "line 6: unknown field `host`"),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use object::LittleEndian as LE;
@@ -16,7 +17,7 @@ use syncsim_process::manifest::{
 
 use super::instruction_patch::patch_instructions;
 use crate::ExecutorError::{self, InvalidInput};
-use crate::build::SizeBudget;
+use crate::build::{FileContent, SizeBudget, store_file};
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -27,7 +28,7 @@ pub struct FileSet {
     /// It is canonical.
     pub project_directory: PathBuf,
     /// By the path that a guest sees.
-    files: BTreeMap<String, Vec<u8>>,
+    files: BTreeMap<String, FileContent>,
     budget: SizeBudget,
     library_directories: BTreeSet<String>,
 }
@@ -86,7 +87,7 @@ impl FileSet {
             {
                 self.files.insert(
                     self.get_guest_path(&path.join(DIRECTORY_MARKER)),
-                    Vec::new(),
+                    Vec::new().into(),
                 );
             }
         }
@@ -94,14 +95,18 @@ impl FileSet {
     }
 
     /// Adds one file. Returns its content as it is in the build.
-    pub fn add_file(&mut self, path: &Path, guest_path: String) -> Result<&[u8], ExecutorError> {
+    pub fn add_file(
+        &mut self,
+        path: &Path,
+        guest_path: String,
+    ) -> Result<Arc<Vec<u8>>, ExecutorError> {
         self.add_files([(guest_path.clone(), path.to_owned())].into())?;
-        Ok(&self.files[&guest_path])
+        self.files[&guest_path].read_bytes()
     }
 
     /// Adds a symbolic link to a file. Both paths are those that a guest sees.
     pub fn add_link(&mut self, path: &str, target: &str) {
-        (self.files).insert(format!("{path}{LINK_SUFFIX}"), target.into());
+        (self.files).insert(format!("{path}{LINK_SUFFIX}"), Vec::from(target).into());
     }
 
     /// Returns the directories of libraries that the dynamic loader may know only from its cache.
@@ -110,7 +115,7 @@ impl FileSet {
     }
 
     /// Returns the files by their path in the build.
-    pub fn into_build_files(self) -> BTreeMap<String, Vec<u8>> {
+    pub fn into_build_files(self) -> BTreeMap<String, FileContent> {
         let files = self.files.into_iter();
         files
             .map(|(path, bytes)| (format!("{ROOT_DIRECTORY}{path}"), bytes))
@@ -152,12 +157,18 @@ impl FileSet {
         paths.retain(|guest_path, _| !self.files.contains_key(guest_path));
         paths.values().for_each(|path| self.budget.add_file(path));
         self.budget.check_limit()?;
-        let contents = map_in_parallel(paths.values(), |path| read_file(path));
+        let contents = map_in_parallel(paths.values(), |path| {
+            let bytes = read_file(path)?;
+            Ok::<_, ExecutorError>((
+                find_loader(&bytes),
+                store_file(bytes, self.budget.count_bytes()),
+            ))
+        });
         let mut executables = Vec::new();
-        for ((guest_path, path), bytes) in paths.into_iter().zip(contents) {
-            let bytes = bytes?;
-            executables.extend(find_loader(&bytes).map(|loader| (path, loader)));
-            self.files.insert(guest_path, bytes);
+        for ((guest_path, path), result) in paths.into_iter().zip(contents) {
+            let (loader, content) = result?;
+            executables.extend(loader.map(|loader| (path, loader)));
+            self.files.insert(guest_path, content);
         }
         Ok(executables)
     }

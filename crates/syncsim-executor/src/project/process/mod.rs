@@ -20,8 +20,8 @@ use super::manifest::{
     UnsupportedVersion, check_listed_files, check_version, read_manifest, read_manifest_table,
     report_manifest_problem,
 };
+use crate::Build;
 use crate::ExecutorError::{self, IncompatibleHost};
-use crate::{Build, BuildContent, read_bundled_runner};
 
 /// A `syncsim.toml` with `host = "process"`.
 #[derive(Deserialize)]
@@ -136,12 +136,8 @@ pub fn build_process_project(
         (HOST_KEY, HOST_NAME.into()),
         (MANIFEST_KEY, serde_json::json!(manifest).to_string()),
     ];
-    Build::new(BuildContent {
-        runner: read_bundled_runner("syncsim-stdio-runner")?,
-        files: files.into_build_files(),
-        metadata: metadata.map(|(key, value)| (key.to_owned(), value)).into(),
-        ..BuildContent::default()
-    })
+    let metadata = metadata.map(|(key, value)| (key.to_owned(), value));
+    Build::from_project_files(files.into_build_files(), metadata.into())
 }
 
 fn validate_manifest(manifest: &ProjectManifest) -> Result<(), ManifestError> {

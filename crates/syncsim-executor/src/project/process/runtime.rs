@@ -51,7 +51,7 @@ pub fn add_program(
         files.add_link(link_path, &guest_path);
     }
     let bytes = files.add_file(&path, guest_path.clone())?;
-    if !is_native_code(bytes) {
+    if !is_native_code(&bytes) {
         return Err(InvalidInput(format!(
             "the program {name:?} ({}) is not an executable for x86_64 Linux; begin the command of a \
              script with its interpreter, and list the script in `files`",
