@@ -130,10 +130,9 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
 
 /// A campaign that an earlier release began with its default CPU timeout resumes with that one.
 fn keep_released_cpu_timeout(arguments: &RunArguments, spec: &mut CampaignSpec) {
-    const RELEASED_CPU_TIMEOUT_MILLIS: u64 = 300_000;
     let path = (arguments.output_directory.as_deref()).filter(|_| !arguments.overwrite);
     if let Some(Ok(Some(saved))) = path.map(CampaignRecord::load)
-        && saved.limits.cpu_timeout_millis == RELEASED_CPU_TIMEOUT_MILLIS
+        && saved.limits.cpu_timeout_millis == CampaignSpec::RELEASED_CPU_TIMEOUT_MILLIS
     {
         let limits = arguments.spec.engine.override_limits(saved.limits);
         spec.limits.cpu_timeout_millis = limits.cpu_timeout_millis;

@@ -37,6 +37,8 @@ thread_local! {
 impl ProtocolVersion {
     /// The version of release 0.1.0.
     pub const FIRST: Self = Self(1);
+    /// The version of the second release.
+    pub const SECOND: Self = Self(2);
     /// The highest version that this program knows.
     pub const CURRENT: Self = Self(3);
 

@@ -63,6 +63,9 @@ impl From<&EngineDescription> for Environment {
 }
 
 impl CampaignSpec {
+    /// The default of the releases with protocol versions 1 and 2.
+    pub const RELEASED_CPU_TIMEOUT_MILLIS: u64 = 300_000;
+
     /// Describes a task queue as a campaign, whose seeds are the indexes of its tasks.
     pub fn for_queue(build: BuildKey) -> Self {
         Self {
@@ -127,7 +130,12 @@ impl CampaignSpec {
         let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
         let has_same_scenario = self.scenario == other.scenario
             || parse_scenario(self).is_some_and(|it| Some(it) == parse_scenario(other));
+        let mut limits = other.limits;
+        if self.has_default_cpu_timeout() && other.has_default_cpu_timeout() {
+            limits.cpu_timeout_millis = self.limits.cpu_timeout_millis;
+        }
         let restated = Self {
+            limits,
             name: self.name.clone(),
             engine: self.engine.clone(),
             scenario: self.scenario.clone(),
@@ -135,6 +143,15 @@ impl CampaignSpec {
             ..other.clone()
         };
         has_same_scenario && restated == *self
+    }
+
+    /// Returns whether the CPU timeout is the default of the version that submitted the campaign.
+    fn has_default_cpu_timeout(&self) -> bool {
+        let default_millis = match self.protocol_version <= ProtocolVersion::SECOND {
+            true => Self::RELEASED_CPU_TIMEOUT_MILLIS,
+            false => ExecutionLimits::default().cpu_timeout_millis,
+        };
+        self.limits.cpu_timeout_millis == default_millis
     }
 
     /// Returns the digest of everything but the seed that a result depends on. Campaigns with equal
