@@ -8,6 +8,7 @@ from functools import partial
 from .build_repair import probe_build_repair
 from .evidence import Evidence
 from .history import Export, Probe
+from .shared_slots import probe_shared_slots
 from .standalone_probes import probe_local_run, probe_single_store
 from .traces import record_trace
 from .workloads import NONDETERMINISTIC_WORKLOADS, Workload, run_baseline
@@ -39,6 +40,7 @@ def record_undisturbed_runs(
     ]
     tasks.append(partial(append_events, probe_local_run(workloads["buggy"], directory / "run")))
     tasks.append(partial(append_events, probe_single_store(directory / "single-store")))
+    tasks.append(partial(append_events, probe_shared_slots(workloads, directory / "shared-slots")))
     if duration_seconds >= MIN_FULL_RUN_SECONDS:
         tasks.append(partial(append_events, probe_build_repair(evidence)))
     for name, share in TRACED_SHARES.items():
