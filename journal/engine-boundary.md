@@ -1,0 +1,48 @@
+# Declaring the engine boundary once
+
+## Problem
+
+A call of `Context` was written in up to seven places: its method, a `forward_call!` line (76 of them), a row of the remote server, a
+variant and a match arm of the stdio host, the same of the driver, and the TypeScript node. A test searched the source text for a missing
+line. A remote engine held an empty `World`, so such a method panicked at run time. Whether a reply followed depended on
+`size_of::<T>() > 0` on one side and on an empty encoding on the other.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| An attribute macro on the `impl` blocks | It needs no separate list, but adds a procedural macro crate and `syn` with `full` to every engine's build. Other crates could not read the list. |
+| One `enum Call` with arguments, which linked engines also build and match | A linked engine would depend on the optimizer to remove it. Borrowed results need a second enum with a lifetime. |
+| `Context` as a trait object | An indirect call for each call of a linked engine, and every released signature changes. |
+| A list in a declarative macro, which each consumer expands | Chosen. |
+
+## Decisions
+
+**`Context` is an enum of the world and a link.** The implementations are on the private `WorldContext`, so a public method cannot reach
+the world without its remote arm. The compiler replaces the test of the source text.
+
+**The declaration says whether a reply follows.** A call has one if it has `->`.
+
+**Sections select who gets a call.** The stdio protocol is not a copy of `Context`: its child numbers its own timers, connections and handles
+so that effects need no answer. Generating all of it would have changed the documented JSON. So 15 calls are generated for it, and the others
+are `translated`. Nine calls have a Rust signature without an encoding, such as `impl Iterator`, and keep a conversion on each side.
+
+**The JSON enums are generated whole.** The first plan was a last variant with `#[serde(untagged)]` for the declared calls. Serde would
+then report a misspelled field of any effect as "did not match any variant", and those messages are how an author debugs a child.
+
+**Names stay on the pipes.** A saved build sends them. The host turns a name into a `Call` where it reads the message. An embedded runner sends
+its list of names once, and then indexes.
+
+**TypeScript's contract is generated from the source,** not from serde's layout, which has no documentation. Defaults come from
+`Contract::default()`. Three differ on purpose and are described in the generator.
+
+## What is still written twice
+
+- The binary protocol of remote engines has its own four variants for edits and reads. Their indexes are frozen by saved builds. The
+  stdio host, the process host and the driver share `ClientRequest`.
+- The handlers of `Node` are forwarded by hand, once in each direction. `clippy::missing_trait_methods` finds a missing one.
+- The read-only files of a build lie over the disk in both the process host and the JavaScript host. One is Rust and the other TypeScript.
+- `runner/layout` and the farm's encoding both version postcard messages. The first converts by name for runners that the executor
+  cannot rebuild, and the second writes rows that must be byte for byte those of a released store. Released data fixes both.
