@@ -59,7 +59,7 @@ impl Policy {
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     pub(crate) fn resolve_grants(&self) -> Grants {
         let protected_paths =
-            Vec::from_iter(self.protected_paths.iter().map(|it| resolve_path(it)));
+            Vec::from_iter(self.protected_paths.iter().map(|path| resolve_path(path)));
         let readable_paths = self.readable_paths.iter();
         let mut pending_paths = Vec::from_iter(readable_paths.flat_map(|path| path.canonicalize()));
         let mut grants = Grants::default();
@@ -74,7 +74,7 @@ impl Policy {
             // A rule for a symbolic link would apply to its target.
             let entries = path.read_dir().into_iter().flatten().flatten();
             let entries =
-                entries.filter(|entry| entry.file_type().is_ok_and(|it| !it.is_symlink()));
+                entries.filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()));
             pending_paths.extend(entries.map(|entry| entry.path()));
             grants.listable_directories.insert(path);
         }

@@ -159,8 +159,8 @@ impl ChangeDetector {
             return None;
         }
         let is_damaged = |(path, version): &&Entry| {
-            (path.metadata()).map_or(true, |it| {
-                it.ino() == version.inode && it.len() != version.length
+            (path.metadata()).map_or(true, |metadata| {
+                metadata.ino() == version.inode && metadata.len() != version.length
             })
         };
         entries.find(is_damaged).map(|(path, _)| path.as_path())

@@ -51,7 +51,7 @@ pub(crate) fn combine_services(
         let service = service.filter(|_| index != version.client);
         composer.add_options(
             build,
-            &service.map_or(String::new(), |it| format!("{}:", it.0)),
+            &service.map_or(String::new(), |service| format!("{}:", service.0)),
         );
     }
     composer.composition.versions.push(version);
@@ -86,7 +86,10 @@ impl Composer {
         }
         for mut version in composition.versions {
             version.client += offset;
-            version.services.iter_mut().for_each(|it| it.1 += offset);
+            version
+                .services
+                .iter_mut()
+                .for_each(|service| service.1 += offset);
             self.composition.versions.push(version);
         }
         Ok(())

@@ -223,7 +223,7 @@ impl CandidateExecutor for HangCandidates<'_> {
             let result = self.execute_and_compare(plan, None)?;
             if result
                 .as_ref()
-                .is_some_and(|it| it.outcome != Outcome::Pass)
+                .is_some_and(|result| result.outcome != Outcome::Pass)
             {
                 return Ok(result);
             }

@@ -44,7 +44,9 @@ struct RunnerFiles {
 impl RunnerFiles {
     fn check_intact(&self) -> Result<(), ExecutorError> {
         self.extraction.check_intact()?;
-        self.runtimes.iter().try_for_each(|it| it.check_intact())
+        self.runtimes
+            .iter()
+            .try_for_each(|runtime| runtime.check_intact())
     }
 }
 

@@ -97,7 +97,7 @@ fn list_modules(program: &Path) -> Vec<DirEntry> {
         .filter(|entry| is_library_name(&entry.file_name().to_string_lossy()))
         .flat_map(|entry| {
             let walk = WalkDir::new(entry.path()).into_iter();
-            walk.filter_entry(|it| !IGNORED_NAMES.iter().any(|name| it.file_name() == *name))
+            walk.filter_entry(|entry| !IGNORED_NAMES.iter().any(|name| entry.file_name() == *name))
         })
         .flatten()
         .filter(|entry| !entry.file_type().is_dir())

@@ -68,7 +68,7 @@ impl Symbolizer {
     /// Returns the tables of the runner in which `termination` happened.
     fn load_tables(&mut self, termination: &Termination) -> Result<&Tables, ExecutorError> {
         let remote_address =
-            (termination.backtrace.first()).and_then(|&it| split_remote_address(it));
+            (termination.backtrace.first()).and_then(|&address| split_remote_address(address));
         self.load_part_tables(remote_address.map(|(part_index, _)| part_index))
     }
 
@@ -119,7 +119,8 @@ impl Symbolizer {
         let is_attributed = matches!(termination.cause, Crash(_) | Panic { .. })
             && self.build.get_runner_file().protocol_version != 1;
         let tables = self.load_tables(termination)?;
-        let frames = (termination.backtrace.iter()).flat_map(|&it| tables.resolve_address(it));
+        let frames =
+            (termination.backtrace.iter()).flat_map(|&address| tables.resolve_address(address));
         if is_attributed && is_in_simulator_call(frames.map(|(origin, _)| origin)) {
             termination.cause = termination.cause.clone().attribute_crash(true);
         }
@@ -139,9 +140,13 @@ impl Symbolizer {
             TerminationCause::HandlerTimeout(_) => {
                 let samples = termination
                     .backtrace
-                    .split_inclusive(|&it| it == SAMPLE_END);
+                    .split_inclusive(|&address| address == SAMPLE_END);
                 let samples = samples.filter_map(|sample| sample.strip_suffix(&[SAMPLE_END]));
-                merge_samples(samples.map(|it| tables.list_user_frames(it)).collect())
+                merge_samples(
+                    samples
+                        .map(|sample| tables.list_user_frames(sample))
+                        .collect(),
+                )
             }
             _ => tables.list_user_frames(&termination.backtrace),
         };

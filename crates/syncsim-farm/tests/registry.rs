@@ -223,7 +223,7 @@ async fn expiry_ends_an_open_request_and_renewal_needs_no_new_files() {
     let connection = connect(&farm.copy_role(&get_team()));
     let shorten = async {
         farm.request_held.notified().await;
-        farm.publish_change(|it| it.renew(&get_team(), Some(Duration::from_secs(2))))
+        farm.publish_change(|authority| authority.renew(&get_team(), Some(Duration::from_secs(2))))
             .await
     };
     let (reply, _) = tokio::join!(connection.send_request(&Request::GetFarmStatus), shorten);
@@ -295,7 +295,9 @@ async fn rotation_keeps_the_listed_keys_and_voids_the_old_authority() {
 
     old_farm.directory.add_team(&TeamName::default()).unwrap();
     assert_ne!(probe_access(&old_farm.copy_role(&get_team())).await, "ok");
-    let deliveries = old_farm.publish_change(|it| it.revoke(&get_team())).await;
+    let deliveries = old_farm
+        .publish_change(|authority| authority.revoke(&get_team()))
+        .await;
     assert!(!matches!(deliveries[..], [(1, Delivery::Confirmed)]));
     assert_eq!(probe_access(&first_client).await, "ok");
 }

@@ -68,14 +68,14 @@ pub struct Observation<'a> {
     pub symptom: Symptom,
     pub sample_count: usize,
     pub features: FixedBitSet,
-    /// The features that some passing neighbour lacks.
+    /// The features that some passing neighbor lacks.
     pub necessary_features: FixedBitSet,
-    /// The passing neighbours that lack something else than a creation.
-    pub passing_neighbours: Vec<FixedBitSet>,
-    pub failing_neighbours: Vec<(&'a Symptom, FixedBitSet)>,
+    /// The passing neighbors that lack something else than a creation.
+    pub passing_neighbors: Vec<FixedBitSet>,
+    pub failing_neighbors: Vec<(&'a Symptom, FixedBitSet)>,
 }
 
-/// The distinct passing neighbours of all samples.
+/// The distinct passing neighbors of all samples.
 pub struct PassingExecutions {
     executions: Vec<FixedBitSet>,
     /// For each feature, the square of its inverse document frequency.
@@ -154,7 +154,11 @@ impl<'a> Cluster<'a> {
     }
 
     fn compute_share(&self, predicate: impl Fn(&Observation<'_>) -> bool) -> f64 {
-        let count = self.observations.iter().filter(|it| predicate(it)).count();
+        let count = self
+            .observations
+            .iter()
+            .filter(|observation| predicate(observation))
+            .count();
         count as f64 / self.observations.len() as f64
     }
 
@@ -185,12 +189,16 @@ pub fn compute_terms(
         true => (second, first),
         false => (first, second),
     };
-    let sample_count: usize = small.observations.iter().map(|it| it.sample_count).sum();
+    let sample_count: usize = small
+        .observations
+        .iter()
+        .map(|observation| observation.sample_count)
+        .sum();
     let mut terms = [0.0; TERM_COUNT];
     terms[..2].copy_from_slice(&[1.0, (sample_count as f64).ln()]);
     terms[2..6].copy_from_slice(&compare_findings(small, large));
     terms[6..10].copy_from_slice(&compare_triggers(small, large, passing));
-    terms[10..].copy_from_slice(&compare_neighbours(small, large, passing));
+    terms[10..].copy_from_slice(&compare_neighbors(small, large, passing));
     terms
 }
 
@@ -207,8 +215,9 @@ fn compare_findings(small: &Cluster<'_>, large: &Cluster<'_>) -> [f64; 4] {
         small_share.min(large_count as f64 / large.observations.len() as f64)
     };
     let symptom_overlap: f64 = small.symptom_counts.iter().map(compute_overlap).sum();
-    let specific_share =
-        small.compute_share(|it| it.symptom.is_specific() && large.has_symptom(&it.symptom));
+    let specific_share = small.compute_share(|observation| {
+        observation.symptom.is_specific() && large.has_symptom(&observation.symptom)
+    });
     let shares_witness_kind = !small.witness_kinds.is_disjoint(&large.witness_kinds);
     [
         word_similarity,
@@ -227,9 +236,15 @@ fn compare_triggers(
     let trigger = &small.trigger & &large.trigger;
     let added_passing_share = passing.compute_share_with(&trigger) - large.passing_share;
     let has_large_trigger = passing.sum_weights(large.trigger.difference(&trigger)) == 0.0;
-    let neighbours = || small.list_simplest().flat_map(|it| &it.passing_neighbours);
-    let unexplained_count = neighbours().filter(|it| trigger.is_subset(it)).count();
-    let unexplained_share = (unexplained_count as f64 + 0.5) / (neighbours().count() + 1) as f64;
+    let neighbors = || {
+        small
+            .list_simplest()
+            .flat_map(|observation| &observation.passing_neighbors)
+    };
+    let unexplained_count = neighbors()
+        .filter(|features| trigger.is_subset(features))
+        .count();
+    let unexplained_share = (unexplained_count as f64 + 0.5) / (neighbors().count() + 1) as f64;
     let similarity = passing.compute_similarity(&small.trigger, &large.trigger);
     [
         similarity,
@@ -240,7 +255,7 @@ fn compare_triggers(
 }
 
 /// Measures whether the steps have the same effects, and whether removing one turns a failure into the other.
-fn compare_neighbours(
+fn compare_neighbors(
     small: &Cluster<'_>,
     large: &Cluster<'_>,
     passing: &PassingExecutions,
@@ -251,11 +266,11 @@ fn compare_neighbours(
         })
     }));
     let changed_symptom_share = small.compute_share(|observation| {
-        (observation.failing_neighbours.iter())
+        (observation.failing_neighbors.iter())
             .any(|(symptom, _)| **symptom != observation.symptom && large.has_symptom(symptom))
     });
     let reduced_share = small.compute_share(|observation| {
-        (observation.failing_neighbours.iter()).any(|(symptom, features)| {
+        (observation.failing_neighbors.iter()).any(|(symptom, features)| {
             large.has_symptom(symptom) && large.trigger.is_subset(features)
         })
     });

@@ -76,22 +76,24 @@ pub fn cluster_samples(
             (variant.samples.iter()).any(|(origin, _)| evidence.contains_key(origin));
         if let Some((origin, failure)) = variant.samples.first().filter(|_| !has_evidence) {
             let features = list_plan_features(&failure.plan);
-            let neighbours = Vec::new();
+            let neighbors = Vec::new();
             plan_evidence.insert(
                 *origin,
                 Evidence {
                     features,
-                    neighbours,
+                    neighbors,
                 },
             );
         }
     }
-    let neighbours = || evidence.values().flat_map(|it| &it.neighbours);
-    let own_features = (evidence.values().chain(plan_evidence.values())).map(|it| &it.features);
-    let indexes = FeatureIndexes::new(own_features.chain(neighbours().map(|it| &it.features)));
-    let passing = neighbours().filter(|it| it.symptom.is_none());
+    let neighbors = || evidence.values().flat_map(|evidence| &evidence.neighbors);
+    let own_features =
+        (evidence.values().chain(plan_evidence.values())).map(|evidence| &evidence.features);
+    let indexes =
+        FeatureIndexes::new(own_features.chain(neighbors().map(|neighbor| &neighbor.features)));
+    let passing = neighbors().filter(|neighbor| neighbor.symptom.is_none());
     let passing = passing
-        .map(|it| indexes.encode_features(&it.features))
+        .map(|neighbor| indexes.encode_features(&neighbor.features))
         .collect();
     let comparator = Comparator {
         passing: PassingExecutions::new(passing, indexes.0.len()),
@@ -165,18 +167,18 @@ fn list_observations<'a>(
                 sample_count: 1,
                 necessary_features: FixedBitSet::with_capacity(features.len()),
                 features,
-                passing_neighbours: Vec::new(),
-                failing_neighbours: Vec::new(),
+                passing_neighbors: Vec::new(),
+                failing_neighbors: Vec::new(),
             };
-            for neighbour in &evidence.neighbours {
-                let features = indexes.encode_features(&neighbour.features);
-                if let Some(symptom) = &neighbour.symptom {
-                    observation.failing_neighbours.push((symptom, features));
+            for neighbor in &evidence.neighbors {
+                let features = indexes.encode_features(&neighbor.features);
+                if let Some(symptom) = &neighbor.symptom {
+                    observation.failing_neighbors.push((symptom, features));
                     continue;
                 }
                 (observation.necessary_features).extend(observation.features.difference(&features));
-                (observation.passing_neighbours)
-                    .extend((!neighbour.lacks_creation).then_some(features));
+                (observation.passing_neighbors)
+                    .extend((!neighbor.lacks_creation).then_some(features));
             }
             observations.push((observation, vec![*origin]));
         }
@@ -188,7 +190,7 @@ fn list_observations<'a>(
 fn collect_origins(clusters: &[Cluster<'_>], observations: &Observations<'_>) -> Vec<Vec<Origin>> {
     let list_origins = |cluster: &Cluster<'_>| {
         let is_member = |observation| {
-            (cluster.observations.iter()).any(|it| std::ptr::addr_eq(*it, observation))
+            (cluster.observations.iter()).any(|member| std::ptr::addr_eq(*member, observation))
         };
         (observations.iter())
             .filter(|(observation, _)| is_member(std::ptr::from_ref(observation)))

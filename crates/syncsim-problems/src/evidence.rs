@@ -1,4 +1,4 @@
-//! Executes shrunk plans and their neighbours, and records what each execution did.
+//! Executes shrunk plans and their neighbors, and records what each execution did.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,18 +17,18 @@ use crate::failure_set::{FailureSet, Origin};
 use crate::features::{Feature, list_execution_features};
 use crate::symptom::Symptom;
 
-/// A longer plan gives only evenly spaced steps a neighbour.
+/// A longer plan gives only evenly spaced steps a neighbor.
 const MAX_NEIGHBOUR_COUNT: usize = 12;
 /// What a plan without steps has executed by this time, every plan does.
 const STARTUP_END: VirtualTime = VirtualTime(1_000_000);
 
 pub(crate) struct Evidence {
     pub features: BTreeSet<Feature>,
-    pub neighbours: Vec<Neighbour>,
+    pub neighbors: Vec<Neighbor>,
 }
 
 /// The execution of a shrunk plan without one of its steps.
-pub(crate) struct Neighbour {
+pub(crate) struct Neighbor {
     /// `None` if it passes.
     pub symptom: Option<Symptom>,
     pub features: BTreeSet<Feature>,
@@ -37,7 +37,7 @@ pub(crate) struct Neighbour {
 }
 
 /// Gathers the evidence for a build's failures, once for each.
-pub struct Investigator {
+pub struct EvidenceCollector {
     queue: TaskQueue,
     limits: ExecutionLimits,
     pub(crate) evidence: BTreeMap<Origin, Evidence>,
@@ -46,7 +46,7 @@ pub struct Investigator {
     startup_lines: Option<Vec<usize>>,
 }
 
-/// What a saved plan does on the investigator's build.
+/// What a saved plan does on the collector's build.
 pub struct SavedPlanResult {
     pub status: SavedPlanStatus,
     /// The failure on this build, if the status is `Failing`.
@@ -59,7 +59,7 @@ struct Observation {
     task: PendingTask,
 }
 
-impl Investigator {
+impl EvidenceCollector {
     /// No evidence is gathered after the deadline of `queue`.
     pub fn new(queue: TaskQueue, limits: ExecutionLimits) -> Self {
         Self {
@@ -92,10 +92,10 @@ impl Investigator {
         }
         let start_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
             let observation = self.start_observation(failure.plan.clone());
-            (*origin, observation, self.start_neighbours(&failure.plan))
+            (*origin, observation, self.start_neighbors(&failure.plan))
         };
-        for (origin, observation, neighbours) in Vec::from_iter(samples.iter().map(start_sample)) {
-            if let Ok(Some(evidence)) = wait_for_evidence(observation, neighbours) {
+        for (origin, observation, neighbors) in Vec::from_iter(samples.iter().map(start_sample)) {
+            if let Ok(Some(evidence)) = wait_for_evidence(observation, neighbors) {
                 self.evidence.insert(origin, evidence);
             }
         }
@@ -144,17 +144,17 @@ impl Investigator {
         lines.into_keys().collect()
     }
 
-    /// Also returns whether each neighbour lacks the creation of an item.
-    fn start_neighbours(&self, plan: &Plan) -> Vec<(Observation, bool)> {
+    /// Also returns whether each neighbor lacks the creation of an item.
+    fn start_neighbors(&self, plan: &Plan) -> Vec<(Observation, bool)> {
         let step_count = plan.steps.len();
         let indexes = (0..step_count).step_by(step_count.div_ceil(MAX_NEIGHBOUR_COUNT).max(1));
-        let start_neighbour = |index| {
+        let start_neighbor = |index| {
             let mut plan = plan.clone();
             let step = plan.steps.remove(index);
             let lacks_creation = (step.action.get_edit()).is_some_and(|edit| edit.target.is_none());
             (self.start_observation(plan), lacks_creation)
         };
-        indexes.map(start_neighbour).collect()
+        indexes.map(start_neighbor).collect()
     }
 
     fn start_observation(&self, plan: Plan) -> Observation {
@@ -173,13 +173,13 @@ fn wait_for_evidence(
     let Some((_, features)) = observation.wait_for_features()? else {
         return Ok(None);
     };
-    let mut neighbours = Vec::new();
+    let mut neighbors = Vec::new();
     for (observation, lacks_creation) in observations {
         let result = match observation.wait_for_features() {
             Err(ExecutorError::InvalidInput(_)) => None,
             result => result?,
         };
-        neighbours.extend(result.map(|(symptom, features)| Neighbour {
+        neighbors.extend(result.map(|(symptom, features)| Neighbor {
             symptom,
             features,
             lacks_creation,
@@ -187,7 +187,7 @@ fn wait_for_evidence(
     }
     Ok(Some(Evidence {
         features,
-        neighbours,
+        neighbors,
     }))
 }
 

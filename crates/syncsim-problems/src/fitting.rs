@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use crate::affinity::{Cluster, TERM_COUNT, Terms, Weights};
 use crate::cluster::cluster_samples;
-use crate::evidence::Investigator;
+use crate::evidence::EvidenceCollector;
 use crate::failure_set::{FailureSet, Origin};
 
 const ROUND_COUNT: usize = 3;
@@ -21,7 +21,7 @@ const REGULARIZATION: f64 = 1e-4;
 /// The failures of an engine with several bugs.
 pub struct LabeledCampaign {
     pub failures: FailureSet,
-    pub investigator: Investigator,
+    pub collector: EvidenceCollector,
     /// The bug of each failure that exactly one bug causes by itself.
     pub bugs: BTreeMap<Origin, String>,
 }
@@ -67,7 +67,7 @@ impl LabeledCampaign {
                 false => f64::NEG_INFINITY,
             }
         };
-        cluster_samples(&self.failures, &self.investigator.evidence, &compute_score);
+        cluster_samples(&self.failures, &self.collector.evidence, &compute_score);
         let pairs = pairs.into_inner().expect("no holder panicked");
         let importance = 1.0 / pairs.len() as f64;
         let create_example = |(terms, has_one_bug)| Example {

@@ -1,7 +1,7 @@
 //! Turns a campaign's shrunk failures into problems: estimates of their root causes.
 //!
-//! A [`FailureSet`] keeps a few samples of each variant of failure. An [`Investigator`] executes each sample and its
-//! neighbours, which are the plan less one step. [`find_problems`] clusters the samples by that evidence. Nothing here
+//! A [`FailureSet`] keeps a few samples of each variant of failure. An [`EvidenceCollector`] executes each sample and its
+//! neighbors, which are the plan less one step. [`find_problems`] clusters the samples by that evidence. Nothing here
 //! changes a verdict or an exit status. `journal/problems.md` has the measurements behind the method.
 
 mod affinity;
@@ -17,7 +17,7 @@ mod symptom;
 mod title;
 
 pub use self::affinity::Weights;
-pub use self::evidence::{Investigator, SavedPlanResult};
+pub use self::evidence::{EvidenceCollector, SavedPlanResult};
 pub use self::failure_set::{FailureSet, Origin};
 pub use self::fitting::{LabeledCampaign, fit_weights};
 pub use self::line_coverage::CoverageSampler;

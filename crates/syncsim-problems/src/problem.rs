@@ -10,7 +10,7 @@ use syncsim_runner::failure::{
 
 use crate::affinity::{Cluster, Terms, Weights};
 use crate::cluster::cluster_samples;
-use crate::evidence::Investigator;
+use crate::evidence::EvidenceCollector;
 use crate::failure_set::{FailureSet, Origin};
 use crate::suspects::rank_suspects;
 use crate::title::{create_problem_id, create_title};
@@ -53,29 +53,29 @@ struct Members<'a> {
 }
 
 /// Returns new problems before known ones, variants after the others, and frequent before rare ones. Without an
-/// `investigator`, only the findings and the steps decide, which merges more bugs.
+/// `collector`, only the findings and the steps decide, which merges more bugs.
 pub fn find_problems(
     failures: &FailureSet,
-    investigator: Option<&Investigator>,
+    collector: Option<&EvidenceCollector>,
 ) -> Vec<FoundProblem> {
-    find_weighted_problems(failures, investigator, &Weights::FITTED)
+    find_weighted_problems(failures, collector, &Weights::FITTED)
 }
 
 /// Like [`find_problems`], with other weights.
 pub fn find_weighted_problems(
     failures: &FailureSet,
-    investigator: Option<&Investigator>,
+    collector: Option<&EvidenceCollector>,
     weights: &Weights,
 ) -> Vec<FoundProblem> {
     let no_evidence = BTreeMap::new();
-    let evidence = investigator.map_or(&no_evidence, |investigator| &investigator.evidence);
+    let evidence = collector.map_or(&no_evidence, |collector| &collector.evidence);
     let compute_score = |terms: &Terms, _: [&Cluster<'_>; 2]| weights.compute_affinity(terms);
     let clustering = cluster_samples(failures, evidence, &compute_score);
     let members = assign_failures(failures, &clustering.origins);
     let mut problems = Vec::from_iter(
         (members
             .iter()
-            .map(|members| describe_problem(members, investigator)))
+            .map(|members| describe_problem(members, collector)))
         .enumerate(),
     );
     problems.sort_by_cached_key(|(_, problem)| (Reverse(problem.count_seeds()), problem.example.0));
@@ -142,7 +142,7 @@ fn assign_failures<'a>(failures: &'a FailureSet, clusters: &[Vec<Origin>]) -> Ve
     members
 }
 
-fn describe_problem(members: &Members<'_>, investigator: Option<&Investigator>) -> FoundProblem {
+fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>) -> FoundProblem {
     let groups = &members.origins_by_group;
     let rank_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
         let group_size = groups[&failure.get_group_key()].len();
@@ -173,10 +173,10 @@ fn describe_problem(members: &Members<'_>, investigator: Option<&Investigator>) 
         .map(get_step_kind_name)
         .filter(is_needed)
         .collect();
-    let suspects = investigator.map_or_else(Vec::new, |investigator| {
+    let suspects = collector.map_or_else(Vec::new, |collector| {
         let samples = members.samples.iter();
-        let evidence = samples.filter_map(|(origin, _)| investigator.evidence.get(origin));
-        rank_suspects(&Vec::from_iter(evidence), investigator.list_lines())
+        let evidence = samples.filter_map(|(origin, _)| collector.evidence.get(origin));
+        rank_suspects(&Vec::from_iter(evidence), collector.list_lines())
     });
     FoundProblem {
         id: create_problem_id(&example.1.violation, &needed_kinds),

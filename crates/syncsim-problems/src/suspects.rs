@@ -1,4 +1,4 @@
-//! Ranks the engine's functions by how well their lines separate a problem's plans from their passing neighbours.
+//! Ranks the engine's functions by how well their lines separate a problem's plans from their passing neighbors.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use crate::evidence::Evidence;
 use crate::features::Feature;
 
 const MAX_SUSPECT_COUNT: usize = 5;
-/// A plan has about this many passing neighbours.
+/// A plan has about this many passing neighbors.
 const PASSING_WEIGHT: f64 = 3.0;
 /// The score of a line that every execution runs.
 const NEUTRAL_SCORE: f64 = 0.5;
@@ -21,8 +21,8 @@ const SCORE_TOLERANCE: f64 = 0.02;
 
 /// Returns one line for each function, the most suspicious first.
 pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspect> {
-    let neighbours = evidence.iter().flat_map(|it| &it.neighbours);
-    let passing: Vec<_> = neighbours.filter(|it| it.symptom.is_none()).collect();
+    let neighbors = evidence.iter().flat_map(|it| &it.neighbors);
+    let passing: Vec<_> = neighbors.filter(|it| it.symptom.is_none()).collect();
     let mut failing_counts = BTreeMap::<&Feature, usize>::new();
     for feature in evidence.iter().flat_map(|it| &it.features) {
         *failing_counts.entry(feature).or_default() += 1;

@@ -218,7 +218,10 @@ impl Comparison {
             |summary: &Summary| summary.get_outcome() == CampaignOutcome::HarnessError;
         let outcome = if is_harness_error(old.1) || is_harness_error(new.1) {
             ComparisonOutcome::HarnessError
-        } else if problems.iter().any(|it| it.status == ProblemStatus::New) {
+        } else if problems
+            .iter()
+            .any(|problem| problem.status == ProblemStatus::New)
+        {
             ComparisonOutcome::NewProblem
         } else {
             ComparisonOutcome::NoNewProblem
@@ -249,7 +252,7 @@ impl Comparison {
     pub fn count_problems(&self, status: ProblemStatus) -> u64 {
         self.problems
             .iter()
-            .filter(|it| it.status == status)
+            .filter(|problem| problem.status == status)
             .count() as u64
     }
 
@@ -276,10 +279,10 @@ fn subtract_features(
     first: &[UntestedFeature],
     second: &[UntestedFeature],
 ) -> Vec<UntestedFeature> {
-    let keys = BTreeSet::from_iter(second.iter().map(|it| (it.category, &it.name)));
+    let keys = BTreeSet::from_iter(second.iter().map(|item| (item.category, &item.name)));
     let features = first
         .iter()
-        .filter(|it| !keys.contains(&(it.category, &it.name)));
+        .filter(|item| !keys.contains(&(item.category, &item.name)));
     features.cloned().collect()
 }
 

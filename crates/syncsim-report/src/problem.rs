@@ -50,7 +50,7 @@ impl Problem {
     }
 }
 
-/// A line that a problem's plans execute, and their passing neighbours less often.
+/// A line that a problem's plans execute, and their passing neighbors less often.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
     pub file: String,

@@ -51,8 +51,12 @@ impl Hang {
     pub fn is_same_loop(&self, other: &Self) -> bool {
         let calls_into = |caller: &Self, callee: &Self| {
             let frames = callee.stack.iter().filter(|frame| frame.is_engine_code);
-            (frames.take(VARYING_FUNCTION_COUNT))
-                .any(|frame| caller.stack.iter().any(|it| it.is_same_function(frame)))
+            (frames.take(VARYING_FUNCTION_COUNT)).any(|frame| {
+                caller
+                    .stack
+                    .iter()
+                    .any(|other| other.is_same_function(frame))
+            })
         };
         self.is_in_model == other.is_in_model
             && (self.get_location() == other.get_location()
@@ -86,7 +90,9 @@ impl Hang {
 pub fn merge_samples(mut samples: Vec<Vec<SourceFrame>>) -> Vec<SourceFrame> {
     samples.retain(|sample| !sample.is_empty());
     let find_function = |sample: &[SourceFrame], frame: &SourceFrame| {
-        sample.iter().position(|it| it.is_same_function(frame))
+        sample
+            .iter()
+            .position(|other| other.is_same_function(frame))
     };
     let is_shared = |frame: &&SourceFrame| {
         (samples.iter()).all(|sample| find_function(sample, frame).is_some())
@@ -99,7 +105,7 @@ pub fn merge_samples(mut samples: Vec<Vec<SourceFrame>>) -> Vec<SourceFrame> {
         .collect();
     let rank_stack = |stack: &&&[SourceFrame]| {
         let has_line = stack[0].location.as_deref() != stack[0].get_file();
-        let sample_count = stacks.iter().filter(|it| it[0] == stack[0]).count();
+        let sample_count = stacks.iter().filter(|other| other[0] == stack[0]).count();
         (has_line, sample_count)
     };
     let best = stacks.iter().max_by_key(rank_stack);

@@ -25,7 +25,12 @@ pub fn parse_stack(dump: &str, directory: &Path) -> Vec<SourceFrame> {
         let is_engine_code = match go_frame {
             // Go records the paths of the machine that compiled it.
             Some(_) => function.starts_with("main."),
-            None => file.is_relative() && !LIBRARY_PATHS.iter().any(|it| location.contains(it)),
+            None => {
+                file.is_relative()
+                    && !LIBRARY_PATHS
+                        .iter()
+                        .any(|library| location.contains(library))
+            }
         };
         Some(SourceFrame {
             function: function.to_owned(),
@@ -53,7 +58,9 @@ fn parse_python_frame(line: &str) -> Option<FrameParts<'_>> {
 /// Parses `at FUNCTION (FILE:LINE)` and `at FILE:LINE`, with an optional column.
 fn parse_javascript_frame(line: &str) -> Option<FrameParts<'_>> {
     let text = line.strip_prefix("at ")?;
-    let named = text.strip_suffix(')').and_then(|it| it.split_once(" ("));
+    let named = text
+        .strip_suffix(')')
+        .and_then(|rest| rest.split_once(" ("));
     let (function, location) = named.unwrap_or(("anonymous function", text));
     let (file, line_number) = split_number(location)?;
     let (file, line_number) = split_number(file).unwrap_or((file, line_number));

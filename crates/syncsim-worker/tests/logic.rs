@@ -184,7 +184,7 @@ impl Leader {
             })
             .unwrap();
         let (_, reply) = leader
-            .receive_until(|it| it.worker.builds[0].state == BuildState::Ready)
+            .receive_until(|request| request.worker.builds[0].state == BuildState::Ready)
             .await;
         let campaigns = vec![(CAMPAIGN, spec)];
         reply
@@ -324,7 +324,10 @@ async fn concurrent_attempts_share_an_id_and_each_timeout_doubles_the_limit() {
             .collect();
     }
     assert_eq!(
-        attempts.iter().map(|it| &it.message).collect::<Vec<_>>(),
+        attempts
+            .iter()
+            .map(|attempt| &attempt.message)
+            .collect::<Vec<_>>(),
         ["1000", "1000", "4000"]
     );
     assert_eq!(attempts[0].execution_id, attempts[1].execution_id);
@@ -350,7 +353,7 @@ async fn fault_of_the_host_releases_the_leases_without_a_record() {
     ];
     let mut leader = Leader::start(&leases).await;
     let (request, _) = leader
-        .receive_until(|it| has_batch(it) || it.worker.leases.is_empty())
+        .receive_until(|request| has_batch(request) || request.worker.leases.is_empty())
         .await;
     assert_eq!(request.batches, []);
     assert_eq!(
@@ -366,7 +369,9 @@ async fn fault_of_the_host_releases_the_leases_without_a_record() {
 async fn killed_execution_is_not_timed() {
     for (seed, expected_timing_count) in [(0, 1), (KILLED_SEED, 0)] {
         let mut leader = Leader::start(&[create_lease(1, seed, 1)]).await;
-        let (request, _) = leader.receive_until(|it| !it.batches.is_empty()).await;
+        let (request, _) = leader
+            .receive_until(|request| !request.batches.is_empty())
+            .await;
         assert_eq!(request.worker.timings.len(), expected_timing_count);
     }
 }

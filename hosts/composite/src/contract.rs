@@ -88,7 +88,9 @@ pub fn combine_contracts<'a>(
     }
     for &(_, part) in &version.services {
         let mut service_contract = get_contract(part).clone();
-        let client_faults = FaultKind::KNOWN.iter().filter(|&&it| is_client_fault(it));
+        let client_faults = FaultKind::KNOWN
+            .iter()
+            .filter(|&&fault| is_client_fault(fault));
         service_contract.survived_faults.extend(client_faults);
         weaken_contract(&mut contract, &service_contract);
     }
@@ -118,7 +120,9 @@ pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, Version
     let can_restart = contract.survived_faults.contains(&FaultKind::ClientCrash);
     // A kind that cannot wait for an upgrade is made by no version.
     contract.edit_kinds.retain(|kind| {
-        versions.iter().all(|it| it.edit_kinds.contains(kind))
+        versions
+            .iter()
+            .all(|version| version.edit_kinds.contains(kind))
             || can_restart
                 && OptionalEditKind::from_edit_kind(kind).is_none()
                 && (kind.get_properties().effect != ItemEffect::Create || contract.schema.is_some())
@@ -149,9 +153,9 @@ fn check_schema_extension(schema: &Schema, previous: &Schema) -> Result<(), Vers
         let new = new.ok_or_else(|| VersionError::ChangedSchema(old.name.clone()))?;
         for field in &old.fields {
             let declaration = new.find_field(&field.name);
-            if declaration
-                .is_none_or(|it| (&it.field_type, it.policy) != (&field.field_type, field.policy))
-            {
+            if declaration.is_none_or(|other| {
+                (&other.field_type, other.policy) != (&field.field_type, field.policy)
+            }) {
                 return Err(VersionError::ChangedSchema(format!(
                     "{}.{}",
                     old.name, field.name
@@ -170,7 +174,11 @@ fn check_compatibility(contract: &Contract, previous: &Contract) -> Result<(), V
         check_schema_extension(schema, previous)?;
     }
     let is_removed = |service: &&Service| {
-        !service.is_optional && !contract.services.iter().any(|it| it.name == service.name)
+        !service.is_optional
+            && !contract
+                .services
+                .iter()
+                .any(|other| other.name == service.name)
     };
     match previous.services.iter().find(is_removed) {
         Some(service) => Err(VersionError::RemovedService(service.name.clone())),
@@ -224,7 +232,9 @@ mod tests {
         let collections = collections.iter().map(|&(name, fields)| {
             Collection::new(
                 name,
-                fields.iter().map(|it| Field::new(it, FieldType::Register)),
+                fields
+                    .iter()
+                    .map(|name| Field::new(name, FieldType::Register)),
             )
         });
         Contract::from_schema(Schema::new(collections).unwrap())
@@ -245,7 +255,7 @@ mod tests {
         let known_kinds = contract
             .edit_kinds
             .iter()
-            .filter(|it| version.has_edit_kind(it));
+            .filter(|kind| version.has_edit_kind(kind));
         assert_eq!(
             known_kinds.cloned().collect::<BTreeSet<_>>(),
             previous.edit_kinds

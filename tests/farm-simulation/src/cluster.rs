@@ -215,7 +215,7 @@ impl Machine {
             let elapsed_millis = (Instant::now() - start).as_millis() as u64;
             let offset_millis = machine
                 .upgrade()
-                .map_or(0, |it| it.lock_state().clock_offset_millis);
+                .map_or(0, |node| node.lock_state().clock_offset_millis);
             ((1 << 40) + elapsed_millis).strict_add_signed(offset_millis)
         };
         let key = StoreKey {

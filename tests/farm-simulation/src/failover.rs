@@ -37,7 +37,7 @@ pub(crate) async fn measure_outage(world: &World, fault: LeaderFault) -> Duratio
     sleep(world.random.draw_millis(1000..=3000)).await;
     let mut machines = farm.machines.iter();
     let leader = machines
-        .find(|it| it.get_role() == NodeRole::Leader)
+        .find(|node| node.get_role() == NodeRole::Leader)
         .expect("the farm has a leader");
     for host in world.list_hosts() {
         let links = &mut world.network.lock_state().blocked_links;

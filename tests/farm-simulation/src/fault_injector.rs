@@ -209,7 +209,7 @@ impl FaultInjector {
                 .lock_state()
                 .process
                 .iter()
-                .for_each(|it| it.pause(duration)),
+                .for_each(|host| host.pause(duration)),
             Fault::ClockJump => {
                 machine.lock_state().clock_offset_millis =
                     random.draw_in(0..=1 << 36) as i64 - (1 << 35)
@@ -258,7 +258,7 @@ impl FaultInjector {
             .machines
             .iter()
             .chain(&self.replaced_machines)
-            .map(|it| it.host)
+            .map(|node| node.host)
             .collect();
         let mut sides = Vec::new();
         for host in self.world.list_hosts() {

@@ -90,8 +90,12 @@ fn check_export(
             .count() as u64
     };
     let listed_counts = ["pass", "fail", "harness_error"].map(count_verdicts);
-    let non_passes = (export.verdicts.iter())
-        .filter_map(|entry| Some((entry.seed, entry.verdict.filter(|&it| it != Verdict::Pass)?)));
+    let non_passes = (export.verdicts.iter()).filter_map(|entry| {
+        Some((
+            entry.seed,
+            entry.verdict.filter(|&verdict| verdict != Verdict::Pass)?,
+        ))
+    });
     let grouped_count: u64 = status
         .failure_groups
         .iter()
@@ -101,10 +105,10 @@ fn check_export(
         export
             .failures
             .iter()
-            .filter(|it| matches!(it.verdict, Verdict::Fail(_)))
+            .filter(|record| matches!(record.verdict, Verdict::Fail(_)))
     };
     let shrunk_count = failures()
-        .filter(|it| matches!(it.shrink, ShrinkState::Ended(_)))
+        .filter(|record| matches!(record.shrink, ShrinkState::Ended(_)))
         .count() as u64;
     let expected_shrunk_count = counts
         .fail_count
@@ -154,7 +158,7 @@ pub async fn check_replicas(machines: &[Arc<Machine>]) -> CheckResult {
         let mut states = Vec::new();
         for machine in machines
             .iter()
-            .filter(|it| it.get_role() != NodeRole::Recovering)
+            .filter(|node| node.get_role() != NodeRole::Recovering)
         {
             if let Some(node) = machine.get_node() {
                 states.extend(node.compute_state_digest().await.ok());

@@ -17,7 +17,8 @@ impl RecordedCosts {
     /// Returns `None` if `text` is not a header and at least one row.
     pub fn parse(name: &str, text: &str) -> Option<Self> {
         let parse_row = |line: &str| {
-            let values: Option<Vec<u64>> = line.split(',').map(|it| it.parse().ok()).collect();
+            let values: Option<Vec<u64>> =
+                line.split(',').map(|field| field.parse().ok()).collect();
             let [
                 _,
                 client_count,

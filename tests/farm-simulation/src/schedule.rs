@@ -56,7 +56,7 @@ fn compute_floor(campaign: &RecordedCampaign) -> Duration {
         campaign
             .seeds
             .iter()
-            .map(|it| campaign.costs.get_duration(it)),
+            .map(|seed| campaign.costs.get_duration(seed)),
     );
     let core_count = (campaign.worker_count * campaign.job_count) as u32;
     let core_time = 2 * durations.iter().sum::<Duration>() / core_count;

@@ -10,7 +10,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_generator::scenario::Scenario;
 use syncsim_problems::{
-    FailureSet, FoundProblem, Investigator, LabeledCampaign, Origin, Weights,
+    EvidenceCollector, FailureSet, FoundProblem, LabeledCampaign, Origin, Weights,
     find_weighted_problems, fit_weights,
 };
 use syncsim_reference::Bug;
@@ -119,11 +119,11 @@ fn run_campaign(bugs: &[Bug], scenario: &Scenario, seeds: std::ops::Range<u64>) 
     let build = create_build(bugs);
     let pool = LocalPool::new(1);
     let queue = TaskQueue::new(build.clone(), pool.create_backend(build, None));
-    let mut investigator = Investigator::new(queue, ExecutionLimits::default());
-    investigator.gather_evidence(&failures, SAMPLE_COUNT);
+    let mut collector = EvidenceCollector::new(queue, ExecutionLimits::default());
+    collector.gather_evidence(&failures, SAMPLE_COUNT);
     LabeledCampaign {
         failures,
-        investigator,
+        collector,
         bugs: labels,
     }
 }
@@ -166,8 +166,8 @@ fn print_scores(halves: &[Campaigns; 2], weights: [Weights; 2]) {
 
 impl Score {
     fn add_campaign(&mut self, campaign: &LabeledCampaign, weights: &Weights) {
-        let investigator = Some(&campaign.investigator);
-        let problems = find_weighted_problems(&campaign.failures, investigator, weights);
+        let collector = Some(&campaign.collector);
+        let problems = find_weighted_problems(&campaign.failures, collector, weights);
         let main_count = problems.partition_point(|problem| problem.parent_example.is_none());
         let count_bugs = |problems: &[FoundProblem]| {
             let bugs = problems

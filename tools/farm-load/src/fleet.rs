@@ -96,9 +96,14 @@ impl Fleet {
         loop {
             sleep(Duration::from_millis(100)).await;
             let confirmations = self.confirmations.lock().unwrap();
-            let recent = confirmations.iter().rev().take_while(|it| it.time > start);
+            let recent = confirmations
+                .iter()
+                .rev()
+                .take_while(|confirmation| confirmation.time > start);
             if let Some(first) = recent
-                .filter(|it| it.time - it.latency > earliest_send_time)
+                .filter(|confirmation| {
+                    confirmation.time - confirmation.latency > earliest_send_time
+                })
                 .last()
             {
                 return first.time - start;
@@ -108,11 +113,22 @@ impl Fleet {
 
     pub fn print_period(&self, label: &str, period: Range<Instant>) {
         let confirmations = self.confirmations.lock().unwrap();
-        let in_period = || confirmations.iter().filter(|it| period.contains(&it.time));
+        let in_period = || {
+            confirmations
+                .iter()
+                .filter(|confirmation| period.contains(&confirmation.time))
+        };
         let seconds = (period.end - period.start).as_secs_f64();
-        let result_rate = in_period().map(|it| it.result_count).sum::<u64>() as f64 / seconds;
+        let result_rate = in_period()
+            .map(|confirmation| confirmation.result_count)
+            .sum::<u64>() as f64
+            / seconds;
         let request_rate = in_period().count() as f64 / seconds;
-        let latency = describe_durations(in_period().map(|it| it.latency).collect());
+        let latency = describe_durations(
+            in_period()
+                .map(|confirmation| confirmation.latency)
+                .collect(),
+        );
         println!(
             "{label} ({seconds:.1} s): {result_rate:.0} results/s in {request_rate:.0} \
              requests/s, commit {latency}"

@@ -92,7 +92,11 @@ impl Backend for SyntheticBackend {
         match event {
             ExchangeEvent::Sent(_) => *sent_at = Instant::now(),
             ExchangeEvent::Confirmed(request, _) if !request.batches.is_empty() => {
-                let result_count: usize = request.batches.iter().map(|it| it.results.len()).sum();
+                let result_count: usize = request
+                    .batches
+                    .iter()
+                    .map(|batch| batch.results.len())
+                    .sum();
                 let line = format!("{result_count} {}\n", sent_at.elapsed().as_micros());
                 let _ = std::io::stdout().write_all(line.as_bytes());
             }

@@ -55,16 +55,19 @@ impl ProblemEstimator {
         status: &CampaignStatus,
     ) -> CliResult<Vec<EstimatedProblem>> {
         let groups = list_ordered_groups(status);
-        let shrunk_groups = groups.iter().filter(|it| it.example_step_count.is_some());
+        let shrunk_groups = groups
+            .iter()
+            .filter(|group| group.example_step_count.is_some());
         let shrunk_groups = Vec::from_iter(shrunk_groups.take(MAX_GROUP_COUNT));
-        let new_groups = (shrunk_groups.iter()).filter(|it| !self.examples.contains_key(&it.key));
+        let new_groups =
+            (shrunk_groups.iter()).filter(|group| !self.examples.contains_key(&group.key));
         let seeds = Vec::from_iter(new_groups.map(|group| group.example_seed));
         self.fetch_examples(client, status.overview.id, &seeds)
             .await?;
         let mut failures = FailureSet::default();
         for (seed, failure) in shrunk_groups
             .iter()
-            .filter_map(|it| self.examples.get(&it.key))
+            .filter_map(|group| self.examples.get(&group.key))
         {
             failures.add_failure(Origin::Seed(*seed), failure);
         }
@@ -128,7 +131,7 @@ fn add_unshrunk_groups(problems: &mut [EstimatedProblem], groups: &[&FailureGrou
         };
         if let Some(problem) = problems
             .iter_mut()
-            .find(|it| it.groups.iter().any(has_symptom))
+            .find(|problem| problem.groups.iter().any(has_symptom))
         {
             problem.failure_count += group.failure_count;
             problem.groups.push(index);

@@ -154,7 +154,7 @@ fn renew_certificates(
         None => authority
             .get_registry()
             .list_expiries()
-            .map(|it| it.identity)
+            .map(|expiry| expiry.identity)
             .collect(),
     };
     for identity in &identities {
@@ -200,16 +200,17 @@ fn check_data_survives(
             .get_registry()
             .holders
             .get(&Identity::Store(node.id));
-        let has_data = (node.status.as_ref())
-            .is_some_and(|it| it.role != NodeRole::Recovering || it.last_applied.is_some());
+        let has_data = (node.status.as_ref()).is_some_and(|status| {
+            status.role != NodeRole::Recovering || status.last_applied.is_some()
+        });
         node.id != replaced_id
-            && record.is_some_and(|it| it.generation > FIRST_GENERATION)
+            && record.is_some_and(|record| record.generation > FIRST_GENERATION)
             && !has_data
     };
     let empty_ids: Vec<_> = nodes
         .iter()
         .filter(may_be_empty)
-        .map(|it| it.id.to_string())
+        .map(|node| node.id.to_string())
         .collect();
     if empty_ids.is_empty() || empty_ids.len() < nodes.len() / 2 {
         return Ok(());

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rayon::prelude::*;
-use syncsim_problems::{FailureSet, Investigator, Origin, SavedPlanResult, find_problems};
+use syncsim_problems::{EvidenceCollector, FailureSet, Origin, SavedPlanResult, find_problems};
 use syncsim_report::comparison::{ComparedProblem, ProblemStatus};
 use syncsim_report::problem::{Problem, SavedPlanStatus};
 use syncsim_report::summary::Summary;
@@ -39,10 +39,10 @@ pub fn match_problems(
     let mut plans = Vec::new();
     let mut matches = vec![BTreeSet::new(); new.summary.problems.len()];
     if !old.summary.problems.is_empty() {
-        let mut investigator = Investigator::new(new.get_queue()?.clone(), new.record.limits);
-        plans = execute_old_plans(old, &investigator)?;
+        let mut collector = EvidenceCollector::new(new.get_queue()?.clone(), new.record.limits);
+        plans = execute_old_plans(old, &collector)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
-            matches = cluster_with_old_plans(new, &plans, &mut investigator)?;
+            matches = cluster_with_old_plans(new, &plans, &mut collector)?;
         }
         add_repeated_matches(&old.summary, &new.summary, repeated, &mut matches);
         if matches.iter().any(|old_indexes| !old_indexes.is_empty()) {
@@ -137,14 +137,14 @@ fn remove_refuted_matches(
         );
         return Ok(());
     };
-    let investigator = Investigator::new(queue.clone(), old.record.limits);
+    let collector = EvidenceCollector::new(queue.clone(), old.record.limits);
     let matches = matches.par_iter_mut().enumerate();
     (matches.filter(|(_, old_indexes)| !old_indexes.is_empty())).try_for_each(
         |(index, old_indexes)| {
             let mut results = Vec::new();
             for (file, weight) in list_plan_files(&new.summary, index) {
                 let result = load_shrunk_failure(new, file)?
-                    .and_then(|saved| investigator.execute_saved_plan(&saved).ok());
+                    .and_then(|saved| collector.execute_saved_plan(&saved).ok());
                 results.push((
                     result.map_or(SavedPlanStatus::Changed, |result| result.status),
                     weight,
@@ -221,7 +221,10 @@ fn list_plan_files(summary: &Summary, index: usize) -> Vec<(&str, u64)> {
         .collect()
 }
 
-fn execute_old_plans(old: &SavedCampaign, investigator: &Investigator) -> CliResult<Vec<OldPlan>> {
+fn execute_old_plans(
+    old: &SavedCampaign,
+    collector: &EvidenceCollector,
+) -> CliResult<Vec<OldPlan>> {
     let list_files = |index| {
         list_plan_files(&old.summary, index)
             .into_iter()
@@ -232,7 +235,7 @@ fn execute_old_plans(old: &SavedCampaign, investigator: &Investigator) -> CliRes
         let Some(saved) = load_shrunk_failure(old, file)? else {
             return Ok(None);
         };
-        let result = investigator.execute_saved_plan(&saved).map_err(|error| {
+        let result = collector.execute_saved_plan(&saved).map_err(|error| {
             let path = old.directory.join(file);
             CliError::InvalidInput(format!(
                 "cannot execute {} on the new build: {error}",
@@ -258,7 +261,7 @@ fn load_shrunk_failure(campaign: &SavedCampaign, file: &str) -> CliResult<Option
 fn cluster_with_old_plans(
     new: &SavedCampaign,
     plans: &[OldPlan],
-    investigator: &mut Investigator,
+    collector: &mut EvidenceCollector,
 ) -> CliResult<Vec<BTreeSet<usize>>> {
     let mut failures = FailureSet::default();
     let mut example_origins = Vec::new();
@@ -283,8 +286,8 @@ fn cluster_with_old_plans(
         }
     }
     // A deadline would make the exit status depend on the speed of this machine.
-    investigator.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT);
-    let clusters = find_problems(&failures, Some(investigator));
+    collector.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT);
+    let clusters = find_problems(&failures, Some(collector));
     let find_old_problems = |example: Option<Origin>| {
         let has_example =
             |origins: &&Vec<Origin>| example.is_some_and(|origin| origins.contains(&origin));

@@ -9,8 +9,8 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Violation;
 use syncsim_gate::Conclusion;
 use syncsim_problems::{
-    FailureSet, FoundProblem, Investigator, Origin, create_problem_id, create_title, find_problems,
-    make_ids_unique,
+    EvidenceCollector, FailureSet, FoundProblem, Origin, create_problem_id, create_title,
+    find_problems, make_ids_unique,
 };
 use syncsim_report::problem::{FailureStatus, KnownFailures, Problem};
 use syncsim_report::summary::FailureGroup;
@@ -111,18 +111,18 @@ impl ProblemAnalyzer<'_> {
         sets: &BTreeMap<FailureStatus, FailureSet>,
     ) -> CliResult<ProblemAnalysis> {
         let deadline = Some(Instant::now() + EVIDENCE_TIMEOUT);
-        let mut investigator =
-            (self.queue).map(|queue| Investigator::new(queue.with_deadline(deadline), self.limits));
+        let mut collector = (self.queue)
+            .map(|queue| EvidenceCollector::new(queue.with_deadline(deadline), self.limits));
         let sample_count =
             (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
         let mut found = Vec::new();
         for (&status, failures) in sets {
-            if let Some((investigator, queue)) = investigator.as_mut().zip(self.queue) {
+            if let Some((collector, queue)) = collector.as_mut().zip(self.queue) {
                 run_with_progress("Grouping the failures into problems", queue, || {
-                    investigator.gather_evidence(failures, sample_count as usize)
+                    collector.gather_evidence(failures, sample_count as usize)
                 });
             }
-            let problems = find_problems(failures, investigator.as_ref()).into_iter();
+            let problems = find_problems(failures, collector.as_ref()).into_iter();
             found.extend(
                 (problems.filter(|problem| problem.count_seeds() > 0))
                     .map(|problem| (status, problem)),

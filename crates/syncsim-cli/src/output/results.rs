@@ -127,7 +127,10 @@ impl ResultWriter<'_> {
         verdicts_file.write_with(|writer| {
             copy_verdicts_with_problems(verdicts, &analysis, &mut verdict_index, writer)
         })?;
-        let problem_files = analysis.problems.iter().map(|it| &it.failure_file);
+        let problem_files = analysis
+            .problems
+            .iter()
+            .map(|problem| &problem.failure_file);
         let paths = Vec::from_iter(problem_files.map(|file| directory.path.join(file)));
         let details = ReportDetails {
             problems: create_plan_details(&paths, Ok(queue), input.spec.limits)?,

@@ -148,7 +148,7 @@ impl FarmQueue {
     fn check_progress(&self, has_output: bool, task_start: Instant) {
         let mut progress_time = self.progress_time.lock().expect("no holder panics");
         let has_lease =
-            || (self.queue.get_status()).is_some_and(|it| it.scheduling.lease_count > 0);
+            || (self.queue.get_status()).is_some_and(|status| status.scheduling.lease_count > 0);
         if has_output || has_lease() {
             *progress_time = Instant::now();
         } else if self.fallback == Fallback::WithoutFreeWorkers

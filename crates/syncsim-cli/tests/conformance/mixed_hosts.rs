@@ -65,7 +65,11 @@ fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("{outcome:?}");
     };
-    let kinds = shrunk.plan.steps.iter().map(|it| it.action.get_kind_name());
+    let kinds = shrunk
+        .plan
+        .steps
+        .iter()
+        .map(|step| step.action.get_kind_name());
     let mut kinds = Vec::from_iter(kinds);
     kinds.sort_unstable();
     assert_eq!(kinds, ["edit", "previous_version"]);

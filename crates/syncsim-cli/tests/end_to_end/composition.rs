@@ -19,7 +19,8 @@ fn remote_engine_has_the_trace_hash_of_the_linked_engine() {
     let extra_version = combine_versions(&remote_build, &linked_build).unwrap();
     let added_bytes = extra_version.count_bytes() - remote_build.count_bytes();
     assert!(added_bytes < 1_000, "an equal runner is stored once");
-    let mut executors = [linked_build, remote_build].map(|it| Executor::start(&it, None).unwrap());
+    let mut executors =
+        [linked_build, remote_build].map(|build| Executor::start(&build, None).unwrap());
     let scenario = Scenario::get_preset("quick").unwrap();
     for seed in 0..16 {
         let mut plan = executors[0].generate_plan(&scenario, Seed(seed)).unwrap();

@@ -60,7 +60,7 @@ fn campaign_survives_a_restart_of_the_farm_and_exports_like_a_run() {
     let problems = status["problems"].as_array().unwrap();
     let counts = problems
         .iter()
-        .map(|it| it["failure_count"].as_u64().unwrap());
+        .map(|group| group["failure_count"].as_u64().unwrap());
     assert_eq!(status["fail_count"], counts.sum::<u64>());
     assert_contains(
         &workspace.run_command(&status_command, 1).stdout,

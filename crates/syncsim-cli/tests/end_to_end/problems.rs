@@ -67,7 +67,7 @@ fn each_bug_leads_a_problem_and_each_failure_has_one() {
     for problem in problems {
         let count = verdicts
             .iter()
-            .filter(|it| it["problem"] == problem["id"])
+            .filter(|line| line["problem"] == problem["id"])
             .count();
         assert_eq!(problem["failure_count"], count);
         assert_contains(&junit, problem["id"].as_str().unwrap());
@@ -100,8 +100,12 @@ fn suspects_and_coverage_show_the_code_of_the_bug() {
     let count_executed_lines = |directory: &str, file: &str| {
         let lcov = workspace.read_text(&format!("{directory}/line_coverage.lcov"));
         let mut records = lcov.split("SF:");
-        let record =
-            records.find(|record| record.lines().next().is_some_and(|it| it.ends_with(file)));
+        let record = records.find(|record| {
+            record
+                .lines()
+                .next()
+                .is_some_and(|line| line.ends_with(file))
+        });
         record.unwrap().matches(",1\n").count()
     };
     let injection = "client/injection.rs";
@@ -124,7 +128,7 @@ fn known_failures_are_a_success_only_with_their_option() {
     assert!(
         list_problems(&summary)
             .iter()
-            .all(|it| it["is_known"] == true)
+            .all(|problem| problem["is_known"] == true)
     );
     assert!(!workspace.read_text("first/junit.xml").contains("<failure"));
 

@@ -156,7 +156,7 @@ fn released_directory_is_either_side_of_a_comparison() {
     let list_statuses = |command: &str| {
         let comparison = workspace.run_json_command(command, 0);
         let problems = comparison["problems"].as_array().unwrap().iter();
-        BTreeSet::from_iter(problems.map(|it| it["status"].as_str().unwrap().to_owned()))
+        BTreeSet::from_iter(problems.map(|problem| problem["status"].as_str().unwrap().to_owned()))
     };
     assert_eq!(
         list_statuses("compare out out"),

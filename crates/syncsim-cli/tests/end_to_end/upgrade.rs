@@ -158,7 +158,11 @@ fn released_farm_upgrades_node_by_node_under_load() {
     assert_eq!(read_released_fields(&released, "queued"), expected);
     current.run_command(&format!("campaign wait {new_campaign} --farm farm"), 0);
     let verdicts = farm.export_verdicts(&released);
-    assert!(verdicts.iter().all(|it| it["verdict"] != "harness_error"));
+    assert!(
+        verdicts
+            .iter()
+            .all(|line| line["verdict"] != "harness_error")
+    );
     for (earlier, later) in early_verdicts.iter().zip(&verdicts) {
         assert!(
             earlier["verdict"] == "pending" || earlier == later,

@@ -27,7 +27,7 @@ pub(super) fn create_blobs(layout: &BuildLayout) -> Result<Vec<Blob>, ExecutorEr
     let mut locations = BTreeMap::new();
     for (members, blob) in groups
         .iter()
-        .zip(map_in_parallel(&groups, |it| join_files(it)))
+        .zip(map_in_parallel(&groups, |group| join_files(group)))
     {
         let blob = blob?;
         // Different files may give equal packs.

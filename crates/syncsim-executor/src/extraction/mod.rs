@@ -64,7 +64,10 @@ impl Extraction {
     pub fn get_or_create(build: &Build) -> Result<Arc<Self>, ExecutorError> {
         let latest = get_latest_extraction(build.get_digest());
         let mut latest = latest.lock().expect("no holder panicked");
-        if let Some(extraction) = latest.upgrade().filter(|it| it.check_intact().is_ok()) {
+        if let Some(extraction) = latest
+            .upgrade()
+            .filter(|extraction| extraction.check_intact().is_ok())
+        {
             return Ok(extraction);
         }
         let local_cache =
@@ -83,7 +86,8 @@ impl Extraction {
         let source = Source {
             build,
             base_address: fixed_runner.as_ref().map_or(0, |fixed| fixed.base_address),
-            runner: fixed_runner.map_or_else(|| build.get_runner().clone(), |it| it.bytes.into()),
+            runner: fixed_runner
+                .map_or_else(|| build.get_runner().clone(), |fixed| fixed.bytes.into()),
         };
         let result = match build.get_cache() {
             Some(cache) => source.extract_in_cache(cache).map_err(|error| {
@@ -137,7 +141,8 @@ impl Source<'_> {
         loop {
             let parent = cache.create_subdirectory(CACHE_SUBDIRECTORY_NAME)?;
             let lock = cache.lock_build(digest, EXTRACTION_LOCK_TIMEOUT)?;
-            let Some(path) = list_directories(&parent, &label).find(|it| !tried_paths.contains(it))
+            let Some(path) = list_directories(&parent, &label)
+                .find(|candidate| !tried_paths.contains(candidate))
             else {
                 let result = self.write_directory(&parent, &label);
                 drop(lock);

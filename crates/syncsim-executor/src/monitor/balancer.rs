@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn pinned_process_moves_only_from_a_contended_core_to_an_idle_one() {
         let allowed_cores = sched_getaffinity(None).unwrap();
-        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&it| allowed_cores.is_set(it)));
+        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core)));
         let (first, last) = (cores[0], cores[cores.len() - 1]);
         let mut child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
         let child_id = child.id() as i32;
@@ -101,7 +101,7 @@ mod tests {
         let mut table = ProcessTable::default();
         table.refresh_processes();
         let mut tree = table.read_tree(std::process::id() as i32);
-        tree.retain(|it| it.pid == child_id || it.pid == std::process::id() as i32);
+        tree.retain(|entry| entry.pid == child_id || entry.pid == std::process::id() as i32);
         tree[1].state = 'R';
 
         fastrand::seed(1);

@@ -13,7 +13,9 @@ pub(super) struct ProcessTable {
 }
 
 fn read_status(process_id: i32) -> Option<Stat> {
-    Process::new(process_id).and_then(|it| it.stat()).ok()
+    Process::new(process_id)
+        .and_then(|process| process.stat())
+        .ok()
 }
 
 impl ProcessTable {

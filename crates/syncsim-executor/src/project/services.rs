@@ -75,7 +75,7 @@ pub fn build_service_project(
     let mut indexes = Vec::new();
     for project in projects.chain(services.iter().map(|service| &service.project)) {
         let path =
-            resolve_project(directory, project).map_err(|it| report((project.span(), it)))?;
+            resolve_project(directory, project).map_err(|error| report((project.span(), error)))?;
         let index = parts.iter().position(|part| part.0 == path);
         indexes.push(index.unwrap_or(parts.len()));
         parts.extend(index.is_none().then_some((path, project)));
@@ -117,7 +117,9 @@ fn parse_manifest(text: &str) -> Result<Manifest, (Range<usize>, Problem)> {
     if entries.is_empty() {
         return Err((manifest.services.span(), Problem::NoService));
     }
-    let services = entries.iter().map(|it| Service::new(it.name.get_ref()));
+    let services = entries
+        .iter()
+        .map(|entry| Service::new(entry.name.get_ref()));
     Service::check_names(&Vec::from_iter(services)).map_err(|error| {
         let index = match error {
             DeploymentError::ServiceName(index, _) | DeploymentError::RepeatedService(index, _) => {
@@ -136,7 +138,9 @@ fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathB
     let path = directory.join(project).canonicalize();
     let path = path.map_err(|_| Problem::MissingProject(project.clone()))?;
     // The manifest's own directory may hold a Cargo or npm project too.
-    let is_own_directory = directory.canonicalize().is_ok_and(|it| it == path);
+    let is_own_directory = directory
+        .canonicalize()
+        .is_ok_and(|canonical| canonical == path);
     if !is_own_directory && has_services(&path) {
         return Err(Problem::NestedProject(project.clone()));
     }

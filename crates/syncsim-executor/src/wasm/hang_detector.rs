@@ -42,7 +42,11 @@ impl HangDetector {
             self.samples.extend(capture_backtrace());
             self.samples.push(SAMPLE_END);
         }
-        let sample_count = self.samples.iter().filter(|&&it| it == SAMPLE_END).count();
+        let sample_count = self
+            .samples
+            .iter()
+            .filter(|&&address| address == SAMPLE_END)
+            .count();
         (sample_count >= SAMPLE_COUNT).then(|| Hang {
             limit,
             frame: progress.take_snapshot().frame,

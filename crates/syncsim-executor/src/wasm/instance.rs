@@ -238,7 +238,9 @@ pub fn run_instance(
     let _ = store.data_mut().flush_output();
 
     let mut backtrace = (error.as_ref().and_then(|error| error.downcast_ref()))
-        .map_or_else(Vec::new, |it| list_addresses(it, module.code_offset));
+        .map_or_else(Vec::new, |backtrace| {
+            list_addresses(backtrace, module.code_offset)
+        });
     let cause = cause.unwrap_or_else(|| describe_error(error.as_ref(), backtrace.len()));
     match cause {
         // The instruction at which the fuel ends depends on tracing.

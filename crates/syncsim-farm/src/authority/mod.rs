@@ -132,7 +132,8 @@ impl Authority {
         let record = self.edit_record(identity)?;
         record.min_generation = record.min_generation.max(record.generation);
         let min_generation = record.min_generation;
-        (record.certificates).retain(|it| it.issuance.generation >= min_generation);
+        (record.certificates)
+            .retain(|certificate| certificate.issuance.generation >= min_generation);
         Ok(())
     }
 

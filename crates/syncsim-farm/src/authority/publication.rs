@@ -49,7 +49,9 @@ impl Authority {
             }
         };
         let connections = transport.get_connections().iter();
-        let answers = join_all(connections.map(|it| timeout(REQUEST_TIMEOUT, query(it)))).await;
+        let answers =
+            join_all(connections.map(|connection| timeout(REQUEST_TIMEOUT, query(connection))))
+                .await;
         let mut views = Vec::new();
         for (id, answer) in (1..).zip(answers) {
             let (registry, status) = answer.unwrap_or_default();

@@ -199,7 +199,7 @@ impl Authority {
             if let Some(certificate) = record
                 .certificates
                 .iter()
-                .find(|it| holds_key(&key_path, it))
+                .find(|candidate| holds_key(&key_path, candidate))
             {
                 write(
                     path.join(CERTIFICATE_FILE_NAME),

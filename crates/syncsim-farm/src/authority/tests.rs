@@ -89,7 +89,9 @@ fn restored_authority_directory_undoes_no_revocation_and_no_rotation() {
     copy_files(&authority_path, &backup_path);
     let revoked = change_farm(&directory, |authority| authority.revoke(&Identity::Worker));
     copy_files(&backup_path, &authority_path);
-    let renewed = change_farm(&directory, |it| it.renew(&Identity::Store(1), None));
+    let renewed = change_farm(&directory, |authority| {
+        authority.renew(&Identity::Store(1), None)
+    });
     assert!(renewed.replaces(&revoked));
     assert!(
         renewed
@@ -118,7 +120,9 @@ fn rotation_that_stopped_after_the_registry_is_completed() {
     for (path, content) in old_files {
         fs::write(path, content).unwrap();
     }
-    let renewed = change_farm(&directory, |it| it.renew(&Identity::Worker, None));
+    let renewed = change_farm(&directory, |authority| {
+        authority.renew(&Identity::Worker, None)
+    });
     assert!(renewed.replaces(&rotated));
     assert_eq!(fs::read(get_path("ca.key")).unwrap(), new_key);
     assert!(

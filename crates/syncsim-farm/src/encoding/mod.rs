@@ -100,7 +100,9 @@ pub enum EncodingError {
 pub fn encode_canonically<T: Serialize + DeserializeOwned + PartialEq>(value: &T) -> Vec<u8> {
     let first = ProtocolVersion::FIRST;
     if let Ok(bytes) = first.encode(value)
-        && first.decode::<T>(&bytes).is_ok_and(|it| it == *value)
+        && first
+            .decode::<T>(&bytes)
+            .is_ok_and(|decoded| decoded == *value)
     {
         return bytes;
     }

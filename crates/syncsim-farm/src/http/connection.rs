@@ -107,7 +107,7 @@ impl Connection {
     pub async fn send_request(&self, request: &Request) -> Result<Reply, TransportError> {
         let address = self.get_address();
         let min_version = request.get_min_version();
-        for version in ProtocolVersion::list_known().filter(|&it| it >= min_version) {
+        for version in ProtocolVersion::list_known().filter(|&known| known >= min_version) {
             let Ok(body) = version.encode(request) else {
                 break;
             };

@@ -64,7 +64,7 @@ impl Policy {
         let presented = presented.ok_or(Rejection::UnknownAuthority)?;
         let listed = self
             .get_registry()
-            .and_then(|it| it.find_certificate(&presented));
+            .and_then(|registry| registry.find_certificate(&presented));
         let is_newer = listed.is_none_or(|listed| presented.issuance > listed.issuance);
         let certificate = match is_newer && is_issued(&self.authority, &presented, &chain[1..]) {
             true => &presented,
@@ -89,7 +89,7 @@ impl Policy {
         let identity = &credential.expiry.identity;
         if self
             .get_registry()
-            .is_some_and(|it| it.is_revoked(identity, credential.generation))
+            .is_some_and(|registry| registry.is_revoked(identity, credential.generation))
         {
             return Err(Rejection::Revoked(identity.clone()));
         }
@@ -107,7 +107,7 @@ impl Policy {
         };
         !matches!(identity, Identity::Store(_))
             && registry.is_revoked(identity, certificate.issuance.generation)
-            && (registry.authorities.iter()).any(|it| is_issued(it, certificate, &[]))
+            && (registry.authorities.iter()).any(|authority| is_issued(authority, certificate, &[]))
     }
 }
 

@@ -25,7 +25,11 @@ impl RegistryFiles {
 
     /// Returns the intact copies, or none if no file has changed since the last call.
     pub fn load_changed(&mut self) -> Vec<SignedRegistry> {
-        let read_time = |path: &PathBuf| path.metadata().and_then(|it| it.modified()).ok();
+        let read_time = |path: &PathBuf| {
+            path.metadata()
+                .and_then(|metadata| metadata.modified())
+                .ok()
+        };
         let modification_times: Vec<_> = self.paths.iter().map(read_time).collect();
         if modification_times == self.modification_times {
             return Vec::new();

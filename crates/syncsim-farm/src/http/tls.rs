@@ -66,7 +66,11 @@ impl TlsContext {
             .parent()
             .into_iter()
             .chain(state_directory);
-        let files = RegistryFiles::new(directories.map(|it| it.join(REGISTRY_FILE_NAME)).collect());
+        let files = RegistryFiles::new(
+            directories
+                .map(|directory| directory.join(REGISTRY_FILE_NAME))
+                .collect(),
+        );
         for registry in files.load()? {
             if policy.is_replaced_by(farm.cluster_id, &registry) {
                 policy = Policy::from_registry(registry);
@@ -128,7 +132,7 @@ impl TlsContext {
         self.get_state()
             .policy
             .get_registry()
-            .map_or(0, |it| it.version)
+            .map_or(0, |registry| registry.version)
     }
 
     /// Returns the address of `peer`, if it is a store node that has been replaced.
@@ -167,7 +171,7 @@ impl TlsContext {
             .policy
             .get_registry()
             .into_iter()
-            .flat_map(|it| it.list_expiries());
+            .flat_map(|registry| registry.list_expiries());
         let others = listed.filter(|expiry| expiry.identity != self.0.identity);
         std::iter::once(self.get_own_expiry())
             .chain(others)
@@ -208,7 +212,9 @@ impl TlsContext {
     fn check_own_revocation(&self) {
         let state = self.get_state();
         let registry = state.policy.get_registry();
-        if registry.is_some_and(|it| it.is_revoked(&self.0.identity, self.get_generation())) {
+        if registry
+            .is_some_and(|registry| registry.is_revoked(&self.0.identity, self.get_generation()))
+        {
             self.report_own_revocation();
         }
     }

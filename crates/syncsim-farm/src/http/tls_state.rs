@@ -38,7 +38,7 @@ impl TlsState {
             .flat_map(|registry| registry.authorities[1..].iter().rev());
         let chain = std::iter::once(&certificate)
             .chain(successors)
-            .map(|it| it.der.clone())
+            .map(|authority| authority.der.clone())
             .collect();
         let tag = policy
             .registry

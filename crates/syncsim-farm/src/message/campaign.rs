@@ -129,7 +129,7 @@ impl CampaignSpec {
     pub fn has_same_work(&self, other: &Self) -> bool {
         let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
         let has_same_scenario = self.scenario == other.scenario
-            || parse_scenario(self).is_some_and(|it| Some(it) == parse_scenario(other));
+            || parse_scenario(self).is_some_and(|scenario| Some(scenario) == parse_scenario(other));
         let mut limits = other.limits;
         if self.has_default_cpu_timeout() && other.has_default_cpu_timeout() {
             limits.cpu_timeout_millis = self.limits.cpu_timeout_millis;

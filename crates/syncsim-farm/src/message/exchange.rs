@@ -86,7 +86,8 @@ impl ExchangeRequest {
             .is_some_and(|text| text.len() > MAX_NAME_BYTES)
         {
             format!("peer_address is longer than {MAX_NAME_BYTES} bytes")
-        } else if (worker.confinement_problem.as_ref()).is_some_and(|it| it.len() > MAX_NAME_BYTES)
+        } else if (worker.confinement_problem.as_ref())
+            .is_some_and(|problem| problem.len() > MAX_NAME_BYTES)
         {
             format!("confinement_problem is longer than {MAX_NAME_BYTES} bytes")
         } else if (self.batches.iter().flat_map(|batch| &batch.machine_name))

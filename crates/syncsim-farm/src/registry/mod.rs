@@ -150,7 +150,7 @@ mod tests {
         #[test]
         fn successor_never_undoes_a_revocation(known in generate_registry(), next in generate_registry()) {
             for identity in known.holders.keys().filter(|_| next.supersedes(&known)) {
-                for generation in (0..4).filter(|&it| known.is_revoked(identity, it)) {
+                for generation in (0..4).filter(|&generation| known.is_revoked(identity, generation)) {
                     prop_assert!(next.is_revoked(identity, generation));
                 }
             }

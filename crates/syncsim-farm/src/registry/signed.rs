@@ -98,7 +98,8 @@ impl SignedRegistry {
     /// Returns whether `authority` of farm `cluster_id`, or a successor of it, has signed this.
     pub(crate) fn is_trusted_by(&self, cluster_id: ClusterId, authority: &Certificate) -> bool {
         let mut authorities = self.content.authorities.iter();
-        self.content.cluster_id == cluster_id && authorities.any(|it| it.has_same_key(authority))
+        self.content.cluster_id == cluster_id
+            && authorities.any(|other| other.has_same_key(authority))
     }
 
     /// Returns whether a process that has `known` must replace it with this registry.

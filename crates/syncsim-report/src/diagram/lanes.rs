@@ -44,7 +44,10 @@ impl Lanes {
             node,
             process: None,
         };
-        let omitted_clients = plan.clients.iter().filter(|it| !clients.contains(&it.id));
+        let omitted_clients = plan
+            .clients
+            .iter()
+            .filter(|client| !clients.contains(&client.id));
         Self {
             lanes: nodes.into_iter().map(create_lane).collect(),
             omitted_client_count: omitted_clients.count(),

@@ -107,7 +107,12 @@ impl ReportPage<'_> {
     fn describe_result(&self) -> String {
         let summary = self.summary;
         let mut parts = Vec::new();
-        let mut reasons = Vec::from_iter(summary.harness_error_groups.iter().map(|it| it.reason));
+        let mut reasons = Vec::from_iter(
+            summary
+                .harness_error_groups
+                .iter()
+                .map(|group| group.reason),
+        );
         reasons.dedup();
         if summary.harness_error_count > 0 {
             let errors = format_quantity(summary.harness_error_count, "harness error");

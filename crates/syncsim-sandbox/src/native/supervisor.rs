@@ -116,7 +116,7 @@ impl Supervisor {
             backtrace.extend(part_index.map(|part_index| tag_remote_address(part_index, 0)));
         }
         let is_in_remote_engine =
-            (backtrace.first()).is_some_and(|&it| split_remote_address(it).is_some());
+            (backtrace.first()).is_some_and(|&address| split_remote_address(address).is_some());
         // At the level `sdk`, this process runs none of the engine's code.
         let is_in_harness = self.level == ContainmentLevel::Sdk && !is_in_remote_engine
             || get_shared_state().progress.is_in_model();

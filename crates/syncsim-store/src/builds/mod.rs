@@ -283,7 +283,8 @@ impl BuildFiles {
             };
             let mut inventory = inventory.lock().unwrap();
             let manifest = inventory.verified.get(&build);
-            let is_listed = manifest.is_some_and(|it| (index as usize) < it.chunk_digests.len());
+            let is_listed =
+                manifest.is_some_and(|manifest| (index as usize) < manifest.chunk_digests.len());
             match slot {
                 Slot::Valid(chunk) => return Ok(Some(chunk)),
                 Slot::PastEnd if !is_listed => {}
@@ -317,7 +318,7 @@ impl BuildFiles {
             });
             (inventory.finished_uploads).retain(|_, expiry_time| *expiry_time > now);
             let uploaded =
-                BTreeSet::from_iter(inventory.finished_uploads.keys().map(|it| it.build));
+                BTreeSet::from_iter(inventory.finished_uploads.keys().map(|upload| upload.build));
             let unused: Vec<BuildDigest> = (inventory.saved.difference(&listed_builds))
                 .filter(|build| !uploaded.contains(build))
                 .filter(|build| !inventory.retentions.contains_key(build))

@@ -81,7 +81,7 @@ pub(super) async fn download_build(
 
 /// `answers` has one item for each peer.
 fn classify_failed_download(answers: &[ProbeAnswer]) -> DownloadOutcome {
-    let count_answers = |expected| answers.iter().filter(|&&it| it == expected).count();
+    let count_answers = |expected| answers.iter().filter(|&&answer| answer == expected).count();
     // A confirmed build is on a majority. A peer that is recovering may have lost its copy too.
     let is_unconfirmed = count_answers(ProbeAnswer::Unknown) == 0
         || count_answers(ProbeAnswer::Missing) > answers.len() / 2;

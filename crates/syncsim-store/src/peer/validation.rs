@@ -172,7 +172,10 @@ impl Validator {
     }
 
     fn validate_position(self, vote: Option<Vote>, log_id: Option<LogId>) -> ValidationResult {
-        let leader_ids = [vote.map(|it| it.leader_id), log_id.map(|it| it.leader_id)];
+        let leader_ids = [
+            vote.map(|position| position.leader_id),
+            log_id.map(|position| position.leader_id),
+        ];
         for leader_id in leader_ids.into_iter().flatten() {
             validate_counter("term", leader_id.term)?;
             // Node ID 0 marks the bootstrap entry, and a vote for no node.
@@ -240,12 +243,13 @@ pub(super) fn validate_leader_completeness(
         PeerRequest::InstallSnapshot { vote, meta } => (*vote, [meta.last_log_id, None], &[][..]),
         _ => return Ok(()),
     };
-    let is_current = Some(vote.leader_id) >= own_vote.map(|it| it.leader_id);
+    let is_current = Some(vote.leader_id) >= own_vote.map(|position| position.leader_id);
     let Some(applied) = applied.filter(|_| is_current) else {
         return Ok(());
     };
-    let mut log_ids = (log_ids.into_iter().flatten()).chain(entries.iter().map(|it| it.log_id));
-    match log_ids.find(|it| it.cmp(&applied) != it.index.cmp(&applied.index)) {
+    let mut log_ids =
+        (log_ids.into_iter().flatten()).chain(entries.iter().map(|entry| entry.log_id));
+    match log_ids.find(|log_id| log_id.cmp(&applied) != log_id.index.cmp(&applied.index)) {
         Some(log_id) => Err(InvalidMessage::ContradictedEntry { log_id, applied }),
         None => Ok(()),
     }

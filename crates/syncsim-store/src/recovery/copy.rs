@@ -46,7 +46,7 @@ pub(super) async fn copy_until_target(node: &Node, target: &Target) -> Result<()
     let last_log_id = node
         .log
         .get_last_log_id()
-        .filter(|it| it.leader_id.term > 0);
+        .filter(|log_id| log_id.leader_id.term > 0);
     raise_vote(node, last_log_id.map(raft::get_entry_vote)).await?;
     Ok(node.log.write(Change::Flush).await?)
 }

@@ -60,7 +60,9 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
     // The source retains its log during the copy. Raft continues from the leader's log afterwards,
     // so copying from a follower would lead to a second snapshot.
     let is_latest_leader = |status: &PeerStatus| {
-        status.is_leader && status.vote.map(|it| it.leader_id) == vote.map(|it| it.leader_id)
+        status.is_leader
+            && status.vote.map(|position| position.leader_id)
+                == vote.map(|position| position.leader_id)
     };
     let source = (second_round.iter()).max_by_key(|(_, it)| (is_latest_leader(it), it.last_log_id));
     Ok(Target {

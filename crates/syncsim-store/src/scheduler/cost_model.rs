@@ -92,13 +92,22 @@ impl CostModel {
     /// to their current terms. No weight can become negative.
     fn fit_weights(&mut self) {
         self.fitted_count = self.observations.len();
-        let total: Features = self.observations.iter().map(|it| it.0).sum();
-        let total_seconds: f64 = self.observations.iter().map(|it| it.1).sum();
+        let total: Features = self
+            .observations
+            .iter()
+            .map(|observation| observation.0)
+            .sum();
+        let total_seconds: f64 = self
+            .observations
+            .iter()
+            .map(|observation| observation.1)
+            .sum();
         let prior_weights = array::from_fn(|index| PRIOR_SHARES[index] / self.means[index]);
         let mean_seconds = total_seconds / multiply_features(&prior_weights, total);
         self.weights = prior_weights;
         for _ in 0..FIT_ITERATION_COUNT {
-            let mut seconds = PRIOR_SHARES.map(|it| it * mean_seconds * PRIOR_EXECUTION_COUNT);
+            let mut seconds =
+                PRIOR_SHARES.map(|share| share * mean_seconds * PRIOR_EXECUTION_COUNT);
             for &(features, cpu_seconds) in &self.observations {
                 let ratio = cpu_seconds / self.predict_cost(features);
                 for (index, sum) in seconds.iter_mut().enumerate() {
@@ -133,7 +142,10 @@ mod tests {
                 let seconds = batch.iter().map(compute_seconds).sum();
                 model.add_observation(batch.iter().copied().sum(), seconds);
             }
-            for plan in plans[512..].iter().filter(|it| compute_seconds(it) > 30.0) {
+            for plan in plans[512..]
+                .iter()
+                .filter(|plan| compute_seconds(plan) > 30.0)
+            {
                 let ratio = model.predict_cost(*plan) / compute_seconds(plan);
                 assert!((0.8..1.25).contains(&ratio), "{feature_index}: {ratio}");
             }

@@ -69,7 +69,10 @@ impl Scheduler {
         now: Instant,
     ) -> Vec<(TaskSelection, CampaignId)> {
         let shrinking_team = match slot {
-            JobSlot::Shrinking(id) => self.campaigns.get(&id).map(|it| &it.definition.team),
+            JobSlot::Shrinking(id) => self
+                .campaigns
+                .get(&id)
+                .map(|campaign| &campaign.definition.team),
             JobSlot::Idle | JobSlot::Prefetch | JobSlot::Shared => None,
         };
         let shrinking_lease_count = shrinking_team.map(|name| self.count_leases(&self.teams[name]));

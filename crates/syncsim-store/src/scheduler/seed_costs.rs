@@ -79,8 +79,11 @@ impl SeedCosts {
     pub fn remove_seeds(&mut self, indexes: &Range<u64>) {
         if let Some(cost) = self.untouched_cost {
             let predicted = indexes.start.max(self.get_first_predicted_index())..indexes.end;
-            self.untouched_cost =
-                Some(cost - predicted.map(|it| self.predict_cost(it)).sum::<f64>());
+            self.untouched_cost = Some(
+                cost - predicted
+                    .map(|features| self.predict_cost(features))
+                    .sum::<f64>(),
+            );
         }
     }
 
@@ -138,6 +141,6 @@ impl SeedCosts {
         self.order = costs.iter().map(|&(_, index)| index).collect();
         *self
             .untouched_cost
-            .insert(costs.iter().map(|it| it.0).sum())
+            .insert(costs.iter().map(|cost| cost.0).sum())
     }
 }

@@ -151,8 +151,8 @@ impl Requester<'_> {
         failures: Option<&Failures>,
         machines: &MachineTable,
     ) -> bool {
-        let failed_machines = failures.map_or(&[][..], |it| &it.machines);
-        let failed_at = failures.map_or(entry.queued_at, |it| it.last_reported_at);
+        let failed_machines = failures.map_or(&[][..], |failures| &failures.machines);
+        let failed_at = failures.map_or(entry.queued_at, |failures| failures.last_reported_at);
         // A second handler timeout decides the verdict, too.
         let may_be_last = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
             || class.attempts.cpu_timeout_count > 0

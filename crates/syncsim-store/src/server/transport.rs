@@ -72,7 +72,11 @@ impl PeerTransport for HttpPeerTransport {
     }
 
     fn count_teams(&self) -> usize {
-        let holders = self.tls.list_expiries().into_iter().map(|it| it.identity);
+        let holders = self
+            .tls
+            .list_expiries()
+            .into_iter()
+            .map(|expiry| expiry.identity);
         holders
             .filter(|identity| matches!(identity, Identity::Client { .. }))
             .count()

@@ -152,7 +152,7 @@ impl Node {
         let (_, queues) = self.state.read(Rows::list_team_queues).await?;
         let campaigns = queues
             .iter()
-            .map(|it| (it.team.to_string(), it.campaign_count));
+            .map(|queue| (queue.team.to_string(), queue.campaign_count));
         register_labeled_gauge(
             registry,
             ("campaigns", "Unfinished campaigns", "team"),
@@ -160,7 +160,7 @@ impl Node {
         );
         let seeds = queues
             .iter()
-            .map(|it| (it.team.to_string(), it.pending_seed_count));
+            .map(|queue| (queue.team.to_string(), queue.pending_seed_count));
         register_labeled_gauge(
             registry,
             ("pending_seeds", "Seeds without a verdict", "team"),

@@ -33,7 +33,11 @@ impl RequestContext<'_> {
         }
         let problem = format!("the request needs protocol version {version}");
         let peers = &self.node.peers;
-        let is_older = |&id: &StoreId| peers.get_version(id).is_some_and(|it| it < version);
+        let is_older = |&id: &StoreId| {
+            peers
+                .get_version(id)
+                .is_some_and(|peer_version| peer_version < version)
+        };
         let own_id = (ProtocolVersion::CURRENT < version).then_some(peers.node_id);
         if let Some(id) = own_id.or_else(|| peers.get_peer_ids().iter().copied().find(is_older)) {
             return Err(FarmError::Refused(format!(

@@ -54,7 +54,8 @@ impl Contribution {
             Some(Verdict::Fail(_)) => &mut counts.fail_count,
             Some(Verdict::HarnessError(_)) => &mut counts.harness_error_count,
         };
-        let is_shrunk = (self.membership.as_ref()).is_some_and(|it| it.step_count.is_some());
+        let is_shrunk =
+            (self.membership.as_ref()).is_some_and(|membership| membership.step_count.is_some());
         for (count, applies) in [
             (verdict_count, true),
             (&mut counts.verified_count, self.is_verified),
@@ -75,19 +76,26 @@ type OtherSlots = BTreeMap<Seed, (CampaignId, Slot)>;
 impl Transaction<'_> {
     pub(super) fn save_records(&mut self, batch: RecordBatch) -> Result<(), StoreError> {
         let campaign = self.rows.get_campaign(batch.campaign)?;
-        let Some(mut campaign) = campaign.filter(|it| it.overview.state != CampaignState::Canceled)
+        let Some(mut campaign) =
+            campaign.filter(|campaign| campaign.overview.state != CampaignState::Canceled)
         else {
             return Ok(());
         };
         if self.rows.is_discarded(batch.machine, batch.campaign)? {
             return Ok(());
         }
-        let results = batch.results.iter().map(|it| (it.seed, Record::Result(it)));
+        let results = batch
+            .results
+            .iter()
+            .map(|result| (result.seed, Record::Result(result)));
         let attempts = batch
             .attempts
             .iter()
-            .map(|it| (it.seed, Record::Attempt(it)));
-        let shrinks = batch.shrinks.iter().map(|it| (it.seed, Record::Shrink(it)));
+            .map(|attempt| (attempt.seed, Record::Attempt(attempt)));
+        let shrinks = batch
+            .shrinks
+            .iter()
+            .map(|shrink| (shrink.seed, Record::Shrink(shrink)));
         let mut records: Vec<_> = (results.chain(attempts).chain(shrinks))
             .filter(|&(seed, _)| campaign.seeds.get_index(seed).is_some())
             .collect();
@@ -177,7 +185,7 @@ impl Transaction<'_> {
         self.result_count += 1;
         if let Some((other_id, slot)) = other_slot
             && (slot.verdict == Some(Verdict::NONDETERMINISM)
-                || slot.first_result.as_ref().map(|it| it.fingerprint) != Some(result.into()))
+                || slot.first_result.as_ref().map(|first| first.fingerprint) != Some(result.into()))
         {
             state.add_mismatch(&self.rows.load_seed(*other_id, state.seed, slot.clone())?);
         }

@@ -98,7 +98,8 @@ impl SeedDetail {
         let hang_location = self.get_hang_location();
         let (oracle, kind) = match hang_location {
             Some(location) => (Oracle::EngineError, location),
-            None => (self.get_violation()).map(|it| (it.oracle, it.kind.as_str()))?,
+            None => (self.get_violation())
+                .map(|violation| (violation.oracle, violation.kind.as_str()))?,
         };
         (self.shrink == ShrinkState::Pending).then(|| PendingShrink {
             oracle,

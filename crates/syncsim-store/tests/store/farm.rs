@@ -62,7 +62,7 @@ impl TestFarm {
         let options = FarmOptions {
             store_addresses: listeners
                 .iter()
-                .map(|it| it.local_addr().unwrap().to_string())
+                .map(|listener| listener.local_addr().unwrap().to_string())
                 .collect(),
             teams: ["first", "second"].map(|name| name.parse().unwrap()).into(),
             worker_port: 0,

@@ -134,7 +134,7 @@ async fn a_corrupt_state_file_stops_the_node() {
         fs::read(&path)
             .unwrap()
             .windows(14)
-            .any(|it| it == b"later campaign")
+            .any(|window| window == b"later campaign")
     })
     .await;
     farm.stop_node(1).await;
@@ -175,7 +175,9 @@ async fn assert_loss_is_reported(farm: &mut TestFarm) {
 async fn a_damaged_last_commit_stops_a_single_node_until_the_loss_is_accepted() {
     let (mut farm, mut log_content) = create_farm_without_checkpoint().await;
     let mut windows = log_content.windows(13);
-    let offset = windows.position(|it| it == b"last campaign").unwrap();
+    let offset = windows
+        .position(|window| window == b"last campaign")
+        .unwrap();
     log_content[offset] ^= 1;
     let directory = farm.get_data_directory(1);
     fs::remove_file(directory.join("log.redb")).unwrap();
@@ -199,7 +201,7 @@ async fn a_missing_log_stops_a_single_node_until_the_loss_is_accepted() {
     let directory = farm.get_data_directory(1);
     wait_until(async || {
         let content = fs::read(directory.join("state.redb")).unwrap();
-        content.windows(11).any(|it| it == b"second term")
+        content.windows(11).any(|window| window == b"second term")
     })
     .await;
     farm.stop_node(1).await;

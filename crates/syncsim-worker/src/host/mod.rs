@@ -98,7 +98,7 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         let listen = async {
             bind_listener(address)
                 .await
-                .and_then(|it| Ok((it.local_addr()?, it)))
+                .and_then(|listener| Ok((listener.local_addr()?, listener)))
         };
         let (local_address, listener) = listen
             .await

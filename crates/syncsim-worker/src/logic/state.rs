@@ -123,7 +123,7 @@ impl WorkerLogic {
     pub fn count_long_jobs(&self, ignored_campaign: Option<CampaignId>, now: Instant) -> usize {
         let is_long = |local: &&LocalLease| {
             matches!(local.progress, LeaseProgress::Running { slot_index }
-                if self.slots[slot_index].busy_since.is_some_and(|it| now >= it + LONG_JOB_DURATION))
+                if self.slots[slot_index].busy_since.is_some_and(|since| now >= since + LONG_JOB_DURATION))
                 && Some(local.lease.campaign) != ignored_campaign
         };
         self.leases.iter().filter(is_long).count()

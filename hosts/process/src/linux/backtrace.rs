@@ -97,7 +97,7 @@ impl Module {
         let object = object::File::parse(bytes.as_slice()).ok()?;
         let frame_address = object
             .section_by_name(".eh_frame")
-            .map_or(0, |it| it.address());
+            .map_or(0, |section| section.address());
         let segments = object.segments().map(|segment| {
             let (offset, length) = segment.file_range();
             (offset, length, segment.address())

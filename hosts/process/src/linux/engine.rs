@@ -54,16 +54,18 @@ impl<M: Model> ProcessEngine<M> {
         let plan = context.get_process_plan();
         let service_names = Vec::from_iter(context.list_service_names().map(str::to_owned));
         let node = context.get_node_id();
-        let (host_name, address) =
-            match (node, service_names.iter().position(|it| *it == plan.name)) {
-                (NodeId::Client(client), _) => {
-                    (format!("client-{}", client.0), get_node_address(node))
-                }
-                (NodeId::Backend, Some(index)) if !plan.name.is_empty() => {
-                    (plan.name.clone(), get_service_address(index))
-                }
-                (NodeId::Backend, _) => (BACKEND_HOST_NAME.into(), get_node_address(node)),
-            };
+        let (host_name, address) = match (
+            node,
+            service_names
+                .iter()
+                .position(|service| *service == plan.name),
+        ) {
+            (NodeId::Client(client), _) => (format!("client-{}", client.0), get_node_address(node)),
+            (NodeId::Backend, Some(index)) if !plan.name.is_empty() => {
+                (plan.name.clone(), get_service_address(index))
+            }
+            (NodeId::Backend, _) => (BACKEND_HOST_NAME.into(), get_node_address(node)),
+        };
         let mut variables: BTreeMap<_, _> = self.manifest.options.clone();
         variables.insert("host_name".into(), host_name.clone());
         let settings = NodeSettings {

@@ -180,7 +180,9 @@ impl ProcessNode {
             context.defer_operation(request.get_description());
             self.deferred_request = Some(request);
         }
-        result.map(|it| parse_json(it.get().as_bytes())).transpose()
+        result
+            .map(|json| parse_json(json.get().as_bytes()))
+            .transpose()
     }
 }
 

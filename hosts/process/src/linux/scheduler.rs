@@ -165,7 +165,7 @@ impl Call<'_, '_> {
             let bytes = instruction.get_replacement();
             self.memory
                 .read_bytes(registers.rip, bytes.len() as u64)
-                .is_ok_and(|it| it == bytes)
+                .is_ok_and(|current| current == bytes)
         });
         let Some(instruction) = instruction.filter(|_| code == libc::SI_KERNEL) else {
             let status = 0;

@@ -91,7 +91,7 @@ impl Record {
         {
             let confirmed = executions
                 .values()
-                .filter(|it| it.is_confirmed_before(sent_at));
+                .filter(|record| record.is_confirmed_before(sent_at));
             confirmed_count += confirmed.count().min(MAX_COUNTED_RESULT_COUNT) as u64;
             sent_count += executions.len() as u64;
         }
@@ -148,7 +148,7 @@ impl Record {
         let results = || self.list_results(id, entry.seed);
         let is_listed = |fingerprint: Fingerprint| Some(fingerprint.trace_hash) == entry.trace_hash;
         let confirmed_count = results()
-            .filter(|it| it.is_confirmed_before(sent_at))
+            .filter(|record| record.is_confirmed_before(sent_at))
             .count();
         // A discard may leave one result, and the seed then needs two more.
         let deciding_count = self.faulty_machine.map_or(required_count.max(1), |_| 3);
@@ -162,7 +162,10 @@ impl Record {
             }
             Some(verdict) if verdict != expected => "the verdict is wrong",
             Some(_)
-                if results().filter(|it| is_listed(it.fingerprint)).count() < required_count =>
+                if results()
+                    .filter(|record| is_listed(record.fingerprint))
+                    .count()
+                    < required_count =>
             {
                 "the verdict rests on too few executions"
             }

@@ -155,7 +155,8 @@ impl History {
                 let seeds = record.results.entry(batch.campaign).or_default();
                 for result in &batch.results {
                     let executions = seeds.get_mut(&result.seed);
-                    let sent = executions.and_then(|it| it.get_mut(&result.execution_id));
+                    let sent =
+                        executions.and_then(|executions| executions.get_mut(&result.execution_id));
                     sent.expect("the request was recorded")
                         .confirmed_at
                         .get_or_insert(now);

@@ -10,7 +10,7 @@ pub(super) async fn run_race(farm: &IdleFarm) -> Result<(), ClientError> {
     farm.partition_machine(&farm.leader);
     let campaign = loop {
         let mut followers = farm.followers.iter();
-        if let Some(successor) = followers.find(|it| it.get_role() == NodeRole::Leader)
+        if let Some(successor) = followers.find(|node| node.get_role() == NodeRole::Leader)
             && let Ok(campaign) = farm.submit_campaign(successor.store_id).await
         {
             break campaign;

@@ -25,7 +25,7 @@ async fn run_action(action: &str, cpu_timeout_millis: u64, expected: Verdict) ->
         export
             .verdicts
             .iter()
-            .filter(|it| it.verdict == Some(verdict))
+            .filter(|entry| entry.verdict == Some(verdict))
             .count()
     };
     let counts = [has_verdict(Verdict::Pass), has_verdict(expected)];
@@ -76,7 +76,10 @@ async fn endless_loop_exhausts_three_attempts_with_doubled_limits() {
             assert!(attempt.message.contains("client 3"), "{}", attempt.message);
         }
         assert!(
-            failure.attempts.iter().any(|it| it.message.contains("400")),
+            failure
+                .attempts
+                .iter()
+                .any(|attempt| attempt.message.contains("400")),
             "{failure:#?}"
         );
     }
@@ -93,7 +96,7 @@ async fn scenario_that_the_build_cannot_read_is_an_invalid_plan() {
             .await
             .verdicts
             .iter()
-            .all(|it| it.verdict == expected)
+            .all(|entry| entry.verdict == expected)
     );
 }
 
@@ -108,7 +111,7 @@ async fn build_that_does_not_start_stays_pending_and_blocks_no_other_campaign() 
     for rejected_spec in [not_a_build, other_platform] {
         let campaign = farm.submit_campaign(&rejected_spec).await;
         let status = farm
-            .wait_until(campaign, |it| it.rejection_reason.is_some())
+            .wait_until(campaign, |status| status.rejection_reason.is_some())
             .await;
         assert_eq!(status.overview.state, CampaignState::Queued);
     }

@@ -23,7 +23,7 @@ fn loop_is_located_rather_than_the_functions_that_it_calls() {
     let functions = Vec::from_iter(hang.stack.iter().map(|frame| &frame.function));
     let loop_index = functions
         .iter()
-        .position(|it| it.ends_with("spin_with_calls"));
+        .position(|function| function.ends_with("spin_with_calls"));
     assert!(loop_index.is_some(), "{message}");
     assert!(hang.is_same_loop(&execute_hang(&mut executor, 2).1));
 }

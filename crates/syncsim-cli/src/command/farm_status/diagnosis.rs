@@ -28,7 +28,7 @@ pub(super) fn diagnose_farm(
     let has_expired = |identity: Identity| {
         expiries
             .iter()
-            .any(|it| it.identity == identity && it.has_passed())
+            .any(|expiry| expiry.identity == identity && expiry.has_passed())
     };
     let advise_on_store = |store: &&StoreReport| {
         let id = store.id;
@@ -75,7 +75,7 @@ pub(super) fn diagnose_farm(
         Some(ClientError::Unreachable(_)) if silent_stores.is_empty() => {
             let recovering_stores: Vec<_> = stores
                 .iter()
-                .filter(|it| it.role == Some(NodeRole::Recovering))
+                .filter(|node| node.role == Some(NodeRole::Recovering))
                 .collect();
             diagnosis.awaited_stores = recovering_stores.iter().map(|store| store.id).collect();
             advice.push(match recovering_stores.is_empty() {

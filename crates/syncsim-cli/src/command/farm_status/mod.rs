@@ -254,11 +254,18 @@ fn format_report(report: &FarmReport) -> String {
     }
     lines.extend(report.diagnosis.advice.iter().cloned());
     let certificates = report.certificates.iter();
-    if let Some(first) = certificates.clone().map(|it| &it.expires_at).min() {
+    if let Some(first) = certificates
+        .clone()
+        .map(|certificate| &certificate.expires_at)
+        .min()
+    {
         lines.push(format!("Certificates: the first expiry is at {first}"));
     }
-    lines
-        .extend(certificates.filter_map(|it| Some(format!("  warning: {}", it.warning.as_ref()?))));
+    lines.extend(
+        certificates.filter_map(|certificate| {
+            Some(format!("  warning: {}", certificate.warning.as_ref()?))
+        }),
+    );
     if let Some(fleet) = report.fleet {
         lines.push(format!(
             "Workers: {} on {}, {}, {}",
@@ -286,7 +293,7 @@ fn format_report(report: &FarmReport) -> String {
         let blocked_teams = report.blocked_teams.iter();
         lines.extend(
             blocked_teams
-                .filter(|it| it.team == queue.team)
+                .filter(|entry| entry.team == queue.team)
                 .map(format_blocked_team),
         );
     }

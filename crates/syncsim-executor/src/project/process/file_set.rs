@@ -52,7 +52,9 @@ impl FileSet {
 
     /// Adds a file or directory whose path is relative to the project.
     pub fn add_project_tree(&mut self, path: &Path) -> Result<(), ExecutorError> {
-        if (path.components()).any(|it| !matches!(it, Component::Normal(_) | Component::CurDir)) {
+        if (path.components())
+            .any(|component| !matches!(component, Component::Normal(_) | Component::CurDir))
+        {
             return Err(InvalidInput(format!(
                 "the project's file {path:?} must have a relative path without `..`"
             )));
@@ -68,9 +70,9 @@ impl FileSet {
     ) -> Result<(), ExecutorError> {
         let mut file_paths = BTreeMap::new();
         let entries = walkdir::WalkDir::new(root).follow_links(true).into_iter();
-        for entry in entries
-            .filter_entry(|it| it.depth() == 0 || is_included(&it.file_name().to_string_lossy()))
-        {
+        for entry in entries.filter_entry(|entry| {
+            entry.depth() == 0 || is_included(&entry.file_name().to_string_lossy())
+        }) {
             let entry = match entry {
                 // A package may have a symbolic link to a file of one that is not installed.
                 Err(error) if error.depth() > 0 && error.path().is_some_and(Path::is_symlink) => {
@@ -211,8 +213,9 @@ fn list_libraries(path: &Path, loader: &Path) -> Vec<PathBuf> {
 
 /// Returns true if `bytes` is an executable or a library for x86_64.
 pub fn is_native_code(bytes: &[u8]) -> bool {
-    FileHeader64::<LE>::parse(bytes).is_ok_and(|it| {
-        it.e_machine(LE) == elf::EM_X86_64 && [elf::ET_EXEC, elf::ET_DYN].contains(&it.e_type(LE))
+    FileHeader64::<LE>::parse(bytes).is_ok_and(|elf_header| {
+        elf_header.e_machine(LE) == elf::EM_X86_64
+            && [elf::ET_EXEC, elf::ET_DYN].contains(&elf_header.e_type(LE))
     })
 }
 
@@ -224,10 +227,10 @@ fn find_loader(bytes: &[u8]) -> Option<PathBuf> {
     let segments = header.program_headers(LE, bytes).ok()?;
     let interpreter = segments
         .iter()
-        .find_map(|it| it.interpreter(LE, bytes).ok()?);
+        .find_map(|segment| segment.interpreter(LE, bytes).ok()?);
     let mut entries = segments
         .iter()
-        .filter_map(|it| it.dynamic(LE, bytes).ok()?)
+        .filter_map(|segment| segment.dynamic(LE, bytes).ok()?)
         .flatten();
     match interpreter {
         Some(path) => Some(String::from_utf8_lossy(path).into_owned().into()),
@@ -238,7 +241,9 @@ fn find_loader(bytes: &[u8]) -> Option<PathBuf> {
 
 /// Returns the modification time of the source of the Python bytecode at `path`.
 fn find_source_time(path: &Path) -> Option<u32> {
-    let directory = path.parent().filter(|it| it.ends_with("__pycache__"))?;
+    let directory = path
+        .parent()
+        .filter(|parent| parent.ends_with("__pycache__"))?;
     let (module, _) = path.file_name()?.to_str()?.split_once('.')?;
     let metadata = directory
         .with_file_name(format!("{module}.py"))

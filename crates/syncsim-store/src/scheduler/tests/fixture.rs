@@ -225,7 +225,7 @@ impl Fixture {
         let seed_count: u64 = self
             .definitions
             .values()
-            .map(|it| it.spec.seeds.count)
+            .map(|campaign| campaign.spec.seeds.count)
             .sum();
         seed_count
             - self

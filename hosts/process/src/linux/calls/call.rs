@@ -78,7 +78,7 @@ impl<'a, 'b> Call<'a, 'b> {
     #[inline]
     pub fn find_description_id(&mut self, number: i32) -> CallResult<DescriptionId> {
         let descriptor = self.get_process().find_descriptor(number);
-        (descriptor.map(|it| it.description)).ok_or(CallError::Errno(EBADF))
+        (descriptor.map(|descriptor| descriptor.description)).ok_or(CallError::Errno(EBADF))
     }
 
     #[inline]

@@ -73,7 +73,7 @@ impl Call<'_, '_> {
             _ => None,
         };
         description.offset = position
-            .filter(|&it| it >= 0)
+            .filter(|&value| value >= 0)
             .ok_or(CallError::Errno(EINVAL))? as u64;
         Ok(description.offset)
     }

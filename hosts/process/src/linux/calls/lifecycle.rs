@@ -170,7 +170,7 @@ impl Call<'_, '_> {
         };
         let zombie = self.take_zombie(selector, options)?;
         let signal = zombie.map(|(child_id, status)| create_child_signal(child_id, status));
-        (self.memory).write_optional(output, signal.map_or([0; 16], |it| it.encode()))?;
+        (self.memory).write_optional(output, signal.map_or([0; 16], |signal| signal.encode()))?;
         Ok(0)
     }
 

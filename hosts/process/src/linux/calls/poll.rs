@@ -62,12 +62,18 @@ impl Call<'_, '_> {
         let mut keys = Vec::new();
         let mut ready_count = 0;
         let mut results = Vec::new();
-        for (address, events) in sets.into_iter().zip(SELECT_EVENTS).filter(|it| it.0 != 0) {
+        for (address, events) in sets
+            .into_iter()
+            .zip(SELECT_EVENTS)
+            .filter(|entry| entry.0 != 0)
+        {
             let requested = self
                 .memory
                 .read_bytes(address, (count as u64).div_ceil(64) * 8)?;
             let mut ready = vec![0; requested.len()];
-            for number in (0..count as usize).filter(|it| requested[it / 8] >> (it % 8) & 1 != 0) {
+            for number in
+                (0..count as usize).filter(|number| requested[number / 8] >> (number % 8) & 1 != 0)
+            {
                 let id = self.find_description_id(number as i32)?;
                 keys.push(WaitKey::Description(id));
                 if self.kernel.get_events(id) & events != 0 {

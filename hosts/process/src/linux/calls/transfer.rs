@@ -160,7 +160,7 @@ impl Call<'_, '_> {
             Object::Device(_) => Ok(bytes.len() as u64),
             Object::EventCounter { ref mut value, .. } => {
                 let amount = bytes.try_into().map(u64::from_le_bytes);
-                let amount = amount.ok().filter(|&it| it <= MAX_EVENT_COUNT);
+                let amount = amount.ok().filter(|&amount| amount <= MAX_EVENT_COUNT);
                 let amount = amount.ok_or(CallError::Errno(EINVAL))?;
                 if amount > MAX_EVENT_COUNT - *value {
                     return self.block_on_description(id, true);

@@ -59,7 +59,10 @@ impl SocketAddress {
             AF_INET6 => IpAddr::from(std::array::from_fn::<u8, 16, _>(|index| bytes[8 + index])),
             _ => {
                 let name = &bytes[2..];
-                let end = name.iter().position(|&byte| byte == 0).filter(|&it| it > 0);
+                let end = name
+                    .iter()
+                    .position(|&byte| byte == 0)
+                    .filter(|&index| index > 0);
                 return Ok(Self::Unix(name[..end.unwrap_or(name.len())].to_vec()));
             }
         };

@@ -46,7 +46,7 @@ impl Kernel {
         for child in self
             .processes
             .values_mut()
-            .filter(|it| it.parent_id == process_id)
+            .filter(|child| child.parent_id == process_id)
         {
             child.parent_id = 0;
         }

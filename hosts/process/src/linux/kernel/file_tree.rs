@@ -205,8 +205,8 @@ impl Kernel {
     /// Returns the names in a directory, ascending.
     pub fn list_names(&self, context: &Context<'_>, path: &str) -> CallResult<Vec<String>> {
         let mut names = BTreeSet::from_iter(self.settings.image.list_names(path));
-        let children =
-            list_standard_directories().filter(|&it| it != "/" && get_parent(it) == path);
+        let children = list_standard_directories()
+            .filter(|&directory| directory != "/" && get_parent(directory) == path);
         names.extend(children.filter_map(|child| Some(child.rsplit_once('/')?.1.to_owned())));
         match is_on_disk(path).then(|| context.list_directory(path)) {
             None | Some(Err(StorageError::NotFound)) => {}

@@ -149,7 +149,12 @@ impl ElfFile {
     /// Returns the address of the program headers in the file's address space.
     fn find_header_address(&self) -> u64 {
         let first = self.list_segments(elf::PT_LOAD).next();
-        let start = first.map_or(0, |it| it.p_vaddr.get(LE).wrapping_sub(it.p_offset.get(LE)));
+        let start = first.map_or(0, |segment| {
+            segment
+                .p_vaddr
+                .get(LE)
+                .wrapping_sub(segment.p_offset.get(LE))
+        });
         start.wrapping_add(self.header.e_phoff(LE))
     }
 }

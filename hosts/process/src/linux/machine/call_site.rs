@@ -1,6 +1,6 @@
 //! Rewrites the site of a frequent system call into a jump, which costs a fraction of a trap.
 //!
-//! A jump needs 5 bytes and `syscall` has 2, so the jump replaces a neighbouring instruction, which a
+//! A jump needs 5 bytes and `syscall` has 2, so the jump replaces a neighboring instruction, which a
 //! stub then executes. The stub has a `syscall` before its return address, so that a call can be
 //! restarted as at any other site.
 

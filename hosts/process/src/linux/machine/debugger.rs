@@ -67,7 +67,7 @@ fn wait_for_debugger(memory: &AddressSpace, address: u64) {
     raise_debugger_trap();
     memory.activate();
     while std::fs::read_to_string("/proc/self/status")
-        .is_ok_and(|it| it.contains("TracerPid:\t0\n"))
+        .is_ok_and(|status| status.contains("TracerPid:\t0\n"))
     {
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -165,7 +165,8 @@ mod tests {
                 table.is_free(range.clone()),
                 entries.iter().all(Option::is_none)
             );
-            let is_allowed = |entry: &Option<i32>| entry.is_some_and(|it| it & 1 == 1);
+            let is_allowed =
+                |entry: &Option<i32>| entry.is_some_and(|protection| protection & 1 == 1);
             assert_eq!(
                 table.is_accessible(range.clone(), 1),
                 entries.iter().all(is_allowed)
@@ -183,7 +184,7 @@ mod tests {
             let expected = (protections[8..].windows(3)).position(|window| window == [None; 3]);
             assert_eq!(
                 table.find_free_range(8..64, 3),
-                expected.map(|it| it as u64 + 8)
+                expected.map(|value| value as u64 + 8)
             );
         }
     }
