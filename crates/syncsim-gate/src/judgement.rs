@@ -277,7 +277,7 @@ impl Judgement<'_> {
 
     /// One bug has many symptoms, and removing a few steps often turns a frequent one into one that no file covers.
     /// There are two signs that `failure` is such a case: it needs just the faults of a known failure, and a variant of
-    /// it has a known symptom. One suffices if the baseline fails alike.
+    /// it has a known symptom. If the baseline fails alike, the second suffices, and so do the steps of a known failure.
     fn contains_known_trigger(
         &mut self,
         failure: &ShrunkFailure,
@@ -295,13 +295,15 @@ impl Judgement<'_> {
             return Ok(false);
         }
         let has_known_faults = !failure.get_signature().fault_kinds.is_empty()
-            && files.iter().any(|known| known.covers_steps(failure));
+            && files.iter().any(|known| known.covers_faults(failure));
+        let has_known_steps =
+            has_known_faults && files.iter().any(|known| known.covers_steps(failure));
         let is_known = |_: &mut dyn PlanExecutor, _: &Plan, violation: &Violation, _| {
             Ok(files.iter().any(|known| known.covers_symptom(violation)))
         };
         Ok(match (comparison, has_known_faults) {
             (Comparison::OtherResult, _) | (Comparison::NoResult, false) => false,
-            (Comparison::SameFailure, true) => true,
+            (Comparison::SameFailure, _) if has_known_steps => true,
             _ => VariantSearch::new(&failure.plan)
                 .find_failing_variant(self.executor, BuildRole::Current, is_known)?
                 .is_some(),

@@ -42,19 +42,21 @@ impl KnownFailure {
                 .any(|member| member != own_symptom && member.matches_other_build(&symptom))
     }
 
-    /// Returns true if each kind of step in `failure` occurs in some member, and it has all faults of one member.
-    /// Without the latter, a bug that needs a crash would cover one that needs none.
+    /// Returns true if it covers the faults of `failure`, and each kind of its edits occurs in some member.
     pub(crate) fn covers_steps(&self, failure: &ShrunkFailure) -> bool {
-        let FailureSignature {
-            fault_kinds,
-            edit_kinds,
-            ..
-        } = failure.get_signature();
-        let members = || self.signatures.iter();
-        (fault_kinds.iter()).all(|kind| members().any(|member| member.fault_kinds.contains(kind)))
-            && (edit_kinds.iter())
-                .all(|kind| members().any(|member| member.edit_kinds.contains(kind)))
-            && self.has_faults_within(failure)
+        let edit_kinds = failure.get_signature().edit_kinds;
+        let has_edit_kind =
+            |kind| (self.signatures.iter()).any(|member| member.edit_kinds.contains(kind));
+        edit_kinds.iter().all(has_edit_kind) && self.covers_faults(failure)
+    }
+
+    /// Returns true if each kind of fault in `failure` occurs in some member, and it has all faults of one member.
+    /// Without the latter, a bug that needs a crash would cover one that needs none.
+    pub(crate) fn covers_faults(&self, failure: &ShrunkFailure) -> bool {
+        let fault_kinds = failure.get_signature().fault_kinds;
+        let has_fault_kind =
+            |kind| (self.signatures.iter()).any(|member| member.fault_kinds.contains(kind));
+        fault_kinds.iter().all(has_fault_kind) && self.has_faults_within(failure)
     }
 
     /// Returns true if `failure` has every kind of fault that one member needs.
