@@ -74,9 +74,14 @@ impl Executor {
         &mut self,
         plan: &Plan,
         limits: ExecutionLimits,
+        last_stage: Option<Stage>,
         recording: Option<&mut Recording>,
     ) -> Result<Attempt, ExecutorError> {
-        execute_plan(&mut self.session, plan, create_settings(limits), recording)
+        let settings = TaskSettings {
+            last_stage,
+            ..create_settings(limits)
+        };
+        execute_plan(&mut self.session, plan, settings, recording)
     }
 
     /// Like [`Executor::shrink`], from `state` and on the cores that `control` allows. Neither changes the outcome.

@@ -3,6 +3,7 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
+use syncsim_core::stage::Stage;
 use syncsim_runner::failure::Symptom;
 use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::retry::{self, RetryOutcome};
@@ -38,6 +39,9 @@ pub trait PlanExecutor {
     fn get_contract(&self) -> Contract;
 
     fn has_baseline(&self) -> bool;
+
+    /// Later executions on the current build end after `stage`, or have all stages if it is `None`.
+    fn set_last_stage(&mut self, stage: Option<Stage>);
 
     /// Only the attempt that has the result may add to `recording`.
     fn execute_plan(

@@ -3,6 +3,7 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+use syncsim_core::stage::Stage;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_shrink::Recording;
 use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
@@ -23,6 +24,10 @@ impl CandidateExecutor for Candidates<'_> {
 
     fn get_contract(&self) -> Contract {
         self.executor.get_contract()
+    }
+
+    fn set_last_stage(&mut self, stage: Stage) {
+        self.executor.set_last_stage(Some(stage));
     }
 
     fn execute_candidate(
@@ -52,7 +57,7 @@ impl CandidateExecutor for Candidates<'_> {
     }
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
-        self.executor.cancel_prefetched_plans(BuildRole::Current);
+        self.executor.set_last_stage(None);
         self.executor.execute_plan(BuildRole::Current, plan, None)
     }
 

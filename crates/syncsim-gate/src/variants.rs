@@ -103,6 +103,7 @@ fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
         variant.steps[index].at = plan.steps[index - 1].at;
         variant
     });
+    let advanced = advanced.chain([advance_last_faults(plan)]);
     let key = RandomKey::from_seed(plan.seed).derive_named("variants");
     let random =
         (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)));
@@ -129,6 +130,16 @@ fn remove_last_edits(plan: &Plan, count: usize) -> Option<Plan> {
     (variant.steps).retain(|step| indexes.next() <= Some(remaining_index) || !is_edit(step));
     variant.steps.sort_by_key(|step| step.at);
     Some(variant)
+}
+
+/// The faults after the last edit often hit its message and the retries. If they all wait from that edit on, the
+/// period of the retries does not matter.
+fn advance_last_faults(plan: &Plan) -> Plan {
+    let mut variant = plan.clone();
+    if let Some(index) = (plan.steps.iter()).rposition(|step| step.action.get_edit().is_some()) {
+        (variant.steps[index..].iter_mut()).for_each(|step| step.at = plan.steps[index].at);
+    }
+    variant
 }
 
 /// At time 0 no client is connected yet, so an edit cannot reach the backend before a fault.

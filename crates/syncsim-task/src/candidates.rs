@@ -1,6 +1,7 @@
 //! Executes the plans of a search, some of them before the search asks for them.
 
 use syncsim_core::plan::Plan;
+use syncsim_core::stage::Stage;
 use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
@@ -19,6 +20,7 @@ pub struct CandidateRunner {
     pub queue: TaskQueue,
     /// Those of a plan's first attempt.
     pub limits: ExecutionLimits,
+    last_stage: Option<Stage>,
     prefetched_tasks: Vec<(Plan, PendingTask)>,
     /// The candidate whose successors a shrink is predicting.
     next_plan: Option<Plan>,
@@ -33,6 +35,7 @@ impl CandidateRunner {
         Self {
             queue,
             limits,
+            last_stage: None,
             prefetched_tasks: Vec::new(),
             next_plan: None,
             prediction_count: 0,
@@ -48,6 +51,12 @@ impl CandidateRunner {
                 self.prefetched_tasks.push((plan.clone(), task));
             }
         }
+    }
+
+    /// Later executions end after `stage`, or have all stages if it is `None`. It cancels the prefetched plans.
+    pub fn set_last_stage(&mut self, stage: Option<Stage>) {
+        self.last_stage = stage;
+        self.cancel_plans();
     }
 
     pub fn cancel_plans(&mut self) {
@@ -83,16 +92,15 @@ impl CandidateRunner {
         &mut self,
         plan: &Plan,
         mut recording: Option<&mut Recording>,
-    ) -> Result<Option<impl FnMut(ExecutionLimits) -> AttemptResult>, ExecutorError> {
-        let mut first_attempt = self.make_attempt(plan, self.limits, recording.as_deref_mut())?;
+    ) -> Option<impl FnMut(ExecutionLimits) -> AttemptResult> {
+        let first_attempt = self.make_attempt(plan, self.limits, recording.as_deref_mut());
+        let mut first_attempt = first_attempt.transpose();
         let is_supported = first_attempt.is_some();
-        Ok(
-            is_supported.then_some(move |limits| match first_attempt.take() {
-                Some(attempt) => Ok(attempt),
-                None => (self.make_attempt(plan, limits, recording.as_deref_mut())?)
-                    .ok_or_else(|| ExecutorError::Host("a runner has refused the plan".to_owned())),
-            }),
-        )
+        is_supported.then_some(move |limits| match first_attempt.take() {
+            Some(result) => result,
+            None => (self.make_attempt(plan, limits, recording.as_deref_mut())?)
+                .ok_or_else(|| ExecutorError::Host("a runner has refused the plan".to_owned())),
+        })
     }
 
     pub(crate) fn make_attempt(
@@ -128,7 +136,10 @@ impl CandidateRunner {
         limits: ExecutionLimits,
         recording: Option<Recording>,
     ) -> PendingTask {
-        let operation = Operation::ExecuteCandidate(recording);
+        let operation = Operation::ExecuteCandidate {
+            last_stage: self.last_stage,
+            recording,
+        };
         (self.queue).start_operation(PlanSource::Plan(plan), limits, operation)
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
+use syncsim_core::stage::Stage;
 use syncsim_executor::{Build, CoverageMap, Executor, PlanSource, locate_divergence};
 use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 use syncsim_shrink::Recording;
@@ -30,9 +31,10 @@ pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
             executor.locate_hangs(true);
             TaskOutput::Attempt(executor.execute(source, limits)?)
         }
-        Operation::ExecuteCandidate(recording) => {
-            execute_candidate(executor, source, limits, recording.clone())?
-        }
+        Operation::ExecuteCandidate {
+            last_stage,
+            recording,
+        } => execute_candidate(executor, source, limits, *last_stage, recording.clone())?,
         Operation::MeasureCoverage { excluded_lines } => {
             let map = load_coverage_map(executor.get_build(), executor.get_description());
             let map = map.exclude_lines(&excluded_lines.iter().copied().collect());
@@ -57,13 +59,14 @@ fn execute_candidate(
     executor: &mut Executor,
     source: PlanSource<'_>,
     limits: ExecutionLimits,
+    last_stage: Option<Stage>,
     mut recording: Option<Recording>,
 ) -> TaskResult {
     let plan = executor.resolve_plan(source)?;
     if !executor.is_plan_supported(&plan) {
         return Ok(TaskOutput::UnsupportedPlan);
     }
-    let mut attempt = executor.execute_candidate(&plan, limits, recording.as_mut())?;
+    let mut attempt = executor.execute_candidate(&plan, limits, last_stage, recording.as_mut())?;
     if let Attempt::Completed(report) = &mut attempt {
         report.result.coverage = Default::default();
     }

@@ -3,6 +3,7 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
 use syncsim_executor::{
     ExecutorError, Interruption, ShrinkControl, convert_interruption, retry_candidate,
 };
@@ -44,13 +45,17 @@ impl CandidateExecutor for Candidates<'_> {
         self.contract.clone()
     }
 
+    fn set_last_stage(&mut self, stage: Stage) {
+        self.runner.set_last_stage(Some(stage));
+    }
+
     fn execute_candidate(
         &mut self,
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
         let limits = self.runner.limits;
-        match self.runner.start_attempts(plan, recording).map_err(Err)? {
+        match self.runner.start_attempts(plan, recording) {
             Some(make_attempt) => retry_candidate(limits, make_attempt),
             None => Ok(None),
         }
@@ -60,7 +65,7 @@ impl CandidateExecutor for Candidates<'_> {
         &mut self,
         plan: &Plan,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        self.runner.cancel_plans();
+        self.runner.set_last_stage(None);
         let attempt = self.runner.make_attempt(plan, self.runner.limits, None);
         match attempt.map_err(Err)? {
             Some(Attempt::Completed(report)) => Ok(Some(report.result)),

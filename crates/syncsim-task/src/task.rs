@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Violation;
+use syncsim_core::stage::Stage;
 use syncsim_executor::{ExecutedLines, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{
@@ -58,7 +59,10 @@ pub enum Operation {
     /// It locates a hang. Output: `Attempt`.
     Execute,
     /// Output: `Candidate`, whose result has no coverage, or `UnsupportedPlan`.
-    ExecuteCandidate(Option<Recording>),
+    ExecuteCandidate {
+        last_stage: Option<Stage>,
+        recording: Option<Recording>,
+    },
     /// Output: `Coverage`.
     MeasureCoverage { excluded_lines: Vec<usize> },
     /// Output: `HashSeeds`.

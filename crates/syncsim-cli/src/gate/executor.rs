@@ -3,6 +3,7 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
 use syncsim_executor::PlanSource;
 use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
 use syncsim_runner::ExecutionLimits;
@@ -66,6 +67,10 @@ impl PlanExecutor for QueueExecutor {
         self.baseline.is_some()
     }
 
+    fn set_last_stage(&mut self, stage: Option<Stage>) {
+        self.current.set_last_stage(stage);
+    }
+
     fn execute_plan(
         &mut self,
         role: BuildRole,
@@ -74,7 +79,7 @@ impl PlanExecutor for QueueExecutor {
     ) -> Result<Option<ExecutionResult>, GateError> {
         let runner = self.get_runner(role);
         let limits = runner.limits;
-        match runner.start_attempts(plan, recording)? {
+        match runner.start_attempts(plan, recording) {
             Some(make_attempt) => retry_failed_attempts(limits, make_attempt),
             None => Ok(None),
         }

@@ -17,7 +17,7 @@ use futures_util::future::select_ok;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::campaign::CampaignExport;
-pub use self::task::{PendingOutput, QueueClient, QueueError, QueueStatus};
+pub use self::task::{PendingOutput, QueueClient, QueueError};
 use self::watermark::Watermark;
 use crate::config::{ClientConfig, ConfigError};
 use crate::http::{HttpTransport, TlsContext};

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::{ClientError, FarmClient, create_mismatch_error};
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::message::{
-    BuildKey, FarmError, Payload, Request, Response, SchedulingStatus, TaskIndex, TaskRequest,
+    BuildKey, FarmError, Payload, QueueStatus, Request, Response, TaskIndex, TaskRequest,
     TaskResponse,
 };
 
@@ -28,14 +28,6 @@ pub enum QueueError {
     Farm(#[from] ClientError),
     #[error("{0}")]
     Aborted(String),
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct QueueStatus {
-    pub scheduling: SchedulingStatus,
-    pub job_count: u64,
-    /// The farm's job slots that had no lease at the latest reply, less the tasks added since.
-    pub idle_job_count: u64,
 }
 
 struct Task {
@@ -129,7 +121,7 @@ impl QueueClient {
         }
     }
 
-    /// Returns `None` until the leader has answered.
+    /// Returns `None` until the leader has answered. The idle count is less the tasks added since.
     pub fn get_status(&self) -> Option<QueueStatus> {
         self.lock_state().status.clone()
     }
@@ -176,11 +168,7 @@ impl QueueClient {
                 Err(error) => return error,
             };
             let mut state = self.lock_state();
-            state.status = Some(QueueStatus {
-                scheduling: response.scheduling,
-                job_count: response.job_count,
-                idle_job_count: response.idle_job_count,
-            });
+            state.status = response.status.or(state.status.take());
             for (index, output) in response.outputs {
                 released_tasks.push(index);
                 state.unsent_tasks.remove(&index);

@@ -103,7 +103,12 @@ pub struct TaskResponse {
     pub generation: u64,
     /// Outputs that are not released. An error is the message of the last of several failed attempts.
     pub outputs: Vec<(TaskIndex, Result<Payload, String>)>,
-    /// Only a request that waits gets this and the following fields.
+    /// Only a request that waits gets one, and not each of a quick succession.
+    pub status: Option<QueueStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueueStatus {
     pub scheduling: SchedulingStatus,
     /// The job slots of the farm, and those without a lease.
     pub job_count: u64,

@@ -6,7 +6,8 @@ use syncsim_farm::encoding::encode_canonically;
 use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::limits::MAX_WAIT;
 use syncsim_farm::message::{
-    BuildKey, CampaignSpec, FarmError, Response, TaskRequest, TaskResponse, WorkerState,
+    BuildKey, CampaignSpec, FarmError, QueueStatus, Response, TaskRequest, TaskResponse,
+    WorkerState,
 };
 use tokio::time::timeout;
 
@@ -72,10 +73,14 @@ impl RequestContext<'_> {
             // The generation must stay that of the queue which has got the request's tasks.
             response.outputs = read_queue()?.0.outputs;
         }
-        let fleet = leadership.scheduler.get_fleet_status();
-        response.job_count = fleet.job_count;
-        response.idle_job_count = fleet.job_count.saturating_sub(fleet.lease_count);
-        response.scheduling = (leadership.scheduler.get_scheduling_status(id)).unwrap_or_default();
+        if leadership.lock_task_queues().take_status_turn(id) {
+            let fleet = leadership.scheduler.get_fleet_status();
+            response.status = Some(QueueStatus {
+                scheduling: (leadership.scheduler.get_scheduling_status(id)).unwrap_or_default(),
+                job_count: fleet.job_count,
+                idle_job_count: fleet.job_count.saturating_sub(fleet.lease_count),
+            });
+        }
         Ok(Response::Tasks(response))
     }
 

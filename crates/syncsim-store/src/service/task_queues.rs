@@ -22,9 +22,11 @@ use crate::scheduler::{
 
 /// A queue whose client has been silent for this long is removed.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A status visits every worker under the scheduler's lock, and a busy queue has hundreds of replies a second.
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_TEAM_QUEUE_COUNT: usize = 64;
 /// Beyond it, a team's new tasks wait on its clients. Beyond twice as much, outputs are dropped.
-const MAX_TEAM_BYTES: usize = 128 << 20;
+const MAX_TEAM_BYTES: usize = 256 << 20;
 /// What a task costs besides its payload, here and in the scheduler.
 const TASK_BYTES: usize = 1 << 10;
 
@@ -44,6 +46,7 @@ pub(super) struct Queue {
     outputs: BTreeMap<TaskIndex, TaskOutput>,
     size_bytes: usize,
     last_contact_at: Instant,
+    status_sent_at: Option<Instant>,
 }
 
 pub(crate) struct TaskQueues {
@@ -86,6 +89,7 @@ impl TaskQueues {
             outputs: BTreeMap::new(),
             size_bytes: 0,
             last_contact_at: Instant::now(),
+            status_sent_at: None,
         };
         self.queues.insert(id, queue);
         self.scheduler.apply_events([SchedulerEvent::CampaignAdded {
@@ -93,6 +97,17 @@ impl TaskQueues {
             definition: Box::new(definition),
         }]);
         Ok(())
+    }
+
+    /// Returns whether the queue's next reply gets a status, and counts it as sent.
+    pub(super) fn take_status_turn(&mut self, id: CampaignId) -> bool {
+        let is_due = |queue: &&mut Queue| {
+            (queue.status_sent_at).is_none_or(|time| time.elapsed() >= STATUS_INTERVAL)
+        };
+        let queue = self.queues.get_mut(&id).filter(is_due);
+        queue
+            .map(|queue| queue.status_sent_at = Some(Instant::now()))
+            .is_some()
     }
 
     pub(super) fn remove_queue(&mut self, campaign: CampaignId) {
