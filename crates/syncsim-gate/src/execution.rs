@@ -1,9 +1,11 @@
 //! What the gate needs from a machine or a farm: results of plans on two builds.
 
 use syncsim_core::contract::Contract;
+use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
+use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::Symptom;
 use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::retry::{self, RetryOutcome};
@@ -50,6 +52,9 @@ pub trait PlanExecutor {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError>;
+
+    /// Returns the crashes of `plan` on the current build, up to its barrier.
+    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError>;
 
     /// Returns how many more plans could run now without delaying other work.
     fn count_idle_jobs(&self) -> usize {

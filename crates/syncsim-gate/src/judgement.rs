@@ -212,7 +212,7 @@ impl Judgement<'_> {
         if comparison != Comparison::OtherResult {
             return Ok(comparison);
         }
-        let mut search = VariantSearch::new(&failure.plan);
+        let mut search = VariantSearch::with_timed_crashes(self.executor, &failure.plan)?;
         let mut control_search = VariantSearch::new(&failure.plan);
         let mut control_failure_count = 0;
         let (round_count, inconclusive_comparison) = match may_be_timing {

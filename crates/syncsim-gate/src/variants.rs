@@ -3,10 +3,11 @@
 //! A plan says "drop the third message" or "crash after two effects". If a build sends one more message or takes
 //! longer, the same bug needs another count or time. No variant has a new step.
 
-use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::plan::{Plan, Step};
+use syncsim_core::id::{NodeId, Seed, TraceHash};
+use syncsim_core::plan::{Action, Plan, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+use syncsim_core::time::VirtualTime;
 
 use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
 
@@ -15,6 +16,8 @@ const SEARCH_BUDGET: u64 = 1_000_000;
 /// Batches double up to this size, because the first variants are the most likely to fail.
 const MAX_BATCH_SIZE: usize = 16;
 const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
+/// Just before the handler in which the crash happened, and just after it.
+const CRASH_SHIFT_MICROS: [i64; 2] = [-1, 1];
 /// A longer plan has only its last steps shifted or removed one by one.
 const MAX_VARIED_STEP_COUNT: usize = 16;
 const RANDOM_VARIANT_COUNT: u64 = 4_096;
@@ -30,6 +33,35 @@ impl<'a> VariantSearch<'a> {
         Self {
             variants: Box::new(list_variants(plan)),
         }
+    }
+
+    /// Starts with the variants in which a crash that waits for an effect has the time that it has on the current
+    /// build. On the baseline that effect may be another message, or not occur at all.
+    pub fn with_timed_crashes(
+        executor: &mut dyn PlanExecutor,
+        plan: &'a Plan,
+    ) -> Result<Self, GateError> {
+        let indexes = (0..plan.steps.len()).rev().take(MAX_VARIED_STEP_COUNT);
+        let indexes = Vec::from_iter(indexes.filter(|&index| {
+            matches!(&plan.steps[index].action, Action::Crash(crash) if crash.trigger.is_some())
+        }));
+        let crashes = match indexes.is_empty() {
+            true => Vec::new(),
+            false => executor.list_crashes(plan)?,
+        };
+        let selections = indexes
+            .chunks(1)
+            .chain((indexes.len() > 1).then_some(&indexes[..]));
+        let mut variants = Vec::new();
+        for selection in selections {
+            variants.extend(
+                CRASH_SHIFT_MICROS.map(|shift| time_crashes(plan, selection, &crashes, shift)),
+            );
+        }
+        variants.retain(|variant| variant != plan && variant.validate().is_ok());
+        Ok(Self {
+            variants: Box::new(variants.into_iter().chain(list_variants(plan))),
+        })
     }
 
     /// Returns the next variant within `SEARCH_BUDGET` that fails on `build` and that `accept_variant` accepts.
@@ -66,6 +98,29 @@ impl<'a> VariantSearch<'a> {
         }
         Ok(None)
     }
+}
+
+/// Gives each crash step of `indexes` the time of the next of `crashes` on its node, plus `shift_micros`.
+fn time_crashes(
+    plan: &Plan,
+    indexes: &[usize],
+    crashes: &[(NodeId, VirtualTime)],
+    shift_micros: i64,
+) -> Plan {
+    let mut variant = plan.clone();
+    for &index in indexes {
+        let step = &mut variant.steps[index];
+        if let Action::Crash(crash) = &mut step.action
+            && let Some((_, time)) =
+                (crashes.iter()).find(|(node, time)| *node == crash.node && *time >= step.at)
+        {
+            crash.trigger = None;
+            step.at.0 = time.0.saturating_add_signed(shift_micros);
+            variant.barrier = variant.barrier.max(step.at);
+        }
+    }
+    variant.steps.sort_by_key(|step| step.at);
+    variant
 }
 
 /// Returns the closest variants first.

@@ -50,9 +50,12 @@ impl CoverageSampler {
         sampler
     }
 
-    /// Returns `None` if the build has no line coverage.
-    pub fn finish(self) -> Option<LineCoverage> {
-        let mut executed_lines = self.results.recv_timeout(FIRST_SEED_TIMEOUT).ok()?;
+    /// Returns `None` if the build has no line coverage, or no seed has ended by `deadline`.
+    pub fn finish(self, deadline: Option<Instant>) -> Option<LineCoverage> {
+        let remaining_time = deadline.map(|time| time.saturating_duration_since(Instant::now()));
+        let timeout =
+            remaining_time.map_or(FIRST_SEED_TIMEOUT, |time| time.min(FIRST_SEED_TIMEOUT));
+        let mut executed_lines = self.results.recv_timeout(timeout).ok()?;
         let mut seed_count = 1;
         let deadline = Instant::now() + SAMPLE_TIMEOUT;
         let get_timeout = || deadline.saturating_duration_since(Instant::now());

@@ -212,6 +212,8 @@ impl CampaignRun<'_> {
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
             reason = signals.wait_for_interruption(start, timeout) => {
                 self.client = self.client.with_retry_timeout(INTERRUPTED_RETRY_TIMEOUT);
+                // A signal ends the later phases as the timeout does.
+                self.deadline = Some(Instant::now());
                 self.report_interruption(&reason);
             }
         }

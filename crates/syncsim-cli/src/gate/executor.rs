@@ -1,12 +1,17 @@
 //! Executes the gate's plans as tasks of two queues.
 
+use std::ops::ControlFlow;
+
 use syncsim_core::contract::Contract;
+use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::Stage;
+use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::PlanSource;
 use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
-use syncsim_runner::ExecutionLimits;
+use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
 use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
 
@@ -82,6 +87,27 @@ impl PlanExecutor for QueueExecutor {
         match runner.start_attempts(plan, recording) {
             Some(make_attempt) => retry_failed_attempts(limits, make_attempt),
             None => Ok(None),
+        }
+    }
+
+    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
+        let CandidateRunner { queue, limits, .. } = &self.current;
+        let mut crashes = Vec::new();
+        let mut add_record = |record: TraceRecord<'_>| {
+            if record.time > plan.barrier {
+                return ControlFlow::Break(());
+            }
+            if let (Some(node), TraceEvent::Crashed) = (record.node, &record.event) {
+                crashes.push((node, record.time));
+            }
+            ControlFlow::Continue(())
+        };
+        match queue.trace_plan(PlanSource::Plan(plan), *limits, &mut add_record)? {
+            Some(Attempt::Failed(attempt)) => Err(GateError::AttemptsExhausted {
+                attempt_count: 1,
+                message: attempt.message,
+            }),
+            _ => Ok(crashes),
         }
     }
 

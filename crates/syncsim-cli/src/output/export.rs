@@ -90,7 +90,8 @@ pub async fn export_campaign(
                 .into_groups()
                 .map(|group| analyzer.analyze_harness_error_group(group))
                 .collect(),
-            line_coverage: coverage_sampler.and_then(|(sampler, _queue)| sampler.finish()),
+            line_coverage: coverage_sampler
+                .and_then(|(sampler, _queue)| sampler.finish(writer.queue.get_deadline())),
             ..create_summary(input, &status)
         };
         files.push(harness_errors_file);
