@@ -137,3 +137,26 @@ in the plan.
 | Keep one fault and move the plan to time 0 | 38 | A crash at time 0 precedes the client's start, and a trigger on a sent message fires too late. |
 | Crash at 1 ms, and drop a trigger on the network | 12 | Beside `ack_before_sync` in 4,000 `quick` seeds, the plans that show `compaction_deletes_snapshot` fell from 33 to 16. |
 | The same, only if every edit is a creation (chosen) | 17 | 30 plans show that bug, and its first group is the 7th, not the 18th. The median falls from 3 steps to 2, for 4% less work. |
+
+## Amplifying before the fine passes
+
+A `quick` campaign with `snapshot_omits_gap` took 12 to 19 times as long as its verdicts. A log of candidates by pass showed why: 61% of the
+CPU time went into removing and simplifying single steps of plans with 30 to 128 steps, which only filled a threshold. Amplification came
+afterwards and made that work void. Simplifying was quadratic, because each edit tried every earlier item as its target.
+
+60 `quick` failures each of that bug and of `compaction_deletes_snapshot`; the last three columns are of the first bug:
+
+| Order | Events of all candidates | Median candidates | Steps: median / p95 | Groups |
+| --- | --- | --- | --- | --- |
+| Amplify only above 128 steps, and stop at 12 steps | 41 million | 683 | 10 / 12 | 47 |
+| Amplify above 12 before simplifying; give up on an amplification that frees no quarter of the edits; three targets; one round of simplification | 21 million | 278 | 9 / 12 | 46 |
+| Also above 24 after the coarse stage | 19 million | 247 | 9 / 12 | 45 |
+| Stop at 6 steps instead of 12 | 18 million | 208 | 8 / 12 | 38 |
+| 2,048 bytes before 256 | 17 million | 187 | 6 / 12 | 32 |
+| **Large edits before fault points, and never stop early** | 17 million | 175 | 5 / 12 | 26 |
+
+Stopping at a readable size was a wrong guess. It left plans of 9 steps whose simplification cost more than the amplification that takes
+them to 5. The former order had 562 candidates and 5 / 11 steps on other seeds. Halves or eighths instead of quarters changed the events by 5%.
+
+On 10 failures of each of 25 bugs, repeating the simplification only while it frees a step, with single removal for up to six elements, cut the
+candidates from 53,400 to 44,700. The sizes stayed, and the groups went from 116 to 119.

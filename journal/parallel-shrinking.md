@@ -1,0 +1,38 @@
+# Parallel and resumable shrinking
+
+## Problem
+
+One shrink of a real stack took 2 to 20 minutes on one core while 31 were idle, and a timeout or a preemption discarded it. A log of
+every candidate of two RxDB failures showed 37 and 118 candidates of 0.5 to 2 s each. The smallest plans cost hardly less than
+the largest, because an execution's start dominates. So the time is the number of candidates times a fixed cost.
+
+## Options
+
+| Design | Why not, or result |
+| --- | --- |
+| Passes that propose a batch of candidates at once | Not built. All 25 passes would change, and a batch after an acceptance is wasted or changes the result. |
+| Passes as coroutines that can be cloned | Rust cannot clone a suspended function. |
+| **Repeat the search with assumed results** | Chosen. The passes stay sequential code. |
+
+The search is a function of its candidates' results. Running it again with the recorded results, and then with assumed ones, yields the
+candidates of any branch. Known attempts are replayed without building their plans, so a prediction costs little beside a real stack's
+candidate. It does cost more than a linked engine's candidate of 0.2 to 0.5 ms, hence the threshold of 10 ms.
+
+The same list of results is the saved state, so resuming needed no serialization of any pass.
+
+Branches are ordered by probability, with the acceptance rate of the latest 12 candidates. A candidate's event limit depends on the
+events of the best plan, which a prediction does not know. Rounding the limit up to a power of two hid that, but let a candidate run
+twice as long as documented, and a test caught it. It is now rounded to three binary digits.
+
+One RxDB failure of `quick`, with a debug build of the command on a loaded machine: 30.2 s with one job and 12.1 s with 12, and equal output.
+
+## Where the state goes
+
+Through Raft, every search would add a write each 2 s for data that can be recomputed. So the leader keeps it in memory, as it does the
+tasks of a queue. That alone loses the state of a local campaign that times out, since the leader ends too. The worker therefore also writes
+a file, without a sync; a checksum rejects a torn one. Whichever state has more results wins.
+
+## Ending candidates early
+
+A candidate ends after the last stage in which the failing oracle judges. An invalid read fails `model` in any stage, so the first idea was to
+check the stage on the original plan. That is one more full execution for every failure, so `model` runs all stages instead.
