@@ -95,10 +95,10 @@ impl Document {
             }
         };
         let id = self.get_next_id(author);
-        // Concurrent creations share one generation.
-        let is_recreation =
-            matches!(change, Change::Create { .. }) && self.note_ids.search(note).is_ok();
-        let generation = self.get_generation(note) + u32::from(is_recreation);
+        let generation = match change {
+            Change::Create { .. } => self.get_next_generation(note),
+            _ => self.get_generation(note),
+        };
         Ok(Operation {
             id,
             note,
@@ -110,6 +110,13 @@ impl Document {
     /// Returns how often `note` was created again.
     pub fn get_generation(&self, note: ItemId) -> u32 {
         (self.note_ids.search(note)).map_or(0, |index| self.notes[index].generation)
+    }
+
+    /// Concurrent creations share one generation. It follows those of waiting operations too, or a
+    /// deletion that waits for a lost creation would delete the new note.
+    fn get_next_generation(&self, note: ItemId) -> u32 {
+        let current = (self.note_ids.search(note).ok()).map(|index| self.notes[index].generation);
+        (current.max(self.waiting.find_last_generation(note))).map_or(0, |last| last + 1)
     }
 
     pub fn get_timestamp(&self) -> u32 {

@@ -110,3 +110,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn deletion_that_waits_for_a_lost_creation_spares_a_new_one() {
+    let create_note = |title: &str| NoteEdit::CreateNote {
+        note: NOTE,
+        title: title.into(),
+    };
+    let mut author = TestReplica::default();
+    author.apply_edit(0, &create_note("lost"));
+    author.apply_edit(0, &NoteEdit::DeleteNote { note: NOTE });
+    let mut replica = TestReplica::default();
+    replica.apply_encoded(&author.applied[1]);
+    replica.apply_edit(1, &create_note("new"));
+    replica.apply_encoded(&author.applied[0]);
+    assert_eq!(replica.document.read_note(NOTE).unwrap().title, "new");
+}

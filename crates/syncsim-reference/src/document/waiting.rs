@@ -29,6 +29,14 @@ impl WaitingOperations {
         self.0.is_empty()
     }
 
+    /// Returns the highest generation of the operations that wait for a creation of `note`.
+    pub fn find_last_generation(&self, note: ItemId) -> Option<u32> {
+        let operations = self.0.get(&Dependency::Note(note))?.iter();
+        let operations = operations
+            .map(|encoded| Operation::decode(encoded).expect("`insert` encoded the operation"));
+        operations.map(|operation| operation.generation).max()
+    }
+
     #[cold]
     pub fn insert(&mut self, dependency: Dependency, operation: &Operation<'_>) {
         let operations = self.0.entry(dependency).or_default();

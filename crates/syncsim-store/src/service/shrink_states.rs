@@ -91,9 +91,9 @@ mod tests {
     fn states_beyond_the_limit_replace_those_that_were_updated_first() {
         let state = Payload(vec![0; MAX_PAYLOAD_BYTES].into());
         let create_key = |seed: usize| (CampaignId(1), Seed(seed as u64));
-        let count = MAX_TOTAL_BYTES / MAX_PAYLOAD_BYTES;
+        let count = MAX_TOTAL_BYTES / (ENTRY_BYTES + MAX_PAYLOAD_BYTES);
         let mut states = ShrinkStates::default();
-        for seed in (0..count - 1).chain([0, count]) {
+        for seed in (0..count).chain([0, count]) {
             states.insert_state(create_key(seed), state.clone());
         }
         let has_state = |seed| states.states.contains_key(&create_key(seed));

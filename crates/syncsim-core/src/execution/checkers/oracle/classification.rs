@@ -43,11 +43,17 @@ pub(crate) struct FaultHistory<'a> {
 impl FaultHistory<'_> {
     /// Sets the requirement, the excuse and the replica generation of each of `records`.
     pub fn classify_edits(self, records: &mut [EditRecord]) {
-        for record in records.iter_mut() {
+        for (index, record) in (0..).zip(records.iter_mut()) {
             record.requirement = match (record.rejected_at, record.acknowledged_backend_at) {
                 (Some(_), None) => Requirement::Rejected,
                 _ => Requirement::Required,
             };
+            if record.requirement == Requirement::Rejected
+                && let Some(excuse) = self.find_undone_rejection(index, record)
+            {
+                record.requirement = Requirement::Required;
+                record.add_excuse(Some(excuse));
+            }
             if record.acknowledged_backend_at.is_none() {
                 record.add_excuse(self.find_author_loss(record));
                 record.add_excuse(self.find_storage_error(record));
@@ -73,6 +79,22 @@ impl FaultHistory<'_> {
     /// `record`, with the ledger index `index`, so that the engine may give the other answer too.
     pub fn may_revise_answer(self, index: u32, record: &EditRecord) -> bool {
         (self.restores.iter()).any(|&restore| self.may_destroy_edit(restore, index, record))
+    }
+
+    /// An edit that one restore has lost may be rejected for that, and then return with a later restore
+    /// whose backup is older than the first.
+    fn find_undone_rejection(self, index: u32, record: &EditRecord) -> Option<Excuse> {
+        let (position, loss) = (self.restores.iter().enumerate())
+            .find(|(_, restore)| restore.may_lose_edit(index, record))?;
+        let has_edit = |restore: &BackendRestore| {
+            (restore.backup_time).is_some_and(|time| (record.time..=loss.time).contains(&time))
+        };
+        let is_undone =
+            record.rejected_at? >= loss.time && self.restores[position + 1..].iter().any(has_edit);
+        is_undone.then_some(Excuse {
+            reason: ExcuseReason::BackendRestore,
+            start: loss.time,
+        })
     }
 
     /// Returns `None` if the edit is still in its author's memory or on its disk.

@@ -24,7 +24,7 @@ use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
-use crate::ledger::{EditRecord, Ledger};
+use crate::ledger::{EditRecord, Ledger, Requirement};
 use crate::model::view::{
     Cell, CellKind, ItemCells, ItemRead, PRESENCE_CELL, Reader, Value, ViewLog, Write,
 };
@@ -374,6 +374,7 @@ impl<'a> ReadContext<'a> {
         };
         let record = self.get_record(write);
         record.acknowledged_backend_at.is_none()
+            && record.requirement == Requirement::Rejected
             && record.rejected_at.is_some_and(|time| {
                 if start_count == self.reader.start_count {
                     self.has_run_since(time, DISPLAY_TIMEOUT)
