@@ -3,14 +3,16 @@
 use std::fs;
 use std::ops::ControlFlow;
 
-use syncsim_core::id::Seed;
+use syncsim_core::id::{ClientId, Seed, StepId};
+use syncsim_core::plan::{Action, Step, UnsyncedWrites, action};
 use syncsim_core::result::{Oracle, Outcome};
+use syncsim_core::time::VirtualDuration;
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{BuildTarget, Executor, PlanSource, build_project};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
-use crate::project::{execute_seed, find_failure, read_scenario, start_executor};
+use crate::project::{execute_seed, execute_source, find_failure, read_scenario, start_executor};
 use crate::typescript::create_project;
 
 /// The template's key-value store, as one item of `localStorage`. Its `sync` waits for DELAY.
@@ -50,14 +52,35 @@ fn read_template_scenario() -> Scenario {
 fn write_to_local_storage_does_not_sync_the_key_value_store() {
     let mut executor = start_template_variant(
         "await storage.sync();",
-        "{ localStorage.setItem('last edit', String(edit.id)); await new Promise((resolve) => setTimeout(resolve, 70_000)); }",
+        "{ localStorage.setItem('last edit', String(edit.id)); return node.acknowledgeEdit(edit.id, 'local'); }",
     );
-    let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
-    // The author's first read after the crash shows the loss, before `durability` can.
-    assert_eq!(
-        (violation.oracle, &*violation.kind),
-        (Oracle::View, "own_edit_missing")
+    let scenario = Scenario::parse("client_count = 1\nedit_count = 1\nduration = '1m'").unwrap();
+    let mut execute_power_loss = |seconds| {
+        let mut plan = executor.generate_plan(&scenario, Seed(0)).unwrap();
+        plan.steps.retain(|step| step.action.get_edit().is_some());
+        plan.steps[0].at = VirtualDuration::from_secs(2).into();
+        plan.steps.push(Step {
+            id: StepId(plan.steps[0].id.0 + 1),
+            at: VirtualDuration::from_secs(seconds).into(),
+            action: Action::Crash(action::Crash {
+                node: ClientId(0).into(),
+                trigger: None,
+                unsynced_writes: UnsyncedWrites::Lose,
+                downtime: VirtualDuration::from_secs(1),
+            }),
+            process: None,
+        });
+        execute_source(&mut executor, PlanSource::Plan(&plan)).outcome
+    };
+    // `localStorage` commits 5 s after the edit, and the writeback follows 36 s after it.
+    let Outcome::Fail(violation) = execute_power_loss(30) else {
+        panic!("the edit has survived a power loss before its writeback");
+    };
+    assert!(
+        [Oracle::Durability, Oracle::View].contains(&violation.oracle),
+        "{violation:?}"
     );
+    assert_eq!(execute_power_loss(50), Outcome::Pass);
 }
 
 #[test]
