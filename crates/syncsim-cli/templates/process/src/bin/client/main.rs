@@ -27,7 +27,13 @@ impl Driver for App {
     }
 
     fn read_notebook(&mut self, notebook: NotebookId) -> EngineResult<Vec<(ItemId, Row)>> {
-        self.0.lock_store().read_rows(notebook)
+        self.0.lock_store().read_rows(notebook, 0..=u32::MAX)
+    }
+
+    // Each edit reads its row first. The default would read the whole notebook for that.
+    fn read_item(&mut self, notebook: NotebookId, item: ItemId) -> EngineResult<Option<Row>> {
+        let mut rows = self.0.lock_store().read_rows(notebook, item.0..=item.0)?;
+        Ok(rows.pop().map(|(_, row)| row))
     }
 
     fn handle_connectivity_change(&mut self, is_online: bool) -> EngineResult<()> {

@@ -1,6 +1,7 @@
 //! The client's database: the server's log, and the client's own changes that are not in it yet.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use protocol::{Change, open_database};
 use rusqlite::{Connection, params};
@@ -9,7 +10,10 @@ use syncsim_driver::{EditId, EngineResult, ItemId, NotebookId};
 
 /// `sequence` is null until the change has come back from the server.
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS changes (
-    position INTEGER PRIMARY KEY, id INTEGER UNIQUE, notebook INTEGER, body TEXT, sequence INTEGER)";
+    position INTEGER PRIMARY KEY, id INTEGER UNIQUE, notebook INTEGER, body TEXT, sequence INTEGER,
+    item INTEGER);
+    CREATE INDEX IF NOT EXISTS changes_by_item ON changes (notebook, item);
+    CREATE INDEX IF NOT EXISTS changes_by_sequence ON changes (sequence)";
 
 pub struct Store(Connection);
 
@@ -21,18 +25,30 @@ impl Store {
     /// Returns once the edit is durable.
     pub fn add_edit(&self, notebook: NotebookId, id: EditId, edit: &RowEdit) -> EngineResult<()> {
         self.0
-            .prepare_cached("INSERT INTO changes VALUES (NULL, ?, ?, ?, NULL)")?
-            .execute(params![id.0, notebook.0, serde_json::to_string(edit)?])?;
+            .prepare_cached("INSERT INTO changes VALUES (NULL, ?, ?, ?, NULL, ?)")?
+            .execute(params![
+                id.0,
+                notebook.0,
+                serde_json::to_string(edit)?,
+                edit.get_row_id().0
+            ])?;
         Ok(())
     }
 
-    /// Applies the server's log, and then the unconfirmed changes.
-    pub fn read_rows(&self, notebook: NotebookId) -> EngineResult<Vec<(ItemId, Row)>> {
+    /// Applies the server's log, and then the unconfirmed changes, for the rows with `ids`.
+    pub fn read_rows(
+        &self,
+        notebook: NotebookId,
+        ids: RangeInclusive<u32>,
+    ) -> EngineResult<Vec<(ItemId, Row)>> {
         let mut statement = self.0.prepare_cached(
-            "SELECT body FROM changes WHERE notebook = ? ORDER BY sequence NULLS LAST, position",
+            "SELECT body FROM changes WHERE notebook = ? AND item BETWEEN ? AND ?
+             ORDER BY sequence NULLS LAST, position",
         )?;
         let mut rows = BTreeMap::new();
-        for body in statement.query_map([notebook.0], |row| row.get::<_, String>(0))? {
+        for body in statement.query_map([notebook.0, *ids.start(), *ids.end()], |row| {
+            row.get::<_, String>(0)
+        })? {
             let edit: RowEdit = serde_json::from_str(&body?)?;
             let id = edit.get_row_id();
             let row = edit.apply_to(rows.remove(&id));
@@ -69,12 +85,19 @@ impl Store {
     pub fn add_confirmed(&mut self, changes: &[(i64, Change)]) -> EngineResult<()> {
         let transaction = self.0.transaction()?;
         for (sequence, change) in changes {
+            let item = serde_json::from_str::<RowEdit>(&change.body)?.get_row_id();
             transaction
                 .prepare_cached(
-                    "INSERT INTO changes VALUES (NULL, ?, ?, ?, ?)
+                    "INSERT INTO changes VALUES (NULL, ?, ?, ?, ?, ?)
                      ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence",
                 )?
-                .execute(params![change.id, change.notebook, change.body, sequence])?;
+                .execute(params![
+                    change.id,
+                    change.notebook,
+                    change.body,
+                    sequence,
+                    item.0
+                ])?;
         }
         Ok(transaction.commit()?)
     }
