@@ -39,3 +39,9 @@ The last is a heuristic: a short stripped function between two tables stays unpa
 
 `sendfile` and `splice` fail with `ENOSYS`, although a program need not fall back. A child that spins until its parent kills it
 is a hang, because computing takes no virtual time.
+
+## Further runtimes
+
+The JVM, Erlang and Bun needed only their files, the socket options, and memory reservations that do not count. MariaDB reserves 8 TiB, so a
+guest now has 16 TiB of addresses instead of 4. It then lost an acknowledged commit, and the fault was ours: all files had one device
+number, and MariaDB maps a log on the device of `/dev/shm` and never syncs it. A fixed answer is harmless only if no program branches on it.

@@ -65,8 +65,24 @@ test_debian_servers() {
   expect_output 0 "log: [+]PONG" "${trace[@]}"
 }
 
+test_runtimes() {
+  export PATH="$PATH:/usr/sbin"
+  scripts/require-program javac default-jdk-headless
+  scripts/require-program erlc erlang-base
+  scripts/require-program redis-server redis-server
+  scripts/require-program mariadbd mariadb-server-core
+  scripts/require-program my_print_defaults mariadb-client-core
+  [[ -d /usr/lib/python3/dist-packages/pymysql ]] || scripts/require-program python3-pymysql python3-pymysql
+  for runtime in java erlang redis mariadb; do
+    build_project "$runtime" "tests/conformance/process/runtimes/$runtime"
+    local replay=(replay --engine "$directory/$runtime.build" --scenario "$scenario" --seed 0)
+    expect_output 0 "^PASS" "${replay[@]}"
+    expect_output 1 "^FAIL" "${replay[@]}" --engine-option "$runtime:defect=no_sync"
+  done
+}
+
 process_ids=()
-for name in template taskchampion postgres debian_servers; do
+for name in template taskchampion postgres debian_servers runtimes; do
   "test_$name" &
   process_ids+=($!)
 done

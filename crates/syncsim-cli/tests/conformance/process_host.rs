@@ -211,6 +211,12 @@ fn memory_limit_applies_to_guests() {
 }
 
 #[test]
+fn memory_that_is_only_reserved_does_not_count() {
+    let observation = observe_seed(&mut start_action("reserve"), 0);
+    assert_eq!(observation, "reserved reserved ");
+}
+
+#[test]
 fn debugger_stops_at_a_breakpoint_in_the_guest() {
     let directory = tempfile::tempdir().unwrap();
     let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));

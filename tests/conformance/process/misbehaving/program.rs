@@ -33,6 +33,7 @@ const SYS_EVENTFD2: i64 = 290;
 const SIGALRM: i32 = 14;
 const READ_WRITE: i32 = 3;
 const SHARED_ANONYMOUS: i32 = 0x21;
+const PRIVATE_ANONYMOUS: i32 = 0x22;
 
 static LAST_SIGNAL: AtomicI32 = AtomicI32::new(0);
 
@@ -172,6 +173,12 @@ fn main() {
         "unknown_call" => _ = unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) },
         "unknown_flag" => _ = unsafe { syscall(SYS_EVENTFD2, 0, 0x40) },
         "hang" => while black_box(true) {},
+        "reserve" => {
+            for (length, access) in [(8 << 30, READ_WRITE), (8 << 40, 0)] {
+                let address = unsafe { mmap(0, length, access, PRIVATE_ANONYMOUS, -1, 0) };
+                observation += if address as isize == -1 { "refused " } else { "reserved " };
+            }
+        }
         "allocate" => (0..4096).for_each(|_| _ = vec![1_u8; 1 << 20].leak()),
         action => panic!("unknown action {action}"),
     }

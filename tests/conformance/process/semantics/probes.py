@@ -10,6 +10,7 @@ import signal
 import socket
 import stat
 import struct
+import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
@@ -262,7 +263,9 @@ def probe_socket_options() -> object:
         for name in names:
             get_option = partial(stream.getsockopt, level, name)
             set_option = partial(stream.setsockopt, level, name, 5)
-            outcomes.append([capture_outcome(call) for call in (get_option, set_option, get_option)])
+            outcomes.append(
+                [capture_outcome(call) for call in (get_option, set_option, get_option)]
+            )
     return outcomes
 
 
@@ -323,3 +326,9 @@ def probe_sendfile_waits_for_its_reader() -> object:
     sender, receiver = socket.socketpair()
     wait_for_sender = start_child(lambda: sender.sendfile(open("file", "rb")))  # noqa: SIM115
     return receiver.recv(len(content), socket.MSG_WAITALL) == content, wait_for_sender()
+
+
+def probe_shared_memory_device() -> object:
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        statuses = [os.stat(file.name), os.fstat(file.fileno()), os.stat("/var")]
+        return [status.st_dev == os.stat("/dev/shm").st_dev for status in statuses]

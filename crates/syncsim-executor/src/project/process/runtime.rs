@@ -24,6 +24,15 @@ const UNUSED_PYTHON_NAMES: [&str; 8] = [
     "turtledemo",
 ];
 
+/// The parts of a JDK that only compilers and windows need.
+const UNUSED_JAVA_NAMES: [&str; 5] = [
+    "ct.sym",
+    "libawt_xawt.so",
+    "libjawt.so",
+    "libsplashscreen.so",
+    "src.zip",
+];
+
 /// Adds the program of `program.command`, and replaces its name by the path that a guest sees.
 pub fn add_program(
     files: &mut FileSet,
@@ -99,6 +108,8 @@ fn add_runtime(
     let is_python = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.') == "python";
     let query = match &*name {
         "node" => ["-p", "process.execPath"],
+        "java" => return add_java_runtime(files, &path),
+        "erl" => return add_erlang_runtime(files, program, &path),
         _ if is_python => ["-c", PYTHON_QUERY],
         _ => return Ok(path),
     };
@@ -136,4 +147,62 @@ fn add_runtime(
     }
     // The link of a virtual environment would make Python look for files that the build lacks.
     Ok((interpreter.canonicalize()).unwrap_or_else(|_| interpreter.to_owned()))
+}
+
+/// Returns the directory that has `launcher`, or the target of that link, in its `bin`.
+fn find_installation(launcher: &Path) -> Result<PathBuf, ExecutorError> {
+    let mut path = (launcher.canonicalize())
+        .map_err(|error| InvalidInput(format!("cannot resolve {}: {error}", launcher.display())))?;
+    path.pop();
+    if !path.ends_with("bin") {
+        return Err(InvalidInput(format!(
+            "{} is in {}, expected the `bin` directory of an installation",
+            launcher.display(),
+            path.display()
+        )));
+    }
+    path.pop();
+    Ok(path)
+}
+
+fn add_java_runtime(files: &mut FileSet, launcher: &Path) -> Result<PathBuf, ExecutorError> {
+    let installation = find_installation(launcher)?;
+    for name in ["conf", "lib"] {
+        files.add_tree(&installation.join(name), |name| {
+            !UNUSED_JAVA_NAMES.contains(&name)
+        })?;
+    }
+    Ok(installation.join("bin/java"))
+}
+
+/// `erl` is a script that sets some variables and starts `erlexec`, which this returns.
+fn add_erlang_runtime(
+    files: &mut FileSet,
+    program: &mut Program,
+    launcher: &Path,
+) -> Result<PathBuf, ExecutorError> {
+    let installation = find_installation(launcher)?;
+    let entries = installation.read_dir().into_iter().flatten().flatten();
+    let directories = entries.map(|entry| entry.path().join("bin"));
+    let binaries = (directories
+        .filter(|directory| directory.join("erlexec").is_file())
+        .max())
+    .ok_or_else(|| {
+        InvalidInput(format!(
+            "{} has no erts-*/bin/erlexec",
+            installation.display()
+        ))
+    })?;
+    files.add_tree(&installation, |name| {
+        !["doc", "examples", "include", "man", "src"].contains(&name)
+    })?;
+    for (variable, value) in [
+        ("ROOTDIR", files.get_guest_path(&installation)),
+        ("BINDIR", files.get_guest_path(&binaries)),
+        ("EMU", "beam".into()),
+        ("PROGNAME", "erl".into()),
+    ] {
+        program.environment.entry(variable.into()).or_insert(value);
+    }
+    Ok(binaries.join("erlexec"))
 }

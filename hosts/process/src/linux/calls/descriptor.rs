@@ -1,5 +1,7 @@
 //! The table of descriptors, and the calls that create pipes and counters.
 
+use std::cmp::Ordering;
+
 use libc::{EBADF, EINVAL, ENOTTY, O_CLOEXEC, O_NONBLOCK};
 
 use super::call::Call;
@@ -95,7 +97,12 @@ impl Call<'_, '_> {
                 Ok(0)
             }
             libc::F_GETPIPE_SZ => Ok(CHANNEL_CAPACITY_BYTES as u64),
-            libc::F_SETPIPE_SZ => fail_with(libc::EPERM),
+            libc::F_SETPIPE_SZ => match argument.cmp(&(CHANNEL_CAPACITY_BYTES as u64)) {
+                Ordering::Less => reject_value("pipe size", argument),
+                Ordering::Equal => Ok(argument),
+                // As for a user who has reached `pipe-user-pages-soft`.
+                Ordering::Greater => fail_with(libc::EPERM),
+            },
             libc::F_GETLK
             | libc::F_SETLK
             | libc::F_SETLKW

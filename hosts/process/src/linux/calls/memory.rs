@@ -54,6 +54,8 @@ impl Call<'_, '_> {
     ) -> CallResult {
         require(flags & libc::MAP_HUGETLB == 0, ENOMEM)?;
         require(flags & MAP_DROPPABLE == 0, EINVAL)?;
+        // Only persistent memory has this.
+        require(flags & libc::MAP_SYNC == 0, libc::EOPNOTSUPP)?;
         check_flags(flags, MAPPING_FLAGS)?;
         check_flags(protection, READ_WRITE | PROT_EXEC)?;
         let is_shared = flags & libc::MAP_SHARED != 0;

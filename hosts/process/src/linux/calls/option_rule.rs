@@ -114,6 +114,7 @@ fn find_tcp_rule(name: i32) -> OptionRule {
 fn find_ip_rule(name: i32) -> OptionRule {
     match name {
         libc::IP_BIND_ADDRESS_NO_PORT
+        | libc::IP_FREEBIND
         | libc::IP_PKTINFO
         | libc::IP_RECVERR
         | libc::IP_RECVOPTS
@@ -126,7 +127,6 @@ fn find_ip_rule(name: i32) -> OptionRule {
         libc::IP_TOS | libc::IP_MINTTL => Stored(Integer, 0),
         libc::IP_TTL => Stored(Integer, 64),
         libc::IP_MTU_DISCOVER | libc::IP_MULTICAST_TTL => Stored(Integer, 1),
-        libc::IP_FREEBIND => Fixed(0),
         libc::IP_MTU => ReadOnly(1_500),
         libc::IP_OPTIONS | libc::IP_MULTICAST_IF => Ignored,
         libc::IP_TRANSPARENT => Privileged,

@@ -4,6 +4,7 @@ use libc::{AT_FDCWD, EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EROFS, O_CREAT, O_
 use syncsim_core::engine::file_system::{Access, OpenMode};
 
 use super::call::Call;
+use super::status::find_device_number;
 use crate::linux::kernel::attributes::{create_attributes, get_attributes};
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
@@ -372,7 +373,11 @@ impl Call<'_, '_> {
         };
         let handle = self.context.open_path(path, access, OpenMode::Existing)?;
         let file = self.context.get_handle_metadata(handle)?.file;
-        Ok(DiskFile { handle, file })
+        Ok(DiskFile {
+            handle,
+            file,
+            device_number: find_device_number(path),
+        })
     }
 
     fn truncate_disk_file(&mut self, path: &str, length: u64) -> CallResult {

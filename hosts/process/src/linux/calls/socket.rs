@@ -242,7 +242,12 @@ impl Call<'_, '_> {
 
     fn bind_address(&mut self, id: DescriptionId, mut address: SocketAddress) -> CallResult {
         if let SocketAddress::Internet(address) = &mut address {
-            require(self.is_own_address(address.ip()), libc::EADDRNOTAVAIL)?;
+            let is_free =
+                (self.kernel.get_socket(id)).is_enabled(libc::IPPROTO_IP, libc::IP_FREEBIND);
+            require(
+                is_free || self.is_own_address(address.ip()),
+                libc::EADDRNOTAVAIL,
+            )?;
             if address.port() == 0 {
                 address.set_port(self.kernel.allocate_port());
             }

@@ -1,5 +1,7 @@
 //! `stat` in all its forms, and the calls that set what it reports.
 
+use std::path::Path;
+
 use libc::{AT_EMPTY_PATH, S_IFCHR, S_IFDIR, S_IFIFO, S_IFREG, S_IFSOCK};
 use syncsim_core::engine::file_system::{FileAttributes, Metadata};
 use syncsim_core::random::RandomKey;
@@ -15,12 +17,23 @@ use crate::linux::kernel::process::USER_ID;
 use crate::linux::machine::platform::PAGE_BYTES;
 
 const DEVICE_NUMBER: u64 = 1;
+/// MariaDB never syncs a log that has the device number of `/dev/shm`.
+const SHARED_MEMORY_DEVICE_NUMBER: u64 = 2;
 const SECTOR_BYTES: u64 = 512;
 const DISK_BLOCK_COUNT: u64 = 1 << 24;
 const LOOKUP_FLAGS: i32 =
     AT_EMPTY_PATH | libc::AT_SYMLINK_NOFOLLOW | libc::AT_NO_AUTOMOUNT | libc::AT_STATX_SYNC_TYPE;
 
+/// Returns `st_dev` for the absolute `path`.
+pub fn find_device_number(path: &str) -> u64 {
+    match Path::new(path).starts_with("/dev/shm") {
+        true => SHARED_MEMORY_DEVICE_NUMBER,
+        false => DEVICE_NUMBER,
+    }
+}
+
 pub struct FileStatus {
+    device_number: u64,
     pub inode: u64,
     pub attributes: FileAttributes,
     pub length: u64,
@@ -41,6 +54,7 @@ impl FileStatus {
     /// Describes what is no file of the disk. `name` distinguishes it from the others.
     fn from_name(name: &str, mode: u32, length: u64) -> Self {
         Self {
+            device_number: DEVICE_NUMBER,
             // A double holds it exactly, and no file of the disk has it.
             inode: RandomKey(0).derive_named(name).0 >> 16 | 1 << 48,
             attributes: create_attributes(mode, IMAGE_NANOS),
@@ -54,7 +68,7 @@ impl FileStatus {
         let user = u64::from(USER_ID);
         let mut words = [0; 18];
         words[..9].copy_from_slice(&[
-            DEVICE_NUMBER,
+            self.device_number,
             self.inode,
             self.link_count,
             user << 32 | u64::from(self.attributes.mode),
@@ -95,7 +109,7 @@ impl FileStatus {
         } = self.attributes;
         let times = [access_nanos, 0, change_nanos, modification_nanos];
         words[8..16].copy_from_slice(times.map(|time| encode_time(time, 1)).as_flattened());
-        words[17] = DEVICE_NUMBER << 32;
+        words[17] = self.device_number << 32;
         words
     }
 }
@@ -237,9 +251,12 @@ impl Call<'_, '_> {
     pub fn describe_description(&mut self, id: DescriptionId) -> CallResult<FileStatus> {
         let (mode, length) = match &self.kernel.descriptions[&id].object {
             Object::DiskFile(opened) => {
-                return Ok(
-                    self.describe_disk_file(self.context.get_handle_metadata(opened.handle)?)
-                );
+                let status =
+                    self.describe_disk_file(self.context.get_handle_metadata(opened.handle)?);
+                return Ok(FileStatus {
+                    device_number: opened.device_number,
+                    ..status
+                });
             }
             Object::ImageFile(file) => {
                 return Ok(self.describe_entry(&Entry::ImageFile(file.clone()), &file.path));
@@ -248,7 +265,10 @@ impl Call<'_, '_> {
                 let entry =
                     (self.kernel).find_entry(self.context, self.process_id, &directory.path);
                 let is_fixed = matches!(entry, Ok(Entry::Directory { is_fixed: true }));
-                return Ok(self.describe_directory(&directory.path, is_fixed));
+                return Ok(FileStatus {
+                    device_number: find_device_number(&directory.path),
+                    ..self.describe_directory(&directory.path, is_fixed)
+                });
             }
             Object::SyntheticFile(content) => (S_IFREG | 0o444, content.len() as u64),
             Object::Device(_) => (S_IFCHR | 0o666, 0),
@@ -265,6 +285,7 @@ impl Call<'_, '_> {
     fn describe_disk_file(&self, metadata: Metadata) -> FileStatus {
         let attributes = get_attributes(self.context, metadata);
         FileStatus {
+            device_number: DEVICE_NUMBER,
             inode: u64::from(metadata.file.0) + 1,
             length: match &attributes.link_target {
                 Some(target) => target.len() as u64,
@@ -311,6 +332,9 @@ impl Call<'_, '_> {
         let bytes = self.memory.read_string(address)?;
         let follows_link = flags & libc::AT_SYMLINK_NOFOLLOW == 0 || bytes.ends_with(b"/");
         let path = self.walk_path(directory, &bytes, follows_link)?;
-        Ok(self.describe_entry(&self.find_entry(&path)?, &path.text))
+        Ok(FileStatus {
+            device_number: find_device_number(&path.text),
+            ..self.describe_entry(&self.find_entry(&path)?, &path.text)
+        })
     }
 }

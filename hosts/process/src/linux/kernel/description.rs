@@ -57,6 +57,8 @@ pub enum Object {
 pub struct DiskFile {
     pub handle: FileHandle,
     pub file: FileId,
+    /// Its `st_dev`.
+    pub device_number: u64,
 }
 
 pub struct Directory {

@@ -89,6 +89,11 @@ impl RealProcess {
         migrate_to(index);
         let result = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
         require_success("tie a process to its task", result);
+        // That limit also counts what a guest only reserves. The monitor limits what it uses.
+        require_success(
+            "raise the limit on data segments",
+            raise_limit(Resource::Data),
+        );
         require_success("trap system calls", set_call_dispatch(DISPATCH_ON));
         Self { index }
     }
@@ -161,11 +166,20 @@ pub(super) fn prepare_task_process(has_other_hosts: bool) -> io::Result<()> {
     SLOTS[TASK_PROCESS_INDEX]
         .process_id
         .store(process_id, Relaxed);
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let current = maximum;
-    setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+    raise_limit(Resource::Nofile)?;
     syncsim_stdio::pin_to_current_core();
     Ok(())
+}
+
+fn raise_limit(resource: Resource) -> rustix::io::Result<()> {
+    let maximum = getrlimit(resource).maximum;
+    setrlimit(
+        resource,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
 }
 
 fn set_call_dispatch(mode: u64) -> io::Result<()> {
