@@ -41,3 +41,6 @@ At first, 99 of the 2,909 tests that pass in Chromium differed, and 55 of those 
 
 We expected every outdated `File` to be unreadable. Chromium reads an empty one, and also one whose file was closed without a write.
 The simulation rejects the second.
+
+The tests of `fetch`'s classes came later, with [our own classes](javascript-platform-cost.md). Forbidden headers and blocked ports, which
+the simulation had accepted, now follow the standard. One test allows a loop fewer than 1,000 messages before a timer, so a tab's limit is 500.

@@ -16,7 +16,14 @@ export function replaceLoneSurrogates(text: string): string {
   return (text as string & { toWellFormed(): string }).toWellFormed();
 }
 
+/** Saves the allocation of a buffer for each string that fits. */
+const scratchBuffer = Buffer.alloc(1 << 16);
+
 export function encodeBase64(data: unknown): string {
+  // A UTF-16 code unit has at most three bytes.
+  if (typeof data === "string" && data.length * 3 <= scratchBuffer.length) {
+    return scratchBuffer.toString("base64", 0, scratchBuffer.write(data));
+  }
   return toBuffer(data).toString("base64");
 }
 

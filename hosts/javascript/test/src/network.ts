@@ -55,6 +55,14 @@ export const NETWORK_TESTS: Record<string, Test> = {
     }
   },
 
+  "the charset x-user-defined has one character for each byte"() {
+    const request = new XMLHttpRequest();
+    request.open("GET", "data:;base64,YYD/", false);
+    request.overrideMimeType("text/plain; charset=x-user-defined");
+    request.send();
+    assert.equal(request.responseText, "a\uf780\uf7ff");
+  },
+
   async "a blocked port is refused"() {
     await assert.rejects(fetch("http://backend:6000/empty"), TypeError);
     assert.equal((await fetch("http://backend:6001/empty")).status, 204);

@@ -8,7 +8,7 @@ import type { RealmServices } from "../active-realm.js";
 /** The tasks that a handler runs without a delay. A large IndexedDB transaction has thousands. */
 const MAX_TASK_COUNT = 50_000;
 /** The message tasks among them. */
-const MAX_MESSAGE_COUNT = 1000;
+const MAX_MESSAGE_COUNT = 500;
 /** The rate after either limit. Chromium runs about as many messages of a port. */
 const TASKS_PER_MILLISECOND = 100;
 

@@ -36,8 +36,21 @@ function patchDateHeader(): void {
 
 patchDateHeader();
 
+/** Some versions of Node end it at the first byte of the next request, and others after its headers. */
+function endKeepAliveTimeout(server: http.Server, socket: HttpSocket): void {
+  const isAfterResponse = socket.parser && !socket._httpMessage && socket.bytesWritten > 0;
+  if (isAfterResponse && server.keepAliveTimeout) socket.setTimeout(server.timeout || 0);
+}
+
 function createHttpServerClass(SocketClass: typeof Socket) {
   return class Server extends createServerClass(http.Server, SocketClass) {
+    constructor(...parameters: unknown[]) {
+      super(...parameters);
+      this.on("connection", (socket: HttpSocket) => {
+        socket.onReceive = () => endKeepAliveTimeout(this as unknown as http.Server, socket);
+      });
+    }
+
     override close(onClose?: (error?: Error) => void): this {
       this.closeIdleConnections();
       return super.close(onClose);

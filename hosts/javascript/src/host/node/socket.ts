@@ -52,6 +52,8 @@ export class Socket extends Duplex {
   bytesRead = 0;
   bytesWritten = 0;
   timeout: number | undefined;
+  /** It is called before each chunk is passed on. */
+  onReceive: (() => void) | undefined;
   readonly #realm = getActiveRealm();
   #stream: ByteStream | undefined;
   #onDrain: Callback | undefined;
@@ -134,6 +136,7 @@ export class Socket extends Duplex {
       },
       onData: (chunk) => {
         this.bytesRead += chunk.length;
+        this.onReceive?.();
         this.#recordActivity();
         if (!this.push(chunk)) stream.setPaused(true);
       },
@@ -148,9 +151,11 @@ export class Socket extends Duplex {
 
   setTimeout(millis: number, onTimeout?: () => void): this {
     if (this.destroyed) return this;
-    this.timeout = millis;
-    this.#idleTimer?.close();
-    this.#idleTimer = undefined;
+    if (millis !== this.timeout) {
+      this.timeout = millis;
+      this.#idleTimer?.close();
+      this.#idleTimer = undefined;
+    }
     this.#recordActivity();
     if (onTimeout && millis > 0) this.once("timeout", onTimeout);
     else if (onTimeout) this.off("timeout", onTimeout);
@@ -228,7 +233,7 @@ export class Socket extends Duplex {
 
   /**
    * A running timer is not moved, and checks the time when it fires. That saves an effect for each
-   * chunk, and the versions of Node reset a keep-alive timeout at different chunks of a request.
+   * chunk.
    */
   #recordActivity(): void {
     this.#lastActivityMicros = this.#realm.runtime.monotonicMicros;
