@@ -11,6 +11,8 @@ mod suffix;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 pub(crate) use self::suffix::MIN_VALUE_BYTES;
 use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::execution::checkers::membership::Memberships;
@@ -22,6 +24,8 @@ use crate::time::VirtualTime;
 
 /// The most bytes that a value takes in a message.
 pub(crate) const MAX_ENCODED_VALUE_BYTES: usize = MAX_VALUE_BYTES * decoding::MAX_EXPANSION;
+
+const SEARCH_CACHE_SLOT_COUNT: usize = 256;
 
 /// The state against which a delivery is judged.
 #[derive(Clone, Copy)]
@@ -43,6 +47,17 @@ impl Value {
     fn get_bytes(&self) -> &[u8] {
         &self.bytes[..self.length.into()]
     }
+}
+
+/// A value in a message.
+#[derive(Clone, Copy)]
+struct Occurrence {
+    edit: EditId,
+    value_index: u32,
+    /// Whether quotes or a length prefix delimit it.
+    is_whole: bool,
+    /// Whether no further digit follows it.
+    has_all_digits: bool,
 }
 
 /// One bit for each edit ID.
@@ -73,6 +88,9 @@ pub(crate) struct IsolationOracle {
     /// value. These are the clients that are no member of some notebook at some time. It is empty if
     /// there is no such client.
     received_edits: Vec<Option<EditSet>>,
+    /// The hashes of recent messages, with their values. A broadcast is searched once, and judged for each
+    /// receiver. Bytes that preceded an edit have none of its values.
+    search_cache: Vec<(Option<u64>, Vec<Occurrence>)>,
     /// The edits whose authors were no members, and may still be none.
     unauthorized_edits: Vec<EditId>,
     /// The values that were found in deliveries.
@@ -113,6 +131,7 @@ impl IsolationOracle {
             unauthorized_edits: Vec::new(),
             values: Vec::new(),
             value_ranges: Vec::new(),
+            search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
             violation: None,
         }
@@ -148,7 +167,19 @@ impl IsolationOracle {
         if bytes.len() < MIN_VALUE_BYTES || !self.needs_search(delivery) {
             return;
         }
-        decoding::visit_decodings(bytes, &mut |decoded| self.check_values(delivery, decoded));
+        let hash = xxh3_64(bytes);
+        let slot = hash as usize % SEARCH_CACHE_SLOT_COUNT;
+        let (cached_hash, mut occurrences) = std::mem::take(&mut self.search_cache[slot]);
+        if cached_hash != Some(hash) {
+            occurrences.clear();
+            decoding::visit_decodings(bytes, &mut |decoded| {
+                self.find_occurrences(decoded, &mut occurrences)
+            });
+        }
+        for &occurrence in &occurrences {
+            self.check_occurrence(delivery, occurrence);
+        }
+        self.search_cache[slot] = (Some(hash), occurrences);
     }
 
     /// Returns how many of the values in `json`, which `clients` show, were in none of their deliveries.
@@ -183,40 +214,49 @@ impl IsolationOracle {
         self.received_edits.get(client.0 as usize)?.as_ref()
     }
 
-    fn check_values(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
-        for digits in list_suffixes(bytes) {
+    fn find_occurrences(&self, bytes: &[u8], occurrences: &mut Vec<Occurrence>) {
+        occurrences.extend(list_suffixes(bytes).filter_map(|digits| {
             let digits_end = digits.end;
-            let Some((Suffix { edit, end, .. }, value)) = (digits.list_prefixes())
-                .find_map(|suffix| self.find_value(bytes, &suffix).map(|value| (suffix, value)))
-            else {
-                continue;
-            };
-            let is_whole = is_delimited(bytes, end - value.len()..end);
-            if self.violation.is_none() {
-                if !self.is_readable(delivery, edit)
-                    && (is_whole || end == digits_end && !self.is_ambiguous(delivery, value))
-                {
-                    self.violation = Some(report_leaked_value(delivery, edit, value));
-                } else if is_whole
-                    && !self.unauthorized_edits.is_empty()
-                    && is_unauthorized(delivery, edit)
-                    && get_record(delivery.ledger, edit).client != delivery.receiver
-                {
-                    self.violation = Some(report_unauthorized_write(delivery, edit, value));
-                }
+            let (Suffix { edit, end, .. }, value_index) = (digits.list_prefixes())
+                .find_map(|suffix| self.find_value(bytes, &suffix).map(|index| (suffix, index)))?;
+            let length = self.values[value_index as usize].get_bytes().len();
+            Some(Occurrence {
+                edit,
+                value_index,
+                is_whole: is_delimited(bytes, end - length..end),
+                has_all_digits: end == digits_end,
+            })
+        }));
+    }
+
+    fn check_occurrence(&mut self, delivery: Delivery<'_>, occurrence: Occurrence) {
+        let Occurrence { edit, is_whole, .. } = occurrence;
+        let get_value = || self.values[occurrence.value_index as usize].get_bytes();
+        if self.violation.is_none() {
+            if !self.is_readable(delivery, edit)
+                && (is_whole
+                    || occurrence.has_all_digits && !self.is_ambiguous(delivery, get_value()))
+            {
+                self.violation = Some(report_leaked_value(delivery, edit, get_value()));
+            } else if is_whole
+                && !self.unauthorized_edits.is_empty()
+                && is_unauthorized(delivery, edit)
+                && get_record(delivery.ledger, edit).client != delivery.receiver
+            {
+                self.violation = Some(report_unauthorized_write(delivery, edit, get_value()));
             }
-            self.found_value_count += 1;
-            if let Some(Some(edits)) = self.received_edits.get_mut(delivery.receiver.0 as usize) {
-                edits.insert(edit);
-            }
+        }
+        self.found_value_count += 1;
+        if let Some(Some(edits)) = self.received_edits.get_mut(delivery.receiver.0 as usize) {
+            edits.insert(edit);
         }
     }
 
-    /// Returns the recorded value that ends with `suffix` of `bytes`.
-    fn find_value(&self, bytes: &[u8], suffix: &Suffix) -> Option<&[u8]> {
-        let range = self.value_ranges.get(suffix.edit.0 as usize)?;
-        let values = self.values[range.start as usize..range.end as usize].iter();
-        (values.map(Value::get_bytes)).find(|value| bytes[..suffix.end].ends_with(value))
+    /// Returns the index of the recorded value that ends with `suffix` of `bytes`.
+    fn find_value(&self, bytes: &[u8], suffix: &Suffix) -> Option<u32> {
+        let mut indexes = self.value_ranges.get(suffix.edit.0 as usize)?.clone();
+        indexes
+            .find(|&index| bytes[..suffix.end].ends_with(self.values[index as usize].get_bytes()))
     }
 
     /// A permanent member of every notebook may read any value. Its deliveries are searched only while an
@@ -352,6 +392,7 @@ mod tests {
             unauthorized_edits: Vec::new(),
             values: Vec::new(),
             value_ranges: Vec::new(),
+            search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
             violation: None,
         };
