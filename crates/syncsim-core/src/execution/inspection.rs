@@ -21,7 +21,9 @@ impl<E: Engine> Simulation<'_, E> {
     ) {
         if self.checkers.searches_deliveries() {
             let bytes = self.world.payloads.get(&payload);
-            (self.checkers).search_delivery(self.world.now, receiver, stream, bytes);
+            (self.checkers).search_delivery(self.world.now, receiver, stream, bytes, || {
+                self.world.payloads.compute_hash(payload)
+            });
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Checkers;
 use super::oracle::digest::{ClientStates, Variant};
 use super::oracle::isolation::{
@@ -39,6 +41,7 @@ impl Checkers {
     }
 
     /// Searches the `bytes` that `process` is about to get: a message, or a segment of `stream`.
+    /// `get_hash` returns their XXH3.
     #[inline(always)]
     pub(in crate::execution) fn search_delivery(
         &mut self,
@@ -46,6 +49,7 @@ impl Checkers {
         process: ProcessIndex,
         stream: Option<ConnectionId>,
         bytes: &[u8],
+        get_hash: impl FnOnce() -> u64,
     ) {
         if (stream.is_some() || bytes.len() >= MIN_VALUE_BYTES)
             && let NodeId::Client(receiver) = self.table.rows[process].node
@@ -55,6 +59,7 @@ impl Checkers {
                 receiver,
                 stream.map(|stream| (stream, process)),
                 bytes,
+                get_hash(),
             );
         }
     }
@@ -65,6 +70,7 @@ impl Checkers {
         receiver: ClientId,
         stream_end: Option<(ConnectionId, ProcessIndex)>,
         bytes: &[u8],
+        hash: u64,
     ) {
         let Some(search) = &mut self.delivery_search else {
             return;
@@ -76,11 +82,13 @@ impl Checkers {
             memberships: &self.memberships,
         };
         let Some(stream_end) = stream_end else {
-            return search.oracle.check_delivery(delivery, bytes);
+            return search.oracle.check_delivery(delivery, bytes, hash);
         };
         let tail = search.stream_tails.entry(stream_end).or_default();
         let received = [tail, bytes].concat();
-        search.oracle.check_delivery(delivery, &received);
+        search
+            .oracle
+            .check_delivery(delivery, &received, xxh3_64(&received));
         *tail = received[received.len().saturating_sub(MAX_ENCODED_VALUE_BYTES)..].to_vec();
     }
 

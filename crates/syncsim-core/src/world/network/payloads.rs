@@ -34,8 +34,18 @@ impl PayloadId {
 }
 
 #[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    hash: u64,
+    /// The number of IDs that refer to it. A free buffer has none, and no bytes.
+    reference_count: u32,
+}
+
+#[derive(Default)]
 pub(crate) struct Payloads {
-    buffers: Vec<Vec<u8>>,
+    buffers: Vec<Buffer>,
+    /// The buffer of the latest insertion. The messages of a broadcast share it.
+    latest_index: u32,
     free_indexes: Vec<u32>,
     backlog_bytes: u64,
 }
@@ -65,41 +75,51 @@ impl Payloads {
 
     #[inline(always)]
     pub(crate) fn compute_hash(&self, id: PayloadId) -> u64 {
-        xxh3_64(self.get(&id))
+        (id.get_inline_bytes()).map_or_else(
+            || self.buffers[id.get_buffer_index() as usize].hash,
+            xxh3_64,
+        )
     }
 
     #[inline]
     fn insert_buffer(&mut self, payload: &[u8]) -> PayloadId {
         self.backlog_bytes += payload.len() as u64;
-        let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.buffers.push(Vec::new());
-            self.buffers.len() as u32 - 1
-        });
-        self.buffers[index as usize].extend_from_slice(payload);
-        PayloadId::new(index.into(), BUFFER_MARKER)
+        let latest = self.buffers.get(self.latest_index as usize);
+        if latest.is_none_or(|buffer| buffer.bytes != payload) {
+            self.latest_index = self.free_indexes.pop().unwrap_or_else(|| {
+                self.buffers.push(Buffer::default());
+                self.buffers.len() as u32 - 1
+            });
+            let buffer = &mut self.buffers[self.latest_index as usize];
+            buffer.bytes.extend_from_slice(payload);
+            buffer.hash = xxh3_64(payload);
+        }
+        self.buffers[self.latest_index as usize].reference_count += 1;
+        PayloadId::new(self.latest_index.into(), BUFFER_MARKER)
     }
 
     pub(crate) fn duplicate(&mut self, id: PayloadId) -> PayloadId {
-        let Some(buffer) = self.take(id) else {
-            self.backlog_bytes += MESSAGE_OVERHEAD_BYTES;
-            return id;
-        };
-        let copy = self.insert(&buffer);
-        self.buffers[id.get_buffer_index() as usize] = buffer;
-        copy
+        self.backlog_bytes += MESSAGE_OVERHEAD_BYTES;
+        if id.get_inline_bytes().is_none() {
+            let buffer = &mut self.buffers[id.get_buffer_index() as usize];
+            buffer.reference_count += 1;
+            self.backlog_bytes += buffer.bytes.len() as u64;
+        }
+        id
     }
 
     #[inline(always)]
     pub(crate) fn get<'a>(&'a self, id: &'a PayloadId) -> &'a [u8] {
         id.get_inline_bytes()
-            .unwrap_or_else(|| &self.buffers[id.get_buffer_index() as usize])
+            .unwrap_or_else(|| &self.buffers[id.get_buffer_index() as usize].bytes)
     }
 
-    /// Lends out the payload's buffer, if it has one. Return it with `release`.
+    /// Lends out the payload's buffer, if it has one. Return it with `release`, before any other
+    /// message is delivered or dropped.
     #[inline(always)]
     pub(crate) fn take(&mut self, id: PayloadId) -> Option<Vec<u8>> {
         (id.get_inline_bytes().is_none())
-            .then(|| std::mem::take(&mut self.buffers[id.get_buffer_index() as usize]))
+            .then(|| std::mem::take(&mut self.buffers[id.get_buffer_index() as usize].bytes))
     }
 
     #[inline(always)]
@@ -109,9 +129,15 @@ impl Payloads {
             return;
         };
         self.backlog_bytes -= buffer.len() as u64;
+        let entry = &mut self.buffers[id.get_buffer_index() as usize];
+        entry.reference_count -= 1;
+        if entry.reference_count > 0 {
+            entry.bytes = buffer;
+            return;
+        }
         if buffer.capacity() <= MAX_REUSED_CAPACITY {
             buffer.clear();
-            self.buffers[id.get_buffer_index() as usize] = buffer;
+            entry.bytes = buffer;
         }
         self.free_indexes.push(id.get_buffer_index());
     }
@@ -138,5 +164,34 @@ mod tests {
             payloads.insert(&[0; 20]);
             assert_eq!(payloads.get(&copy), &bytes[..length]);
         }
+    }
+
+    #[test]
+    fn equal_payloads_keep_their_bytes_in_any_order_of_deliveries() {
+        let mut payloads = Payloads::default();
+        let mut in_flight = Vec::<(PayloadId, Vec<u8>)>::new();
+        for step in 0..5_000 {
+            let key = crate::random::RandomKey(0).derive(step);
+            let delivery = (!in_flight.is_empty() && key.draw_below(3) > 0).then(|| {
+                let index = key.derive(0).draw_below(in_flight.len() as u64);
+                let (id, expected) = in_flight.swap_remove(index as usize);
+                assert_eq!(payloads.get(&id), expected);
+                assert_eq!(payloads.compute_hash(id), xxh3_64(&expected));
+                (id, payloads.take(id))
+            });
+            // A handler sends while its own payload is lent out.
+            if key.derive(1).draw_below(3) > 0 {
+                let bytes = vec![7; [5, 20, 2_000][key.derive(2).draw_below(3) as usize]];
+                in_flight.push((payloads.insert(&bytes), bytes));
+            }
+            if let Some((id, buffer)) = delivery {
+                payloads.release(id, buffer);
+            }
+        }
+        in_flight
+            .into_iter()
+            .for_each(|(id, _)| payloads.discard(id));
+        assert_eq!(payloads.get_backlog_bytes(), 0);
+        assert_eq!(payloads.free_indexes.len(), payloads.buffers.len());
     }
 }

@@ -11,8 +11,6 @@ mod suffix;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 pub(crate) use self::suffix::MIN_VALUE_BYTES;
 use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::execution::checkers::membership::Memberships;
@@ -162,12 +160,12 @@ impl IsolationOracle {
         self.value_ranges[index] = start..self.values.len() as u32;
     }
 
-    /// Judges `bytes`, which a client has received.
-    pub fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
+    /// Judges `bytes`, which a client has received, and which `hash` identifies.
+    pub fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8], hash: u64) {
         if bytes.len() < MIN_VALUE_BYTES || !self.needs_search(delivery) {
             return;
         }
-        let hash = xxh3_64(bytes);
+
         let slot = hash as usize % SEARCH_CACHE_SLOT_COUNT;
         let (cached_hash, mut occurrences) = std::mem::take(&mut self.search_cache[slot]);
         if cached_hash != Some(hash) {
@@ -428,7 +426,14 @@ mod tests {
             ledger: &ledger,
             memberships: &Memberships::default(),
         };
-        oracle.check_delivery(delivery, bytes);
+        // Their author gets the bytes first, so the receiver is judged from the cached search.
+        let own_delivery = Delivery {
+            receiver: ClientId(0),
+            ..delivery
+        };
+        oracle.check_delivery(own_delivery, bytes, 1);
+        assert!(oracle.violation.is_none());
+        oracle.check_delivery(delivery, bytes, 1);
         oracle.violation.is_some()
     }
 
