@@ -135,8 +135,6 @@ export type Call =
   | { type: "list_directory"; path: string }
   | { type: "get_path_metadata"; path: string };
 
-export type ByteRange = { start: number; end: number };
-
 export type CallAnswer = { result: unknown; errno?: number | null };
 
 export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
@@ -157,6 +155,8 @@ export type OpenMode =
 export type LockMode =
   | "shared"
   | "exclusive";
+
+export type ByteRange = { start: number; end: number };
 
 export type ClientRequest =
   | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
