@@ -65,4 +65,5 @@ is the same in all four.
 As two remote engines, the reference engine took 239 s of CPU time for 24 `release` seeds, against 7.4 s when linked. That is one run each, with
 the test profile on an overloaded machine. Nearly all of it is one round trip for each event, and one more for each timer that is set.
 Letting the remote engine number its timers would save about a quarter, by a count of the round trips of a heartbeat. Shared memory would save
-more. Neither is built.
+more. Neither was built: the engines were [embedded](embedded-remote-engines.md) instead, and `forward_call!` gave way to
+[one declaration](engine-boundary.md).

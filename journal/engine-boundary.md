@@ -38,6 +38,11 @@ its list of names once, and then indexes.
 **TypeScript's contract is generated from the source,** not from serde's layout, which has no documentation. Defaults come from
 `Contract::default()`. Three differ on purpose and are described in the generator.
 
+## Cost
+
+The two changes added 283 lines, not counting generated files. The list repeats each signature of an implementation, and the generators of
+TypeScript are longer than the declarations that they replace. The guess had been that the project would shrink.
+
 ## What is still written twice
 
 - The binary protocol of remote engines has its own four variants for edits and reads. Their indexes are frozen by saved builds. The
