@@ -56,30 +56,29 @@ impl CoverageMap {
             && !(description.unknown_members).contains("TaskRequest", "breakpoints")
     }
 
-    /// The map is empty if the build has become unreadable, which also ends its executions.
-    pub fn load(build: &Build, description: &EngineDescription) -> Self {
+    pub fn load(build: &Build, description: &EngineDescription) -> Result<Self, ExecutorError> {
         match Self::supports_breakpoints(description) {
-            true => Self::from_line_tables(build),
+            true => Ok(Self::from_line_tables(&build.get_runner().read_bytes()?)),
             false => Self::from_coverage_files(build),
         }
     }
 
-    fn from_coverage_files(build: &Build) -> Self {
+    fn from_coverage_files(build: &Build) -> Result<Self, ExecutorError> {
         let mut lines_by_key = BTreeMap::new();
         for (part_index, file) in list_coverage_files(build) {
-            let bytes = file.read_bytes().unwrap_or_default();
+            let bytes = file.read_bytes()?;
             for (line, index) in parse_coverage_lines(&bytes).into_iter().zip(0..) {
                 lines_by_key.insert(encode_line_key(part_index, index).into(), line);
             }
         }
-        Self {
+        Ok(Self {
             is_script: true,
             ..Self::from_lines(lines_by_key)
-        }
+        })
     }
 
-    fn from_line_tables(build: &Build) -> Self {
-        let tables = Tables::load(&build.get_runner().read_bytes().unwrap_or_default());
+    fn from_line_tables(runner: &[u8]) -> Self {
+        let tables = Tables::load(runner);
         let is_engine_frame = |origin, frame: &SourceFrame| {
             let is_dependency =
                 |path: &str| DEPENDENCY_PATTERNS.iter().any(|part| path.contains(part));

@@ -12,7 +12,7 @@ use crate::affinity::{Cluster, Terms, Weights};
 use crate::cluster::cluster_samples;
 use crate::evidence::EvidenceCollector;
 use crate::failure_set::{FailureSet, Origin};
-use crate::suspects::rank_suspects;
+use crate::suspects::{add_error_location, rank_suspects};
 use crate::title::{create_problem_id, create_title};
 
 /// A problem needs a kind of step if this share of its failures has it.
@@ -173,11 +173,12 @@ fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>
         .map(get_step_kind_name)
         .filter(is_needed)
         .collect();
-    let suspects = collector.map_or_else(Vec::new, |collector| {
+    let mut suspects = collector.map_or_else(Vec::new, |collector| {
         let samples = members.samples.iter();
         let evidence = samples.filter_map(|(origin, _)| collector.evidence.get(origin));
         rank_suspects(&Vec::from_iter(evidence), collector.list_lines())
     });
+    add_error_location(&mut suspects, &example.1.violation);
     FoundProblem {
         id: create_problem_id(&example.1.violation, &needed_kinds),
         title: create_title(&example.1.violation, &needed_kinds),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use syncsim_core::result::{Oracle, Violation};
 use syncsim_report::problem::Suspect;
 use syncsim_runner::source_path::SourceFrame;
 
@@ -70,6 +71,31 @@ pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspe
         .collect()
 }
 
+/// Puts the line of an engine's error first. Passing plans may execute it too, and its process may
+/// have no coverage at all.
+pub fn add_error_location(suspects: &mut Vec<Suspect>, violation: &Violation) {
+    if let Some(location) = parse_error_location(violation) {
+        suspects.retain(|other| (&other.file, other.line) != (&location.file, location.line));
+        suspects.insert(0, location);
+        suspects.truncate(MAX_SUSPECT_COUNT);
+    }
+}
+
+/// The kind is `ERROR at FUNCTION in FILE:LINE`, where the function is optional.
+fn parse_error_location(violation: &Violation) -> Option<Suspect> {
+    let (_, location) =
+        (violation.kind.split_once(" at ")).filter(|_| violation.oracle == Oracle::EngineError)?;
+    let (function, location) = location
+        .split_once(" in ")
+        .unwrap_or(("the failing code", location));
+    let (file, numbers) = location.split_once(':')?;
+    Some(Suspect {
+        file: file.to_owned(),
+        line: numbers.split(':').next()?.parse().ok()?,
+        function: function.to_owned(),
+    })
+}
+
 fn score_function(mut lines: Vec<(f64, &SourceFrame)>) -> (f64, &SourceFrame) {
     lines.sort_by(|first, second| {
         (second.0.total_cmp(&first.0)).then(first.1.get_line().cmp(&second.1.get_line()))
@@ -80,4 +106,34 @@ fn score_function(mut lines: Vec<(f64, &SourceFrame)>) -> (f64, &SourceFrame) {
         .count();
     let bonus = SCORE_TOLERANCE / 10.0 * (close_count as f64).ln_1p();
     (best_score + bonus, best_line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_line_of_an_error_is_the_first_suspect() {
+        let create_suspect = |file: &str, line, function: &str| Suspect {
+            file: file.into(),
+            line,
+            function: function.into(),
+        };
+        let client = create_suspect("client.ts", 4, "upload");
+        let server = create_suspect("server.ts", 12, "save");
+        for (kind, expected) in [
+            (
+                "TypeError at save in server.ts:12",
+                vec![server.clone(), client.clone()],
+            ),
+            ("exit status 1", vec![client.clone(), server.clone()]),
+        ] {
+            let mut suspects = vec![client.clone(), server.clone()];
+            add_error_location(
+                &mut suspects,
+                &Violation::new(Oracle::EngineError, kind, ""),
+            );
+            assert_eq!(suspects, expected);
+        }
+    }
 }

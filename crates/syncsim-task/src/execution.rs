@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::stage::Stage;
-use syncsim_executor::{Build, CoverageMap, Executor, PlanSource, locate_divergence};
+use syncsim_executor::{
+    Build, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
+};
 use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 use syncsim_shrink::Recording;
 
@@ -36,7 +38,7 @@ pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
             recording,
         } => execute_candidate(executor, source, limits, *last_stage, recording.clone())?,
         Operation::MeasureCoverage { excluded_lines } => {
-            let map = load_coverage_map(executor.get_build(), executor.get_description());
+            let map = load_coverage_map(executor.get_build(), executor.get_description())?;
             let map = map.exclude_lines(&excluded_lines.iter().copied().collect());
             let (attempt, lines) = executor.measure_coverage(source, limits, &map)?;
             TaskOutput::Coverage(attempt, lines)
@@ -102,12 +104,15 @@ fn trace_page(
 pub(crate) fn load_coverage_map(
     build: &Build,
     description: &EngineDescription,
-) -> Arc<CoverageMap> {
+) -> Result<Arc<CoverageMap>, ExecutorError> {
     type Entry = ((BuildDigest, ContainmentLevel), Arc<CoverageMap>);
     static LATEST_ENTRY: Mutex<Option<Entry>> = Mutex::new(None);
     let key = (build.get_digest(), description.containment_level);
     let mut entry = (LATEST_ENTRY.lock()).unwrap_or_else(|error| error.into_inner());
-    entry.take_if(|(other_key, _)| *other_key != key);
-    let load_map = || (key, Arc::new(CoverageMap::load(build, description)));
-    entry.get_or_insert_with(load_map).1.clone()
+    let map = match entry.take() {
+        Some((other_key, map)) if other_key == key => map,
+        _ => Arc::new(CoverageMap::load(build, description)?),
+    };
+    *entry = Some((key, map.clone()));
+    Ok(map)
 }

@@ -185,7 +185,8 @@ impl TaskQueue {
             return Ok(map);
         }
         let description = self.describe_engine()?;
-        Ok(coverage_map.get_or_init(|| load_coverage_map(build, &description)))
+        let map = load_coverage_map(build, &description)?;
+        Ok(coverage_map.get_or_init(|| map))
     }
 
     pub fn start_operation(

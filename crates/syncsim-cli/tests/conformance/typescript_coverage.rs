@@ -62,7 +62,7 @@ fn measurement_covers_tabs_and_workers_and_changes_no_result() {
     let project = Project::new("hosts/javascript/test/tabs", BuildTarget::Native);
     let scenario = read_scenario("hosts/javascript/test/tabs/scenario.toml");
     let mut executor = project.start_executor(&[("store", "opfs")]).unwrap();
-    let map = &CoverageMap::load(executor.get_build(), executor.get_description());
+    let map = &CoverageMap::load(executor.get_build(), executor.get_description()).unwrap();
     let mut files = BTreeSet::new();
     for seed in 0..3 {
         let source = PlanSource::Seed(&scenario, Seed(seed));
