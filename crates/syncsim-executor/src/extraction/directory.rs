@@ -7,7 +7,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use syncsim_blob::map_in_parallel;
+
 const DIRECTORY_PREFIX: &str = "syncsim-extracted-build-";
+/// A command waits for the deletion before it exits, so a large build is deleted on several threads.
+const DELETION_BATCH_FILE_COUNT: usize = 256;
 const LOCK_FILE_NAME: &str = "lock";
 
 /// Shared locks on the lock file, which other processes test, and on the directory itself, which
@@ -91,8 +95,22 @@ fn release_directory(path: &Path, locks: &Locks) {
 
 /// Deletes the lock file last, so that another process continues if this one is killed.
 fn delete_directory(path: &Path) {
-    let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    entries.for_each(|entry| _ = fs::remove_dir_all(entry.path()));
+    let entries = walkdir::WalkDir::new(path)
+        .min_depth(1)
+        .into_iter()
+        .flatten();
+    let (directories, files): (Vec<_>, Vec<_>) =
+        entries.partition(|entry| entry.file_type().is_dir());
+    let files = Vec::from_iter(files.iter().filter(|entry| entry.depth() > 1));
+    map_in_parallel(files.chunks(DELETION_BATCH_FILE_COUNT), |batch| {
+        batch
+            .iter()
+            .for_each(|entry| _ = fs::remove_file(entry.path()));
+    });
+    directories
+        .iter()
+        .rev()
+        .for_each(|entry| _ = fs::remove_dir(entry.path()));
     _ = fs::remove_dir_all(path);
 }
 
