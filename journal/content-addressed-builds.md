@@ -63,7 +63,8 @@ worker skips ancestors that share its cache, because they may be waiting for its
 
 The wrong guess was that hashing would dominate. The first `syncsim build` of 1.1 GiB used 1.6 s of user time and 14.7 s of system
 time, nearly half of it in the first touch of fresh pages on a virtual machine: 1.1 GiB each for the files in memory, the extraction
-that tests the engine, and the output. A local cache of large blobs removes the first two. It is used only above 256 MiB, so that no
+that tests the engine, and the output. A local cache of large blobs removes the first two: three later builds took 6.8 to 8.5 s of CPU time
+and 0.45 GiB of memory, against 16.3 s and 1.3 GiB in one run before, on a busy machine. It is used only above 256 MiB, so that no
 build that worked before depends on it.
 
 ## Output directories

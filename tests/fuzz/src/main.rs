@@ -15,6 +15,9 @@ mod targets;
 #[path = "../../../crates/syncsim-executor/src/build/mod.rs"]
 #[allow(dead_code, unused_imports)]
 mod build;
+#[path = "../../../hosts/stdio/src/declared_calls.rs"]
+#[allow(dead_code)]
+mod declared_calls;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
 #[path = "../../../hosts/stdio/src/protocol/mod.rs"]
@@ -38,6 +41,8 @@ use std::{env, fs};
 
 use syncsim_runner::protocol::RunnerError as ExecutorError;
 
+use self::declared_calls::{JsonResult, JsonSlice};
+use self::stdio_protocol as protocol;
 use self::targets::{TARGETS, Target};
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| {

@@ -93,7 +93,9 @@ impl Farm {
             sleep(Duration::from_millis(10)).await;
             let nodes = self.0.lock().unwrap().nodes.clone();
             let mut peers = nodes.into_iter().skip(1);
-            if let Some(leader) = peers.find(|peer| peer.1.get_node_status().role == NodeRole::Leader) {
+            if let Some(leader) =
+                peers.find(|peer| peer.1.get_node_status().role == NodeRole::Leader)
+            {
                 return leader;
             }
         }
@@ -129,7 +131,11 @@ fn remove_documents(request: &mut Request) {
             (spec.engine, spec.scenario) = (empty_document(), empty_document());
         }
         Request::Exchange(exchange) => {
-            for record in exchange.batches.iter_mut().flat_map(|batch| &mut batch.shrinks) {
+            for record in exchange
+                .batches
+                .iter_mut()
+                .flat_map(|batch| &mut batch.shrinks)
+            {
                 if let ShrinkResult::Shrunk { shrunk_failure, .. } = &mut record.result {
                     *shrunk_failure = empty_document();
                 }
