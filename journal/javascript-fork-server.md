@@ -11,7 +11,7 @@ each task cost two turns of Node's event loop, three promises and an `AsyncResou
 The machine had a load of 100 to 190 on 32 cores, and no instruction counter. Variants that ran side by side differed by 70% for no
 reason but the core that each was pinned to. Pinning them to one core at once was precise, but their cache misses tripled every cost.
 What worked was one runner for each variant, all on one core, executing the same seeds in turn. Equal variants then differ by about 7%.
-Every change below keeps the trace hashes. docs/performance.md has the final figures, from an idle machine.
+Every change below keeps the trace hashes. docs/performance.md has the final figures, from a machine that ran nothing else.
 
 ## What each change gains by itself
 
@@ -69,6 +69,15 @@ Not built:
 - **A binary protocol in shared memory.** The transport is now about 30% of Hocuspocus and the template. JSON is 4 to 8 points of that and Node's `readSync` and
   `writeSync` about 5, but the process switches would remain. Only a simulator inside the Node process would remove them, and with them the runner's supervision.
 - **A code cache or a startup snapshot.** A fork has both gains, and Node 20 cannot put a `vm` context in a snapshot.
+
+## Why the goal is missed
+
+The goal was a quarter of the CPU time on `release` and a fifth on `quick`. Together with the faster platform APIs, the result is 1.6 and 1.9 times on the
+tuned stacks, and 1.4 on `quick` for the others. The ratios above, multiplied, had promised more. They came from a few short seeds, while the mean of 32 is set by long ones,
+where the start is a small part. A plan of one edit does gain 1.5 to 5.4 times.
+
+The bundle's own code is now 35 to 70% of a published stack, mostly as baseline code, because V8 keeps feedback and optimized code for each context. With a
+host that cost nothing, Yjs would gain 2.7 times on `release`. The remaining options are fewer events, and a simulator in the Node process.
 
 ## Wrong guesses
 
