@@ -230,7 +230,8 @@ impl WorldContext<'_> {
     }
 
     pub(super) fn store_page(&mut self, file: FileId, offset: usize, page: &[u8]) {
-        (self.get_disk_mut()).write_file(file, offset, page, WriteAtomicity::Sector);
+        let now = self.world.now;
+        self.get_disk_mut().store_page(file, offset, page, now);
         let operation = StorageOperation::Store;
         self.emit_storage_change(operation, file, offset as u32, page.len(), xxh3_64(page));
     }

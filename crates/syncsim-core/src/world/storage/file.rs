@@ -67,6 +67,10 @@ impl File {
         self.unsynced_changes.is_empty()
     }
 
+    pub(super) fn count_unsynced_changes(&self) -> usize {
+        self.unsynced_changes.len()
+    }
+
     pub(super) fn get_first_unsynced_sequence(&self) -> Option<u64> {
         self.unsynced_changes.first().map(|change| change.sequence)
     }

@@ -2,13 +2,15 @@
 //!
 //! Programs written for Linux rely on it. LevelDB, for one, never syncs the rename that names its manifest.
 
-use super::{Disk, SyncScope};
+use super::{Disk, FileId, SyncScope, WriteAtomicity};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// By default, Linux writes back pages that have been dirty for 30 s, and looks for them every 5 s.
 pub(crate) const WRITEBACK_DELAY: VirtualDuration = VirtualDuration(35_000_000);
 /// Changes within this time share a writeback, which bounds the number of pending ones.
 const WRITEBACK_RESOLUTION: VirtualDuration = VirtualDuration(1_000_000);
+/// A mapped file with more unsynced changes is written back without waiting for a power loss.
+const MAX_RETAINED_STORE_COUNT: usize = 256;
 
 /// When the changes before each sequence number become durable. Both ascend.
 #[derive(Clone, Default)]
@@ -26,6 +28,25 @@ impl Disk {
         }
     }
 
+    /// Writes a page of a shared mapping. Many programs never sync such a file, and each of its unsynced
+    /// changes holds a copy of a page.
+    pub(in crate::world) fn store_page(
+        &mut self,
+        file: FileId,
+        offset: usize,
+        page: &[u8],
+        now: VirtualTime,
+    ) {
+        let content = &mut self.inodes[file.0 as usize].file;
+        if content.count_unsynced_changes() > MAX_RETAINED_STORE_COUNT {
+            let count = self.writebacks.0.partition_point(|&(time, _)| time <= now);
+            if let Some(&(_, end_sequence)) = self.writebacks.0[..count].last() {
+                content.commit(end_sequence);
+            }
+        }
+        self.write_file(file, offset, page, WriteAtomicity::Sector);
+    }
+
     /// Commits what has been written back by `end_time`. Only a loss of unsynced changes can observe
     /// that, so call it before one.
     pub(super) fn complete_writebacks(&mut self, end_time: VirtualTime) {
@@ -33,6 +54,30 @@ impl Disk {
         let latest_writeback = self.writebacks.0.drain(..count).next_back();
         if let Some((_, end_sequence)) = latest_writeback {
             self.commit(SyncScope::All, end_sequence);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::KEY_VALUE_FILE;
+    use super::*;
+
+    #[test]
+    fn mapped_file_retains_its_recent_stores_and_a_bounded_number_of_others() {
+        let mut disk = Disk::new();
+        for seconds in 0..2_000_u64 {
+            let now = VirtualTime(seconds * 1_000_000);
+            disk.store_page(KEY_VALUE_FILE, 0, &seconds.to_le_bytes(), now);
+            disk.issue_change(now);
+            let count = disk.inodes[KEY_VALUE_FILE.0 as usize]
+                .file
+                .count_unsynced_changes();
+            let min_count = (seconds as usize + 1).min(36);
+            assert!(
+                (min_count..=MAX_RETAINED_STORE_COUNT + 1).contains(&count),
+                "{count} at {seconds} s"
+            );
         }
     }
 }
