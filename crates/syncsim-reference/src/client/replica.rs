@@ -136,20 +136,28 @@ impl Replica {
         if self.log_file.is_current(context) {
             return Ok(false);
         }
-        let previous_outbox: Vec<_> = self.state.outbox.iter().map(|entry| entry.edit).collect();
-        if !self.log_file.follow_changes(context)? {
-            self.state = State::default();
+        let previous_length = self.state.outbox.len();
+        let previous_edit = self.state.outbox.back().map(|entry| entry.edit);
+        let confirmed_edits = if self.log_file.follow_changes(context)? {
+            // Entries leave the outbox in their order.
+            let mut edits = self.merge_records(context)?;
+            edits.truncate(previous_length);
+            edits
+        } else {
+            let previous_outbox = std::mem::take(&mut self.state).outbox;
             self.merged_bytes = 0;
-        }
-        self.merge_records(context)?;
+            self.merge_records(context)?;
+            let outbox: BTreeSet<_> = self.state.outbox.iter().map(|entry| entry.edit).collect();
+            let edits = previous_outbox.iter().map(|entry| entry.edit);
+            edits.filter(|edit| !outbox.contains(edit)).collect()
+        };
         self.cursor = self.state.position;
         // The process that has stored a confirmation may have stopped before it acknowledged the edit.
-        let outbox: BTreeSet<_> = self.state.outbox.iter().map(|entry| entry.edit).collect();
-        for &edit in previous_outbox.iter().filter(|edit| !outbox.contains(edit)) {
+        for edit in confirmed_edits {
             context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
         }
         let new_entry =
-            (self.state.outbox.back()).filter(|entry| previous_outbox.last() != Some(&entry.edit));
+            (self.state.outbox.back()).filter(|entry| previous_edit != Some(entry.edit));
         self.unannounced_id = new_entry.map(|entry| entry.id).or(self.unannounced_id);
         Ok(true)
     }

@@ -7,6 +7,7 @@ mod tags;
 mod text;
 mod waiting;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,9 @@ pub struct Document {
     /// The greatest timestamp of any applied operation.
     timestamp: u32,
     waiting: WaitingOperations,
+    /// The visible notes, ascending, once they have been listed.
+    #[serde(skip)]
+    visible_ids: OnceCell<Vec<ItemId>>,
 }
 
 impl Document {
@@ -173,12 +177,14 @@ impl Document {
         match &operation.change {
             Change::Create { title } => {
                 note.title.write_value(id, *title);
+                self.update_visible_ids(operation.note, index);
                 return Some(Dependency::Note(operation.note));
             }
             Change::SetTitle(title) => note.title.write_value(id, *title),
             Change::SetDeleted(is_deleted) => {
                 note.is_deleted.write_value(id, *is_deleted);
                 (note.body, note.tags) = Default::default();
+                self.update_visible_ids(operation.note, index);
             }
             _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
@@ -219,8 +225,20 @@ impl Document {
         None
     }
 
+    /// Call it after a creation or a deletion of the note `id`, which has `index`.
+    fn update_visible_ids(&mut self, id: ItemId, index: usize) {
+        if let Some(ids) = self.visible_ids.get_mut() {
+            match (ids.binary_search(&id), self.notes[index].is_deleted.value) {
+                (Ok(position), true) => _ = ids.remove(position),
+                (Err(position), false) => ids.insert(position, id),
+                _ => {}
+            }
+        }
+    }
+
     pub fn list_notes(&self) -> Vec<ItemId> {
-        self.list_visible_notes().map(|(id, _)| id).collect()
+        let list_ids = || self.list_visible_notes().map(|(id, _)| id).collect();
+        self.visible_ids.get_or_init(list_ids).clone()
     }
 
     pub fn read_note(&self, id: ItemId) -> Option<Note> {
