@@ -37,7 +37,7 @@ Million instructions under cachegrind, with glibc's allocator. The whole results
 | --- | --- | --- | --- |
 | Before | 2,705 | 2,537 | 2,622 |
 | Separated | 2,749 | 2,585 | 2,654 |
-| With [the changes for speed](cost-of-an-execution.md) | 2,653 | 2,541 | 2,546 |
+| With [the changes for speed](cost-of-an-execution.md) | 2,513 | 2,538 | 2,517 |
 
 So the separation by itself costs 1.2% to 1.9%. It did not make the core smaller either: it added about 740 lines, and the state machine
 170. Each observation is named where it is declared, emitted and matched, where a direct call was named twice.
