@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::de::DeserializeOwned;
 use syncsim_core::id::Seed;
+use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_PAGE_SEED_COUNT;
@@ -48,14 +49,15 @@ impl Rows {
         let submitted_at = campaign.overview.submitted_at_unix_millis;
         let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
         let (failure_groups, harness_error_groups) = self.list_groups(id)?;
+        let spec = self.get_spec(id)?;
+        let block_count = campaign.block_end - get_block_index(campaign.seeds.first);
+        let recorded_seed_count = (block_count * key::BLOCK_SEED_COUNT).min(campaign.seeds.count);
         Ok(CampaignStatus {
-            recorded_seed_count: Some(
-                ((campaign.block_end - get_block_index(campaign.seeds.first))
-                    * key::BLOCK_SEED_COUNT)
-                    .min(campaign.seeds.count),
-            ),
+            // The status of an earlier version's campaign stays as that version gave it.
+            recorded_seed_count: (spec.protocol_version >= ProtocolVersion(3))
+                .then_some(recorded_seed_count),
             overview: campaign.overview,
-            spec: self.get_spec(id)?,
+            spec,
             verdict_seconds: campaign.decided_at_unix_millis.map(to_seconds),
             total_seconds: campaign.ended_at_unix_millis.map(to_seconds),
             execution_cpu_seconds: campaign.cpu_micros as f64 / 1e6,
