@@ -21,5 +21,38 @@ Wrong guesses:
   file did not make the same campaign succeed. Hence the exception for masked failures. A seed's own failure has none.
 - Shifted counts cannot explain a crash that waits for a message which the baseline never sends. A simpler crash can.
 
-Only the first 32 failing seeds and every 16th get further shrinks of probably known failures. The others have a budget of about five
-executions. The cost on slow stacks, and a campaign with 10,000 known failures, are not measured.
+Only the first 32 failing seeds and the multiples of 16 are judged thoroughly. The others have a budget of about five
+executions.
+
+## Masked failures after a change of the protocol
+
+The whole plan was shrunk among the plans that the baseline passes only if the builds shared a trace. Six pairs of bugs with
+`protocol_change=initial_heartbeat`, 100 seeds each, showed the price. The second bugs fail 96 seeds alone.
+
+| A plan that only the baseline passes | Seeds with a regression |
+| --- | --- |
+| is shrunk again only if the builds share a trace | 91 |
+| is always shrunk again, in the ordinary way | 93 |
+| is always shrunk among the plans that the baseline passes (chosen) | 95 |
+
+A seventh pair, whose known bug fails most seeds, showed 2 of its 9 with the first two rules, and was too slow for the third.
+The last also gave one false regression in its first 31 campaigns of a known bug alone, whose search had run for many budgets. Such a
+plan now stays known unless its search is conclusive within two. The cost stays: after a change of the protocol the gate takes up to 90
+times as long as the verdicts and shrinks of a linked engine, where the known bug fails most seeds.
+
+False regressions of a seed's own shrunk plan came from two kinds of plan, and each got a variant:
+
+- **A crash after the next sent message.** With an added heartbeat that message is another one. The baseline has the bug only if the
+  crash comes before its reply, which no count expresses. The variant takes the crash's time from a trace on the current build. Among the
+  first 3,171 of 10,237 known failures, it removed all 15 false regressions.
+- **Drops aimed at retries,** whose period has changed. The variant lets all faults after the last edit wait from that edit on. Making
+  only the drops start together did not help.
+
+Without a baseline, a masked failure needed the edit kinds of a known one too. A lost deletion of text was then new although the
+same bug's lost insertions were committed. Now its faults and a variant with a known symptom suffice.
+
+A returned Rust error had only its file and line, so two errors of one file were equal across builds. Taking a backtrace in
+`EngineError::new` would allocate in the engine's heap. The executor looks the line up in the build's line tables instead.
+
+What remains are rare symptoms of the known bug that no committed file covers. They are old bugs, newly found, and exit with 1 by
+design: 4 of 10,237 failures had one, although the files came from 8,210 others.

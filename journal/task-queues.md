@@ -34,3 +34,16 @@ These were compared on paper only. The third won because the others need it too,
   campaign until each phase's limit of one minute. The analysis now runs on the command's machine after 10 s without a lease.
 - "Every 16th failing seed is judged thoroughly" needs all lower verdicts, so nothing could be judged early. It is now every seed that
   is a multiple of 16. The first 32 failing seeds are judged again if lower ones appear.
+
+## Measurements
+
+`scripts/benchmark-night` on TinyBase without clock faults, 400 `quick` seeds of which a fifth fail, on 32 cores, three runs: the verdicts
+took 32 to 36 s, and 95 s later only 54 of about 80 shrinks had ended. That is 55 core-seconds for a shrink, where twice the time of the
+verdicts allows 13 for a failure's shrink, judgement and evidence together. Queues move work to idle cores, and do not reduce it. This was
+before candidates ended after the failing stage.
+
+A task's round trip through a loopback farm took about 10 ms on a loaded machine. That is nothing beside a real stack's execution, but
+a linked engine's gate is faster on local cores than on a few workers. A lease has one task; several would amortize it.
+
+`--timeout 5s` with 10 million seeds took 21 s and wrote 1.7 GB of `pending` lines. Without those lines, and without listing seeds beyond
+the last record, it takes 7.9 s and writes 66 MB with the unfinished farm's data. Two of those seconds are left to the analysis.
