@@ -18,3 +18,6 @@ starts there too. Three shrinks once shared one core for 12 minutes beside four 
 The executor already samples each runner's processes for stalls ([machine-faults.md](machine-faults.md)). Workers do not see each
 other's decisions, so a tree moves with probability one half in each sample, to a random idle core. Only a runnable thread says which
 core a tree uses: a fork server of the host may sleep on another.
+
+On an 8-core VM with six executions of Hocuspocus, a busy loop was pinned to the core of one of them three times. The execution moved to an idle core
+after 0.3, 0.9 and 1.4 s. A worker with 8 executions of PostgreSQL used about 1% of its machine itself, sampling included.

@@ -22,8 +22,8 @@ took 98 s on PostgreSQL, and one with 126 clients and 10 hours 8 s. Plans of one
 ## When to start a long seed
 
 Strictly longest first would give no verdict for minutes, leave `--timeout` with few seeds, run all the largest plans at once on each
-machine, and make the first failures the most costly to shrink. So seeds go in order until four times the longest one's prediction exceeds
-the remaining work a slot. The factor covers the error of the prediction, or one lost worker.
+machine, and make the first failures the most costly to shrink. So seeds go in order until a multiple of the longest one's prediction exceeds
+the remaining work a slot. That margin covers the error of the prediction and a lost worker. It was 4 at first, and is 16.
 
 Hedging compared a lease with twice the mean, so it would have copied every long seed. It now uses the prediction if that is larger.
 
@@ -40,4 +40,28 @@ the floor in two runs, with 55 (1,000 seeds) or 98 recorded seeds of PostgreSQL 
 | Hocuspocus, 1,000 seeds | 615 s, 604 s | 1.13, 1.16 | 1.03, 1.02 | 1.14, 1.19 | Not run |
 
 In the second row the longest execution is 63% of the floor. An execution cannot be saved, so a worker that fails after half of the
-campaign takes one with it, and no order helps. These runs had presumed shares that favored deliveries over device time.
+campaign takes one with it, and no order helps. These runs had the margin 4, and presumed shares that favored deliveries over device time.
+
+## On machines
+
+With the margin 4, the 2,000 seeds of PostgreSQL took 546 s on 200 cores, 1.37 times the floor. The simulation had promised 1.03. It was
+wrong in three ways:
+
+- 98 recorded seeds had too few outliers. Of 2,000, several took three to four times their prediction, and started after 270 to 330 s. The
+  recording now has all 2,000.
+- Machines differ. The last execution took about 266 s, and that seed's other one 145 s. It ran beside the next campaign for its last minute.
+- The bulk of the seeds ended after 460 s, not 398 s. On one worker, the kernel counted about 7% more CPU time than the executions
+  reported, and the cores were idle for about as much. The cause was not found. Teardown of guests, and pinned executions that share a
+  core until they are moved, are the suspects. No order of seeds changes this, so 1.15 is the least that this stack can reach today.
+
+A list schedule of the 2,000 recorded times on 200 equal cores, with a model fitted to all of them, gives the time over the floor for each
+margin. Each figure is the mean and the worst of ten orders.
+
+| Margin | 2,000 seeds | 1,200 seeds |
+| --- | --- | --- |
+| 0, which is in order | 1.20, 1.30 | 1.35, 1.58 |
+| 2 | 1.11, 1.24 | 1.25, 1.40 |
+| 4 | 1.09, 1.11 | 1.12, 1.18 |
+| 8, 16, or strictly longest first | 1.02, 1.02 | 1.07, 1.10 |
+
+The margin is now 16, twice what equal machines need. It has not been measured on machines.

@@ -36,3 +36,8 @@ worker that has used a shared slot in the last 2 s asks every 100 ms.
 
 A task queue is always short, since its length is unknown and a client waits for each task. A shrink task counts as 50 executions. This
 changed one behavior: a campaign with only a few shrinks left used to lose all its slots to a later campaign of a million seeds.
+
+## Result
+
+On 200 cores that Hocuspocus filled, 100 `quick` seeds had their verdicts after 0.3 to 1.5 s, in six runs of either team. The command
+took 2.6 to 5.5 s, with its upload, analysis and export. No long execution was revoked.

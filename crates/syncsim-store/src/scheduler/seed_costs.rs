@@ -20,8 +20,9 @@ use super::untouched_seeds::UntouchedSeeds;
 const MAX_PREDICTED_COUNT: u64 = 1 << 16;
 /// One lease waits for the sizes of at most this many plans.
 const CHUNK_SEED_COUNT: u64 = 1 << 12;
-/// A seed may take this multiple of its prediction, or be lost once, without delaying the end.
-const DURATION_MARGIN: f64 = 4.0;
+/// A seed may take this multiple of its prediction without delaying the end. Its faults can cost a
+/// factor of four, a slow machine two, and a lost worker two more.
+const DURATION_MARGIN: f64 = 16.0;
 /// A shorter seed shares a lease with its neighbors instead.
 const MIN_REORDERED_SECONDS: f64 = 1.0;
 
