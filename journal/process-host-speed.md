@@ -1,0 +1,68 @@
+# The cost of the process host
+
+The goal was a quarter of the CPU time of commit 823fabe on `release`, and a fifth on `quick`, without a change to an engine. It is **missed**: whole campaigns cost what they did.
+[docs/performance.md](../docs/performance.md#the-process-host) has the result. The figures here are shares of profiles, or single runs
+on a machine with a load average of 100 to 170, where equal runs differed by 40%. No change was timed by itself.
+
+## Where the time goes
+
+| Campaign | Guests | Simulator | Real kernel |
+| --- | --- | --- | --- |
+| The template, `release` | 68% | 19% | 12% |
+| The template, `quick` | 34% | 18% | 43% |
+| PostgreSQL, `release` | 52% | 15% | 31% |
+| PostgreSQL, `quick` | 26% | 14% | 56% |
+
+- On `release`, the simulator's reads were 18 to 67% of four seeds, with 1.0 to 2.1 reads an edit. The template replayed its whole log for each.
+- On `quick`, starting processes dominates: a template client takes 560 page faults, 40% of them for the simulator's own pages. One
+  PostgreSQL seed had 159 processes, with 700 faults each. We attribute most to autovacuum, which forks once a minute.
+
+## What was built
+
+| Change | Evidence |
+| --- | --- |
+| A driver answers consecutive reads from one `read_notebook`, if it overrides no other read | At most one read of the notebook for each edit. A `release` seed with 3 clients took half the profile's samples. One with 44 clients, where reads matter little, took 9% more with all changes together. |
+| Stores into shared mappings are found by write protection | Comparing whole mappings before each effect had cost 5% of the template's `quick` and over 10% of PostgreSQL's. 823fabe did not have that cost, because it lost these stores in a crash. |
+| A process without a guest is kept for the next start, `brk` populates its pages, and glibc has one arena | Together, 5,450 instead of 8,950 page faults in one `quick` seed, and 7 real processes instead of 17. |
+| Waiting threads are indexed by what they wait for | The scan had been about 1.5% of `release`. |
+| A call site is patched after 16 traps instead of 4 | Patching was up to 6% of `quick`. Traps rose, and no net gain was measurable. |
+
+Our wrong guess was that these would add up to about 1.5 times. Seeds with many clients dominate `release`, and there the savings only paid for the
+more faithful mappings. The page faults of `quick` fell, but its time did not. With the indexed template, 12 `release` seeds took 9.3 s each
+(9.0-9.3) against 8.6 s (8.5-8.6) on 823fabe, on a separate VM. We have not found the cause of that 9%.
+
+Each store into a mapping also kept an undo record until a sync. The JVM's statistics file exceeded the memory limit that way after three
+virtual hours, so a mapped file with more than 256 records is now written back as time passes.
+
+## What was rejected
+
+| Option | Why |
+| --- | --- |
+| Skipping the read before an edit, or predicting it | It is the `view` oracle's evidence, and the edit must have a visible target. |
+| Replacing `read_item` by one `read_notebook` in the host | It is slower for each driver that has an index, and hides defects of `read_item`. |
+| Forking by copying private pages into an idle process | Estimated at 28% of PostgreSQL's `quick`. `mincore` misses swapped pages, so it needs `pagemap`. Not built. |
+| One address space for position-independent guests | `fork` would copy all guests. Not built. |
+| Huge pages for the shared heap | Shared memory has them only if the machine's administrator enables them. |
+
+With the guests at two thirds of `release`, even a free simulator would give 1.5 times. The rest is the engine's own code, so the template now
+has an index and implements `read_item`. That is a change of the engine, and is reported separately.
+
+## Less idle time
+
+`release` with a `max_device_time` of 30 minutes to 6 hours in 20 of 24 seeds, and up to 10 days in the others, keeps the long sessions. These
+are failure rates of `scripts/benchmark-detection detection`, as the mean of three ranges of new seeds with 60 failures each:
+
+| Bug | 6 hours to 10 days | Shorter |
+| --- | --- | --- |
+| `ack_before_sync` | 46.7% | 47.5% |
+| `arrival_order_tiebreak` | 76.9% | 79.8% |
+| `backend_ack_before_write` | 14.9% | 12.1% |
+| `compaction_deletes_snapshot` | 13.8% | 15.2% |
+| `echo_resurrects_note` | 60.1% | 60.6% |
+| `move_cycle` | 12.4% | 15.8% |
+| `pending_update_stuck` | 75.9% | 72.3% |
+| Four bugs that fail nearly every seed | 95 to 100% | 94 to 100% |
+| `late_snapshot_drops_edit`, in 18,000 seeds | 44 | 47 |
+
+The reference engine's seeds cost 12% less. `backend_ack_before_write` was rarer in all three ranges, by about two standard errors in all. Six
+reference bugs, the engines of tests/verdicts and the libraries' defects were not measured. So the presets are unchanged.
