@@ -234,8 +234,8 @@ fn forbidden_corruptions_of_rows_are_reported() {
 fn forbidden_corruptions_of_a_schema_are_reported() {
     let engine =
         RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    // These hide an own edit beside a shown neighbor, after a re-creation, and under a shown parent.
-    let seeds = get_seeds(100).chain([296, 1_371, 2_392]);
+    // The last two hide an own edit after a re-creation, and under a shown parent.
+    let seeds = get_seeds(300).chain([1_371, 2_392]);
     assert_no_holes(engine.unwrap(), seeds, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use syncsim::model::schema::{Change, Edit, Item};
+use syncsim::model::schema::{Change, Edit, Element, Item};
 use syncsim::{ItemId, NodeId};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
@@ -85,6 +85,24 @@ fn reflects_write(item: Option<&Item>, write: &Edit, unit: &Edit) -> bool {
     }
 }
 
+/// Returns the elements between which `edit` moves its element in `seen_item`, or none if it is no move.
+fn list_move_neighbors<'a>(edit: &Edit, seen_item: Option<&'a Item>) -> Vec<&'a Element> {
+    let (
+        Change::MoveElement {
+            element, new_index, ..
+        },
+        Some(item),
+    ) = (&edit.change, seen_item)
+    else {
+        return Vec::new();
+    };
+    let others = (item.get_list(&edit.field).iter()).filter(|other| other.id != *element);
+    others
+        .take(new_index + 1)
+        .skip(new_index.saturating_sub(1))
+        .collect()
+}
+
 /// Returns true if `other` writes what `unit` changes.
 pub fn writes_unit(other: &Edit, unit: &Edit) -> bool {
     let find_member = |edit: &Edit| match &edit.change {
@@ -122,15 +140,11 @@ impl Specification<'_> {
                 && !self.is_in_program_order(other, target)
         });
         // A move may follow a neighbor that is deleted concurrently.
-        let seen_list = target
-            .seen_item
-            .as_ref()
-            .map_or(&[][..], |item| item.get_list(&unit.field));
-        let has_deleted_neighbor = is_move(&unit)
-            && self.list_edits(unit.item).any(|(other_index, other)| {
-                matches!(other.edit.change, Change::DeleteElement { element, .. }
-                    if other_index < index && seen_list.iter().any(|seen| seen.id == element))
-            });
+        let neighbors = list_move_neighbors(&unit, target.seen_item.as_ref());
+        let has_deleted_neighbor = self.list_edits(unit.item).any(|(other_index, other)| {
+            matches!(other.edit.change, Change::DeleteElement { element, .. }
+                if other_index < index && neighbors.iter().any(|neighbor| neighbor.id == element))
+        });
         let changes_order = is_move(&unit) || corruption.kind == CorruptionKind::Misplace;
         // An element that an update has restored may be at any index.
         let may_restore_element = (self.may_update_win)(&unit)
