@@ -1,8 +1,10 @@
 //! An execution in a reused process has the result that it has in a new one.
 
 use rustix::process::{Signal, kill_process};
+use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome};
-use syncsim_executor::Executor;
+use syncsim_executor::{Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
 use syncsim_runner::ContainmentLevel::{Full, Reduced};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
@@ -166,6 +168,25 @@ fn cpu_time_is_counted_for_each_execution() {
 
 #[test]
 fn timeout_ends_a_reused_process() {
+    // Only `scenario` has the client that spins.
+    let (mut executor, runner) = start_identified_executor("action=spin client=19");
+    let scenario = Scenario::parse("version = 1\nclient_count = 20\nedit_count = 20").unwrap();
+    let expected = execute_source(&mut executor, get_source(0));
+    // The second execution has another fork server, and the third returns to `runner`.
+    execute_source(&mut executor, get_source(0));
+    execute_source(&mut executor, get_source(1));
+    assert_eq!(list_children(runner).len(), 1);
+    let attempt = executor.execute(PlanSource::Seed(&scenario, Seed(0)), create_hang_limits());
+    let Ok(Attempt::Failed(attempt)) = attempt else {
+        panic!("expected a failed attempt: {attempt:?}");
+    };
+    assert_eq!(attempt.cause, AttemptFailureCause::HandlerTimeout);
+    assert_eq!(list_children(runner), []);
+    assert_eq!(execute_source(&mut executor, get_source(0)), expected);
+}
+
+#[test]
+fn stall_ends_a_reused_process() {
     let (mut executor, runner) = start_identified_executor("");
     let expected = execute_source(&mut executor, get_source(0));
     // The second execution has another fork server, and the third returns to `runner`.
