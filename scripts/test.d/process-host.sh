@@ -51,6 +51,7 @@ test_postgres() {
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || scripts/require-program initdb postgresql
   build_project postgres examples/postgres
   expect_campaign 0 "^PASS" postgres 3 postgres-synced
+  expect_output 0 "^PASS" replay --engine "$directory/postgres.build" --scenario examples/postgres/power_loss.toml --seed 0
   expect_output 1 "^FAIL" replay --engine "$directory/postgres.build" --scenario "$scenario" --seed 0 \
     --engine-option database:fsync=off
 }
