@@ -35,7 +35,7 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
     }
     for &campaign in &team.campaigns {
         let export = team.client.export_campaign(campaign).await?;
-        check_export(world, campaign, &export)?;
+        check_export(campaign, &export)?;
         let overview = &export.status.overview;
         world.history.add_to_count(
             "verdict",
@@ -76,11 +76,7 @@ async fn wait_until_served(machine: &Machine, request: Request) {
     }
 }
 
-fn check_export(
-    world: &World,
-    campaign: CampaignId,
-    export: &CampaignExport,
-) -> Result<(), String> {
+fn check_export(campaign: CampaignId, export: &CampaignExport) -> Result<(), String> {
     let status = &export.status;
     let counts = export.status.overview.counts;
     let count_verdicts = |name| {
@@ -113,9 +109,6 @@ fn check_export(
     let expected_shrunk_count = counts
         .fail_count
         .min(status.spec.max_shrink_count.unwrap_or(u64::MAX));
-    // A discarded failure may have taken the shrink task that a true one would have had.
-    let may_lack_shrinks =
-        world.history.has_faulty_machine() && status.spec.max_shrink_count.is_some();
     let message = if !export
         .verdicts
         .iter()
@@ -143,7 +136,6 @@ fn check_export(
         "the groups or shrunk plans differ from the counts"
     } else if status.overview.state == CampaignState::Complete
         && shrunk_count != expected_shrunk_count
-        && !may_lack_shrinks
     {
         "it is complete, but a failure is not shrunk"
     } else {

@@ -51,6 +51,7 @@ fn discard_leaves_no_effect_of_a_faulty_machine() {
     let counts = reports
         .iter()
         .filter_map(|report| report.event_counts.get("discarded_result"));
+    assert_eq!(counts.clone().count(), reports.len());
     assert!(counts.filter(|&&count| count > 0).count() > reports.len() / 2);
     let run_without_discard = |seed| run_seed_with_faulty_machine(seed, Some(Defect::SkipDiscard));
     assert!((0..10).any(|seed| run_without_discard(seed).violation.is_some()));

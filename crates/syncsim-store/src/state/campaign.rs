@@ -93,6 +93,13 @@ impl Campaign {
             detail.shrink = ShrinkState::Pending;
         }
     }
+
+    /// `detail` had a shrink task before its last change. If it has none now, another failure may have it.
+    pub(super) fn return_canceled_shrink(&mut self, detail: &SeedDetail) {
+        if !detail.has_shrink_task() {
+            self.remaining_shrink_count = self.remaining_shrink_count.saturating_add(1);
+        }
+    }
 }
 
 /// The rows of a deleted campaign that are still stored.
@@ -145,6 +152,7 @@ impl Transaction<'_> {
     pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
         if !campaign.overview.state.has_ended() && campaign.overview.counts.pending_count == 0 {
             self.request_deferred_shrinks(&mut campaign)?;
+            self.request_returned_shrinks(&mut campaign)?;
         }
         let CampaignOverview { state, counts, .. } = campaign.overview;
         if !state.has_ended() {

@@ -34,6 +34,7 @@ pub(super) struct Contribution {
     is_verified: bool,
     membership: Option<Membership>,
     pending_shrink: Option<PendingShrink>,
+    has_shrink_task: bool,
 }
 
 impl Contribution {
@@ -44,6 +45,7 @@ impl Contribution {
             is_verified: verdict.is_some() && state.slot.count_used_results(execution_count) >= 2,
             membership: Membership::from_detail(&state.detail),
             pending_shrink: state.detail.get_pending_shrink(),
+            has_shrink_task: state.detail.has_shrink_task(),
         }
     }
 
@@ -203,6 +205,9 @@ impl Transaction<'_> {
         let seed = state.seed;
         let had_detail = state.slot.has_detail;
         state.update_verdict(campaign.execution_count);
+        if before.has_shrink_task && self.rows.keeps_provenance() {
+            campaign.return_canceled_shrink(&state.detail);
+        }
         let is_new_failure = matches!(
             (before.verdict, state.slot.verdict),
             (None, Some(Verdict::Fail(_)))

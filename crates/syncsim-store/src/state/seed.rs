@@ -94,6 +94,15 @@ impl SeedDetail {
             .then(|| attempt.location.as_deref().unwrap_or_default())
     }
 
+    /// Returns whether the seed counts toward `max_shrink_count`. A mismatch does not, because it may be a
+    /// copy from another campaign.
+    pub fn has_shrink_task(&self) -> bool {
+        !matches!(
+            self.shrink,
+            ShrinkState::NotRequested | ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
+        )
+    }
+
     pub fn get_pending_shrink(&self) -> Option<PendingShrink> {
         let hang_location = self.get_hang_location();
         let (oracle, kind) = match hang_location {

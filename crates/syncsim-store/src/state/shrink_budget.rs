@@ -3,21 +3,27 @@
 //! The first failure of a symptom gets one at once. The rest wait for the last verdict, because a rare symptom may
 //! still appear, and then go to each symptom in turn.
 
+use std::ops::ControlFlow;
+
 use syncsim_core::id::Seed;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::Digest;
-use syncsim_farm::message::ShrinkState;
+use syncsim_farm::message::{CampaignState, ShrinkState};
 use syncsim_farm::verdict::Verdict;
 
 use super::campaign::Campaign;
 use super::key::{self, CampaignData, get_block_index};
 use super::record::Contribution;
-use super::seed::SeedState;
+use super::seed::{SeedDetail, SeedState};
 use super::transaction::Transaction;
 use crate::error::StoreError;
 
 /// How many shrink tasks are spread. It bounds the work of the command that saves the last verdict.
 const RESERVED_SHRINK_COUNT: u64 = 256;
+
+fn is_shrink_missing(detail: &SeedDetail) -> bool {
+    matches!(detail.verdict, Some(Verdict::Fail(_))) && detail.shrink == ShrinkState::NotRequested
+}
 
 impl Transaction<'_> {
     /// Gives a seed that has just failed a shrink task, or makes it a candidate for a later one.
@@ -65,17 +71,59 @@ impl Transaction<'_> {
             if campaign.remaining_shrink_count == 0 {
                 break;
             }
-            let block = self.rows.get_block(campaign, get_block_index(seed))?;
-            let mut state = self
-                .rows
-                .load_seed(id, seed, block.get_slot(seed).clone())?;
-            if matches!(state.slot.verdict, Some(Verdict::Fail(_)))
-                && state.detail.shrink == ShrinkState::NotRequested
-            {
-                let before = Contribution::new(&state, campaign.execution_count);
-                campaign.request_shrink(&mut state.detail);
-                self.store_seed(campaign, &state, true, before)?;
+            self.request_missing_shrink(campaign, seed)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the tasks that revised verdicts have returned to `remaining_shrink_count` to the first failures
+    /// without one. It waits until nothing is pending, and every block must be saved.
+    pub(super) fn request_returned_shrinks(
+        &mut self,
+        campaign: &mut Campaign,
+    ) -> Result<(), StoreError> {
+        let id = campaign.get_id();
+        let counts = campaign.overview.counts;
+        let may_lack_shrinks = self.rows.keeps_provenance()
+            && campaign.overview.state != CampaignState::Canceled
+            && campaign.remaining_shrink_count > 0
+            && counts.pending_count == 0
+            && counts.pending_shrink_count == 0
+            && counts.shrunk_count < counts.fail_count;
+        if !may_lack_shrinks || self.rows.get_spec(id)?.max_shrink_count.is_none() {
+            return Ok(());
+        }
+        let prefix = key::encode_data(id, CampaignData::SeedDetails);
+        let mut seeds = Vec::new();
+        self.rows.scan(&prefix, &prefix, |row| {
+            if is_shrink_missing(&row.decode()?) {
+                seeds.push(Seed(key::read_last_number(row.key)));
             }
+            let max_count = campaign.remaining_shrink_count.min(RESERVED_SHRINK_COUNT);
+            Ok(match (seeds.len() as u64) < max_count {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
+            })
+        })?;
+        for seed in seeds {
+            self.reopen_campaign(campaign)?;
+            self.request_missing_shrink(campaign, seed)?;
+        }
+        Ok(())
+    }
+
+    fn request_missing_shrink(
+        &mut self,
+        campaign: &mut Campaign,
+        seed: Seed,
+    ) -> Result<(), StoreError> {
+        let block = self.rows.get_block(campaign, get_block_index(seed))?;
+        let mut state =
+            (self.rows).load_seed(campaign.get_id(), seed, block.get_slot(seed).clone())?;
+        if is_shrink_missing(&state.detail) {
+            let before = Contribution::new(&state, campaign.execution_count);
+            campaign.request_shrink(&mut state.detail);
+            self.store_seed(campaign, &state, true, before)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Oracle;
 use syncsim_farm::id::{CampaignId, MachineId};
-use syncsim_farm::message::{CampaignState, FarmError};
+use syncsim_farm::message::{CampaignState, FarmError, ShrinkState};
 use syncsim_farm::record::ResultRecord;
 use syncsim_farm::verdict::Verdict;
 
@@ -133,6 +133,36 @@ async fn discard_restores_other_campaigns_and_reopens_a_complete_one() {
     let newest = farm.submit_campaign("newest", 0, 1).await;
     save_result(&farm, newest, FAULTY, create_pass(0, 1)).await;
     assert_eq!(get_overview(newest).await.counts.result_count, 1);
+}
+
+#[tokio::test]
+async fn shrink_task_of_a_discarded_failure_goes_to_another_failure() {
+    let farm = TestFarm::start(1);
+    let mut spec = farm.create_spec(0, 2).await;
+    spec.max_shrink_count = Some(1);
+    let status = farm.client.submit_campaign("key", &spec).await.unwrap();
+    let campaign = status.overview.id;
+    for (seed, machine) in [(0, FAULTY), (1, "a")] {
+        for id in [1, 2] {
+            save_result(&farm, campaign, machine, create_failure(seed, id)).await;
+        }
+    }
+    let list_shrink_states = async || {
+        let export = farm.client.export_campaign(campaign).await.unwrap();
+        Vec::from_iter(export.failures.into_iter().map(|entry| entry.shrink))
+    };
+    assert_eq!(
+        list_shrink_states().await,
+        [ShrinkState::Pending, ShrinkState::NotRequested]
+    );
+
+    let operator = farm.create_operator_client();
+    operator.discard_results("key", FAULTY).await.unwrap();
+    for id in [3, 4] {
+        save_result(&farm, campaign, "a", create_pass(0, id)).await;
+    }
+    assert_eq!(list_verdicts(&farm, campaign).await, [PASS, FAIL]);
+    assert_eq!(list_shrink_states().await, [ShrinkState::Pending]);
 }
 
 #[tokio::test]

@@ -130,6 +130,13 @@ impl Record {
             .collect()
     }
 
+    /// Returns true if the faulty machine has sent a record of the seed in a campaign with the same input.
+    fn has_faulty_record(&self, id: CampaignId, seed: Seed) -> bool {
+        let compute_input_digest = |id| self.campaigns[id].spec.compute_input_digest();
+        let mut other_ids = self.faulty_seeds.get(&seed).into_iter().flatten();
+        other_ids.any(|other_id| compute_input_digest(other_id) == compute_input_digest(&id))
+    }
+
     fn check_verdict(
         &self,
         sent_at: EventNumber,
@@ -151,7 +158,10 @@ impl Record {
             .filter(|record| record.is_confirmed_before(sent_at))
             .count();
         // A discard may leave one result, and the seed then needs two more.
-        let deciding_count = self.faulty_machine.map_or(required_count.max(1), |_| 3);
+        let deciding_count = match self.has_faulty_record(id, entry.seed) {
+            true => 3,
+            false => required_count.max(1),
+        };
         let message = match entry.verdict {
             None if confirmed_count >= deciding_count && !campaign.is_cancel_requested => {
                 "the seed is pending, but its results were confirmed"

@@ -2,7 +2,7 @@
 
 mod check;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::id::Seed;
@@ -44,6 +44,8 @@ struct Record {
     verdicts: BTreeMap<(CampaignId, Seed), ObservedVerdict>,
     /// Its results are not recorded, because none may count in the end.
     faulty_machine: Option<MachineId>,
+    /// For each seed, the campaigns in which the faulty machine has sent a record of it.
+    faulty_seeds: BTreeMap<Seed, BTreeSet<CampaignId>>,
     /// The replies to earlier requests may show results of the faulty machine.
     first_checked_event: EventNumber,
     hasher: Xxh3Default,
@@ -88,10 +90,6 @@ impl History {
         record.first_checked_event = record.event_count + 1;
     }
 
-    pub fn has_faulty_machine(&self) -> bool {
-        self.record.lock().unwrap().faulty_machine.is_some()
-    }
-
     pub fn has_violation(&self) -> bool {
         self.record.lock().unwrap().report.violation.is_some()
     }
@@ -117,6 +115,17 @@ impl History {
         let mut record = self.record.lock().unwrap();
         match request {
             Request::Exchange(exchange) => {
+                for batch in &exchange.batches {
+                    if Some(batch.machine) == record.faulty_machine {
+                        let seeds = (batch.results.iter().map(|result| result.seed))
+                            .chain(batch.attempts.iter().map(|attempt| attempt.seed))
+                            .chain(batch.shrinks.iter().map(|shrink| shrink.seed));
+                        for seed in seeds {
+                            let campaigns = record.faulty_seeds.entry(seed).or_default();
+                            campaigns.insert(batch.campaign);
+                        }
+                    }
+                }
                 for batch in list_trusted_batches(exchange, record.faulty_machine) {
                     let seeds = record.results.entry(batch.campaign).or_default();
                     for result in &batch.results {

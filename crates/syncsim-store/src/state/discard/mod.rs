@@ -168,6 +168,7 @@ impl Transaction<'_> {
         for ((mut campaign, block), revision) in blocks.into_iter().zip(revisions) {
             if campaign.overview.revision != revision {
                 self.rows.put_block(&mut campaign, block_index, &block)?;
+                self.request_returned_shrinks(&mut campaign)?;
                 self.save_campaign(campaign)?;
             }
         }
@@ -247,10 +248,11 @@ impl Transaction<'_> {
             state.detail.shrink = ShrinkState::NotRequested;
             state.detail.shrink_machine = None;
         }
+        let was_requested = change.previous.detail.has_shrink_task();
+        if was_requested {
+            campaign.return_canceled_shrink(&state.detail);
+        }
         if state.detail.shrink == ShrinkState::NotRequested {
-            let was_requested = change.previous.detail.shrink != ShrinkState::NotRequested;
-            let remaining_count = &mut campaign.remaining_shrink_count;
-            *remaining_count = remaining_count.saturating_add(was_requested.into());
             let needs_shrink = matches!(state.slot.verdict, Some(Verdict::Fail(_)))
                 || (was_requested && state.detail.get_hang_location().is_some());
             if needs_shrink {
