@@ -14,7 +14,7 @@ fn format_gated_run(output_directory: &str) -> String {
         &format!("{KNOWN_BUG},long_insertion_dropped"),
         output_directory,
     );
-    format!("{run} {GATE_OPTIONS}").replace("--seed-count 100", "--seed-count 30")
+    format!("{run} {GATE_OPTIONS}")
 }
 
 #[test]
