@@ -55,4 +55,11 @@ A returned Rust error had only its file and line, so two errors of one file were
 `EngineError::new` would allocate in the engine's heap. The executor looks the line up in the build's line tables instead.
 
 What remains are rare symptoms of the known bug that no committed file covers. They are old bugs, newly found, and exit with 1 by
-design: 4 of 10,237 failures had one, although the files came from 8,210 others.
+design: 4 of 10,237 failures had one, although the files came from 8,210 others. One masked failure of that symptom was a false regression.
+
+With these rules, the known bug alone exits with 0 in 57 of 60 campaigns, and 59 of 60 pairs have a regression. The other pair's bugs both
+need a closed connection, and the known one's assertion ends the execution, so no remainder separates them.
+
+A variant can run into a storm of messages that lasts until the event limit. A search checks its budget only after each batch of 16, so
+one such seed held a gate for several minutes. If a runner is killed five times a second, such an execution never ends, and the gate exits
+with 4.
