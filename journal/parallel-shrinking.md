@@ -36,3 +36,9 @@ a file, without a sync; a checksum rejects a torn one. Whichever state has more 
 
 A candidate ends after the last stage in which the failing oracle judges. An invalid read fails `model` in any stage, so the first idea was to
 check the stage on the original plan. That is one more full execution for every failure, so `model` runs all stages instead.
+
+## The first failures were shrunk differently
+
+An independent check compared campaigns with different `--jobs`, and 5 of 758 shrunk plans differed. The first three failures of each kind
+got the costly passes, and "first" meant the order of arrival. Choosing them by seed would delay them until all lower seeds have a verdict, or
+shrink them twice. So a campaign now runs the same search for every failure. The first ones only keep their priority.

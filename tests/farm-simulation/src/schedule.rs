@@ -80,7 +80,7 @@ pub(crate) async fn measure_schedule(world: &World, campaign: &RecordedCampaign)
         job_counts: campaign.job_count..=campaign.job_count,
         execution_millis: 10..=70,
         shrink_millis: 0..=0,
-        thorough_shrink_millis: 0..=0,
+        early_shrink_millis: 0..=0,
         recorded_costs: Some(campaign.costs.clone()),
     };
     let mut workers: Vec<_> = (0..campaign.worker_count)

@@ -36,7 +36,7 @@ pub(crate) async fn measure_verdict_time(world: &World, campaign: FleetCampaign)
         job_counts: 1..=1,
         execution_millis: 100..=400,
         shrink_millis: 500..=5000,
-        thorough_shrink_millis: 10_000..=50_000,
+        early_shrink_millis: 10_000..=50_000,
         recorded_costs: None,
     };
     let _workers: Vec<_> = (0..campaign.worker_count)

@@ -45,7 +45,7 @@ pub struct WorkerProfile {
     pub job_counts: RangeInclusive<u64>,
     pub execution_millis: RangeInclusive<u64>,
     pub shrink_millis: RangeInclusive<u64>,
-    pub thorough_shrink_millis: RangeInclusive<u64>,
+    pub early_shrink_millis: RangeInclusive<u64>,
     /// They replace `execution_millis` for the campaigns that are named after them.
     pub recorded_costs: Option<Arc<RecordedCosts>>,
 }
@@ -54,7 +54,7 @@ const POOL_PROFILE: WorkerProfile = WorkerProfile {
     job_counts: 1..=3,
     execution_millis: 10..=200,
     shrink_millis: 10..=200,
-    thorough_shrink_millis: 10..=3000,
+    early_shrink_millis: 10..=3000,
     recorded_costs: None,
 };
 
@@ -231,7 +231,7 @@ impl Backend for SimulatedBackend {
             for seed in job.seeds.iter() {
                 let millis = match job.task {
                     Task::Execute { .. } => &self.profile.execution_millis,
-                    Task::Shrink { is_thorough: true } => &self.profile.thorough_shrink_millis,
+                    Task::Shrink { is_early: true } => &self.profile.early_shrink_millis,
                     _ => &self.profile.shrink_millis,
                 };
                 let recorded = (self.profile.recorded_costs.as_ref())

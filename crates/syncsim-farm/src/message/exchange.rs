@@ -199,8 +199,12 @@ pub struct Lease {
 pub enum Task {
     /// Executes each seed once. Only a first execution reports coverage.
     Execute { is_first: bool },
-    /// A thorough task also runs the costly shrink passes.
-    Shrink { is_thorough: bool },
+    /// An early task is that of one of the first failures of its kind. That depends on the order of
+    /// results, so it changes only when the task runs, and not the search.
+    Shrink {
+        #[serde(rename = "is_thorough")]
+        is_early: bool,
+    },
     /// Shrinks a seed whose verdict is `handler_timeout`.
     ShrinkHang,
     /// Runs one task of a queue. The lease's seed is the task's index.
@@ -210,7 +214,7 @@ pub enum Task {
 impl Task {
     /// Returns true for the shrink task of one of the first failures or hangs of its kind.
     pub fn is_early_shrink(self) -> bool {
-        matches!(self, Self::Shrink { is_thorough: true } | Self::ShrinkHang)
+        matches!(self, Self::Shrink { is_early: true } | Self::ShrinkHang)
     }
 
     pub fn get_kind(self) -> TaskKind {

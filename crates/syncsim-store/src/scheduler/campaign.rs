@@ -25,7 +25,7 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 /// How long after a leader change workers may still be re-announcing their leases.
 const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
-/// How many failures of each kind are shrunk first and thoroughly.
+/// How many failures of each kind are shrunk first.
 const URGENT_SHRINK_COUNT: u64 = 3;
 /// A campaign gets one more early shrink slot for this many job slots.
 const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
@@ -54,7 +54,7 @@ pub(super) struct Campaign {
     pub queue_timing: Timing,
     first_leased_at: Option<Instant>,
     pub lease_count: u64,
-    pub thorough_lease_count: u64,
+    pub early_lease_count: u64,
     pub machines: MachineTable,
     /// These get no lease, because the store would ignore their records.
     pub discarded_machines: BTreeSet<MachineId>,
@@ -83,7 +83,7 @@ impl Campaign {
             queue_timing: Timing::default(),
             first_leased_at: None,
             lease_count: 0,
-            thorough_lease_count: 0,
+            early_lease_count: 0,
             machines: MachineTable::default(),
             discarded_machines: BTreeSet::new(),
             costs: OnceCell::new(),
@@ -120,13 +120,13 @@ impl Campaign {
     pub fn add_lease(&mut self, machine: MachineId, task: Task, now: Instant) {
         self.first_leased_at.get_or_insert(now);
         self.lease_count += 1;
-        self.thorough_lease_count += u64::from(task.is_early_shrink());
+        self.early_lease_count += u64::from(task.is_early_shrink());
         self.machines.add_lease(machine);
     }
 
     pub fn remove_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count -= 1;
-        self.thorough_lease_count -= u64::from(task.is_early_shrink());
+        self.early_lease_count -= u64::from(task.is_early_shrink());
         self.machines.remove_lease(machine);
     }
 
@@ -284,10 +284,10 @@ impl Campaign {
             )
             .clamp(1, MAX_LEASE_SEED_COUNT);
         let as_shrink = |run: TaskRun| {
-            let is_thorough = run.class.is_urgent;
+            let is_early = run.class.is_urgent;
             match run.class.is_hang {
                 true => (Task::ShrinkHang, run),
-                false => (Task::Shrink { is_thorough }, run),
+                false => (Task::Shrink { is_early }, run),
             }
         };
         let is_queue = self.definition.spec.is_queue();
@@ -312,7 +312,7 @@ impl Campaign {
             return Some(as_execution(self.create_run(indexes)));
         }
         if selection == TaskSelection::EarlyShrinksAndExecutions
-            && self.thorough_lease_count < self.count_early_shrink_slots(job_count)
+            && self.early_lease_count < self.count_early_shrink_slots(job_count)
             && let Some(run) = self.shrinks.take_run(requester, machines, 1, true)
         {
             return Some(as_shrink(run));

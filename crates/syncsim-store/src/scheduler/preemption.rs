@@ -45,7 +45,7 @@ impl Scheduler {
         lease.task.is_early_shrink()
             && self.campaigns.get(&lease.campaign).is_some_and(|campaign| {
                 let job_count = self.count_build_jobs(campaign);
-                campaign.thorough_lease_count <= campaign.count_early_shrink_slots(job_count)
+                campaign.early_lease_count <= campaign.count_early_shrink_slots(job_count)
             })
     }
 

@@ -317,8 +317,8 @@ fn call_executor(
         Task::Execute { .. } => {
             return (hangs.execute_seed(executor, job, source)).map(TaskOutcome::Attempt);
         }
-        Task::Shrink { is_thorough } => {
-            shrink_host.run_shrink(executor, job, source, ShrinkOptions { is_thorough })?
+        Task::Shrink { .. } => {
+            shrink_host.run_shrink(executor, job, source, ShrinkOptions::default())?
         }
         Task::Batch => {
             let message = "the lease of a queue's task has no input";

@@ -176,7 +176,11 @@ fn main() {
         "reserve" => {
             for (length, access) in [(8 << 30, READ_WRITE), (8 << 40, 0)] {
                 let address = unsafe { mmap(0, length, access, PRIVATE_ANONYMOUS, -1, 0) };
-                observation += if address as isize == -1 { "refused " } else { "reserved " };
+                observation += if address as isize == -1 {
+                    "refused "
+                } else {
+                    "reserved "
+                };
             }
         }
         "allocate" => (0..4096).for_each(|_| _ = vec![1_u8; 1 << 20].leak()),

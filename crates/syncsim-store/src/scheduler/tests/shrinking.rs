@@ -11,7 +11,7 @@ use syncsim_farm::record::TaskKind;
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
 use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent};
 
-const THOROUGH_SHRINK: Task = Task::Shrink { is_thorough: true };
+const EARLY_SHRINK: Task = Task::Shrink { is_early: true };
 
 fn add_failure(fixture: &mut Fixture, campaign: CampaignId, seed: u64, kind: &str) {
     let seed = Seed(seed);
@@ -66,10 +66,10 @@ fn first_failures_of_each_kind_are_shrunk_first_and_only_one_before_the_executio
     let campaign = add_failing_campaign(&mut fixture, 12);
     add_failure(&mut fixture, campaign, 1, "rare");
     let leases = fixture.take_leases(&mut create_large_worker(20));
-    let mut expected = vec![THOROUGH_SHRINK];
+    let mut expected = vec![EARLY_SHRINK];
     expected.extend([true, false].map(|is_first| Task::Execute { is_first }));
-    expected.extend([THOROUGH_SHRINK; 3]);
-    expected.extend([Task::Shrink { is_thorough: false }; 7]);
+    expected.extend([EARLY_SHRINK; 3]);
+    expected.extend([Task::Shrink { is_early: false }; 7]);
     assert_eq!(list_tasks(&leases), expected);
     assert_eq!(leases[0].seeds.first, Seed(1));
 }
@@ -137,7 +137,7 @@ fn start_last_execution(fixture: &mut Fixture) -> [WorkerState; 2] {
     fixture.save_results(&mut workers[1], 1);
     assert_eq!(
         list_tasks(&fixture.take_leases(&mut workers[1])),
-        [THOROUGH_SHRINK]
+        [EARLY_SHRINK]
     );
     workers
 }
@@ -174,10 +174,7 @@ fn no_execution_is_prefetched_behind_a_shrink() {
     fixture.save_results(&mut worker, 1);
     fixture.take_leases(&mut worker);
     other.prefetch_count = 1;
-    assert_eq!(
-        list_tasks(&fixture.take_leases(&mut other)),
-        [THOROUGH_SHRINK]
-    );
+    assert_eq!(list_tasks(&fixture.take_leases(&mut other)), [EARLY_SHRINK]);
     assert_eq!(fixture.take_leases(&mut other), []);
 }
 
