@@ -4,6 +4,7 @@
 //! with four of its bugs. Weights that were fitted on one half are evaluated on the other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
@@ -117,7 +118,10 @@ fn run_campaign(bugs: &[Bug], scenario: &Scenario, seeds: std::ops::Range<u64>) 
         }
     }
     let build = create_build(bugs);
-    let pool = LocalPool::new(1);
+    // A process keeps the line tables of one build, so concurrent campaigns would reload them for each task.
+    static EVIDENCE_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = EVIDENCE_LOCK.lock().expect("no holder panicked");
+    let pool = LocalPool::new(rayon::current_num_threads());
     let queue = TaskQueue::new(build.clone(), pool.create_backend(build, None));
     let mut collector = EvidenceCollector::new(queue, ExecutionLimits::default());
     collector.gather_evidence(&failures, SAMPLE_COUNT);
