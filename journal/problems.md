@@ -74,3 +74,20 @@ did not separate them, and raised the problems of the reference mixtures from 1.
 
 On an engine with vendored dependencies, serde and xxhash filled the suspects, because their paths looked like the engine's. Vendored crates
 now count as dependencies, of which at most two are suspects.
+
+## Variants
+
+A cluster that stays just below the merge threshold is marked as a variant of the closest larger one. `scripts/fit-problems --seed-count 150`
+on eight later bugs (`restore_not_reuploaded`, `read_error_overwrites`, `write_error_acknowledged`, `tabs_share_sequence`,
+`grant_skips_backfill`, `error_response_drops_batch`, `recreated_item_stays_deleted`, `upgrade_skips_backfill`) gave this for the 62
+bugs of 16 mixtures. With eight bugs, the mixtures are two sets of four on different seeds.
+
+| Log odds of a variant | Problems | Variants | Bugs that lead a problem |
+| --- | --- | --- | --- |
+| None | 71 | 0 | 58 |
+| **-0.5** | 64 | 7 | 58 |
+| -1, the first guess | 58 | 13 | 54 |
+| -2 | 39 | 32 | 38 |
+
+Weights that were fitted on four of those bugs did better on the other four (65 problems, 61 leading), but eight bugs are too few to
+replace the weights. The first fit on all bugs never ended: its concurrent campaigns evicted each other's line tables at every task.

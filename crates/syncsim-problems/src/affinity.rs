@@ -46,7 +46,7 @@ impl Weights {
             1.23,  // A neighbor with its symptom and its trigger
         ],
         merge_threshold: 0.2,
-        variant_threshold: -1.0,
+        variant_threshold: -0.5,
     };
 
     /// Returns log odds, shifted so that clusters are merged above 0.
