@@ -12,9 +12,23 @@ phases were nested calls, so a shrink candidate ran recovery and the probes even
 | --- | --- |
 | Four crates: types, world, checkers, execution | Not built. It is the only option that also hides `Model` and `Ledger`. But `pub(crate)` items of the types become public API, matches of `#[non_exhaustive]` enums lose their exhaustiveness check, and the lock file of every engine changes. |
 | `world` private to the execution, checkers at the root | Not built. The world could still name a checker, which is the direction that had gone wrong. |
-| `checkers` private to the execution | Chosen. `use crate::execution::checkers` in the world fails with E0603. A checker can name the world's types, but no function of it receives one. |
+| `checkers` private to the execution | Chosen. `use crate::execution::checkers` in the world fails with E0603. A checker could still name the world's types, and a review found that only a convention kept it from receiving one. |
+| clippy's `disallowed-types` | Not built. It lists types one by one, and `cargo build` ignores it. |
+| A Cargo feature that leaves the world out, checked by a linter script | Not built. `engine` names `Context`, so the condition would spread. |
+| `#[deprecated]` on `world` and `simulation`, and `#[forbid(deprecated)]` on `checkers` | Chosen for the second direction. Every item, field and method inherits the attribute, and no `allow` overrides `forbid`. In exchange, `boundary` and the rest of `execution` get no warning for a deprecated function of a library. |
 
-Module privacy cannot hide two siblings from each other while a third sees both, so the second direction rests on ownership.
+Module privacy cannot hide two siblings from each other while a third sees both: the scopes of two visibilities are nested or disjoint.
+
+These lines were added for a trial, and `cargo check` refused each:
+
+| In | Line | Error |
+| --- | --- | --- |
+| `world/tracer.rs` | `use crate::execution::checkers::Checkers;` | E0603, the module is private |
+| `checkers/oracle/recovery.rs` | `fn a(world: &mut crate::world::World) { world.event_count = 0; }` | "a checker or a model must not use the world", for the struct and for the field |
+| The same | A parameter `&mut Simulation<E>` | "a checker must not use the simulation, which owns the world" |
+| `model/record.rs` | A parameter `&mut crate::world::World` | As in the second row |
+
+A checker can still name the public `Context`, as any engine can. It cannot create one for the world.
 
 ## How observations travel
 

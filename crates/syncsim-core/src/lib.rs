@@ -4,7 +4,10 @@
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
 
+#![deny(deprecated)]
+
 #[doc(hidden)]
+#[allow(deprecated, reason = "it passes an engine's calls to the world")]
 pub mod boundary;
 #[warn(missing_docs)]
 pub mod contract;
@@ -14,6 +17,7 @@ pub mod engine;
 #[warn(missing_docs)]
 pub mod excuse;
 #[warn(missing_docs)]
+#[allow(deprecated, reason = "it owns the world")]
 mod execution;
 #[doc(hidden)]
 pub mod http;
@@ -35,5 +39,9 @@ mod text_serde;
 pub mod time;
 pub mod trace;
 pub mod unknown_name;
+// Privacy cannot hide two modules from each other while a third sees both. Every item and field of
+// `world` inherits this attribute, so only a module that allows the lint `deprecated` can use one.
+// The generated `main` of the unit tests names those of the world, so that build is exempt.
+#[cfg_attr(not(test), deprecated = "a checker or a model must not use the world")]
 #[warn(missing_docs)]
 mod world;

@@ -26,9 +26,8 @@ pub mod types {
         StorageResult,
     };
     pub use crate::engine::stream::{StreamId, StreamResult};
-    pub use crate::engine::{ConnectionId, DeviceSession, SyncId, TimerId};
+    pub use crate::engine::{ConnectionId, DeviceSession, FileId, SyncId, SyncScope, TimerId};
     pub use crate::id::{EditId, NodeId};
-    pub use crate::world::storage::{FileId, SyncScope};
 }
 
 /// Invokes the macro `$generator` with `$input`, followed by the sections of declarations.

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Call;
 use super::file_delta::FileDelta;
+use crate::engine::FileId;
 use crate::engine::stream::{StreamId, StreamResult};
 use crate::plan::ProcessPlan;
-use crate::world::storage::FileId;
 
 /// Carries a remote engine's calls to the [`CallServer`](super::CallServer), in order.
 pub trait CallChannel {

@@ -12,6 +12,7 @@ mod event;
 pub mod file_system;
 pub mod invariant;
 mod read;
+mod storage;
 pub mod stream;
 
 use std::collections::BTreeMap;
@@ -26,12 +27,13 @@ pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
 use self::invariant::{Invariant, JsonValue};
 pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
+pub use self::storage::{FileId, SyncScope};
 use self::stream::StreamEvent;
+pub use crate::boundary::Context;
 use crate::contract::Contract;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::model::{Model, NotebookState};
 use crate::plan::Plan;
-pub use crate::simulator::{Context, FileId, SyncScope};
 
 /// The values of `--engine-option KEY=VALUE`.
 pub type EngineOptions = BTreeMap<String, String>;

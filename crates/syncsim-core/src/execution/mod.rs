@@ -4,6 +4,7 @@
 //! `inputs` and `client` call the engine, and `settlement`, `recovery` and `probes` follow the barrier.
 //! `checkers` is private to this module, so the world cannot name it.
 
+#[forbid(deprecated, reason = "a checker must not use the world")]
 mod checkers;
 mod client;
 mod device_events;
@@ -15,6 +16,7 @@ mod invariants;
 mod probes;
 mod recovery;
 mod settlement;
+#[deprecated = "a checker must not use the simulation, which owns the world"]
 mod simulation;
 mod stages;
 mod steps;

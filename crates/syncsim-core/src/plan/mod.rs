@@ -28,6 +28,8 @@ use crate::id::{ClientId, ItemId, NodeId, NotebookId, Seed, StepId};
 use crate::index::DeviceIndex;
 use crate::time::{VirtualDuration, VirtualTime};
 
+/// The latency of every message that no step delays, and of opening and closing connections.
+pub const PROMPT_LATENCY: VirtualDuration = VirtualDuration::from_millis(10);
 /// The version of generated plans. A plan of version 1 has one more member in every notebook than
 /// it lists, which first starts as the `recovery` oracle's new client.
 pub const PLAN_VERSION: u32 = 2;

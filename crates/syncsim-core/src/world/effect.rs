@@ -10,9 +10,10 @@ use super::process::syncs::RunningSync;
 use super::scheduler::pending::{
     Cause, Effect, Input, Internal, StorageEffect, StorageOperation, SyncCompletion,
 };
-use super::storage::{KEY_VALUE_FILE, PageRange, SyncScope, describe_batch};
+use super::storage::{KEY_VALUE_FILE, PageRange, describe_batch};
 use super::{World, create_record};
 use crate::contract::AcknowledgementLevel;
+use crate::engine::SyncScope;
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::observation::Observation;

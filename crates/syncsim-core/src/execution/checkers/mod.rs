@@ -1,7 +1,7 @@
 //! The record of an execution, and the oracles that judge it.
 //!
-//! The checkers receive observations, and copies of what clients read. They hold no reference to the
-//! world, so they cannot change it. The module is private to `execution`, so the world cannot name it.
+//! The checkers receive observations, and copies of what clients read. A use of any type, field or method
+//! of the world does not compile here. The module is private to `execution`, so the world cannot name it.
 
 mod activity;
 mod deliveries;

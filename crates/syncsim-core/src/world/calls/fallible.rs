@@ -2,9 +2,10 @@
 
 use super::WorldContext;
 use crate::engine::file_system::StorageResult;
+use crate::engine::{FileId, SyncScope};
 use crate::world::scheduler::pending::SyncCompletion;
 use crate::world::storage::errors::StorageCall;
-use crate::world::storage::{EntryDurability, FileId, SyncScope, WriteAtomicity};
+use crate::world::storage::{EntryDurability, WriteAtomicity};
 
 /// Each of these is the call without `try_`, but returns the errors of the fault `storage_error`.
 impl WorldContext<'_> {

@@ -4,14 +4,14 @@ use std::ops::Range;
 
 use super::WorldContext;
 use super::storage::MAX_FILE_BYTES;
-use crate::engine::SyncId;
 use crate::engine::file_system::{
     Access, FileAttributes, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,
 };
+use crate::engine::{FileId, SyncId, SyncScope};
 use crate::world::scheduler::pending::{StorageOperation, SyncCompletion};
 use crate::world::storage::errors::StorageCall;
 use crate::world::storage::{
-    EntryDurability, FileId, OpenFile, OpenTarget, PAGE_BYTES, PageRange, SyncScope, WriteAtomicity,
+    EntryDurability, OpenFile, OpenTarget, PAGE_BYTES, PageRange, WriteAtomicity,
 };
 
 /// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each

@@ -4,13 +4,12 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::WorldContext;
-use crate::engine::SyncId;
+use crate::engine::{FileId, SyncId, SyncScope};
 use crate::world::process::handler::Choice;
 use crate::world::scheduler::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
 use crate::world::storage::errors::{FailedCall, StorageCall};
 use crate::world::storage::{
-    Disk, EntryDurability, EntryName, FileId, KEY_VALUE_FILE, PageRange, Rename, SyncScope,
-    WriteAtomicity,
+    Disk, EntryDurability, EntryName, KEY_VALUE_FILE, PageRange, Rename, WriteAtomicity,
 };
 
 /// The largest simulated file.

@@ -6,13 +6,11 @@ use crate::contract::{Contract, FaultKind};
 use crate::distribution::Sampler;
 use crate::id::{MessageKey, NodeId, StepId};
 use crate::index::ProcessIndex;
-use crate::plan::{MessageFault, MessageSelector, NetworkCondition};
+use crate::plan::{MessageFault, MessageSelector, NetworkCondition, PROMPT_LATENCY};
 use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
 use crate::time::{VirtualDuration, VirtualTime};
 
-/// The latency of every message that no step delays, and of opening and closing connections.
-pub const PROMPT_LATENCY: VirtualDuration = VirtualDuration::from_millis(10);
 const MIN_RETRANSMISSION_DELAY: VirtualDuration = VirtualDuration::from_millis(200);
 const MAX_RETRANSMISSION_JITTER: VirtualDuration = VirtualDuration::from_secs(3);
 /// In ordered mode, at least this share of losses resets the connection. The others stall it.

@@ -14,7 +14,7 @@ mod stream_end;
 mod table;
 
 pub(crate) use self::conditions::Conditions;
-pub use self::conditions::PROMPT_LATENCY;
 pub(crate) use self::ends::{End, EndState};
 pub(crate) use self::proxy::{Proxy, ProxyRule};
 pub(crate) use self::table::Connections;
+use crate::plan::PROMPT_LATENCY;

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::operation::state::Operation;
 use super::scheduler::pending::{Cause, DeviceInput, Effect, Input};
-use super::storage::SyncScope;
 use crate::engine::ConnectionId;
+use crate::engine::SyncScope;
 use crate::id::NodeId;
 use crate::index::DeviceIndex;
 use crate::process_table::ProcessRow;

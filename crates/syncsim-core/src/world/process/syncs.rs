@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use crate::engine::SyncScope;
 use crate::time::VirtualTime;
 use crate::world::scheduler::pending::SyncCompletion;
-use crate::world::storage::{PageRange, SyncScope};
+use crate::world::storage::PageRange;
 
 pub(in crate::world) struct RunningSync {
     pub(in crate::world) scope: SyncScope,

@@ -1,12 +1,12 @@
 //! The items of the event queue, and the effects that a process may have pending.
 
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId, ErrorStatus, TimerId};
+use crate::engine::{CloseReason, ConnectionId, ErrorStatus, FileId, SyncScope, TimerId};
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::random::RandomKey;
 use crate::world::network::payloads::PayloadId;
-use crate::world::storage::{FileId, PageRange, SyncScope};
+use crate::world::storage::PageRange;
 
 /// Where an event comes from.
 #[derive(Clone, Copy, Default)]

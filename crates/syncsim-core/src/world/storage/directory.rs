@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Disk;
 use super::file::File;
-use super::{Disk, FileId, SyncScope};
+use crate::engine::{FileId, SyncScope};
 
 /// The root directory, which has no element in `Disk::inodes`.
 pub(super) const ROOT: FileId = FileId(u32::MAX);

@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
-use super::SyncScope;
 use super::errors::{FailedCall, StorageCall};
 use crate::contract::FaultKind;
+use crate::engine::SyncScope;
 use crate::engine::file_system::{StorageError, StorageResult};
 use crate::index::ProcessIndex;
 use crate::observation::Observation;

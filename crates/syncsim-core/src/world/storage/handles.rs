@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::Disk;
 use super::directory::ROOT;
-use super::{Disk, FileId};
+use crate::engine::FileId;
 use crate::engine::file_system::{
     Access, FIRST_FLOCK_OFFSET, FileAttributes, FileHandle, LockMode, Metadata, StorageError,
     StorageResult,

@@ -17,8 +17,6 @@ mod writeback;
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use self::directory::{DirectoryChange, Entries, ROOT};
 pub(crate) use self::directory::{EntryDurability, EntryName};
 use self::file::File;
@@ -31,26 +29,10 @@ pub(crate) use self::tearing::WriteAtomicity;
 pub(crate) use self::writeback::WRITEBACK_DELAY;
 use self::writeback::Writebacks;
 use crate::engine::file_system::FileAttributes;
+use crate::engine::{FileId, SyncScope};
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
 use crate::time::VirtualTime;
-
-/// An open file. It follows renames, and is valid until the file is deleted or the node stops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileId(pub u32);
-
-/// What a sync makes durable, besides all earlier creations, renames and deletions of named files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SyncScope {
-    /// Every file and the key-value store.
-    All,
-    /// The content of one file.
-    File(FileId),
-    /// The batches of the key-value store.
-    KeyValueStore,
-    /// The entries of all directories, and no content.
-    Directory,
-}
 
 /// The unit in which the page cache tracks changes.
 pub(super) const PAGE_BYTES: usize = 4096;

@@ -1,8 +1,9 @@
 //! Resolving paths, and deciding whether a call on one is valid. The order of the checks is that of
 //! Linux, so that a path with several defects gives the same error.
 
+use super::Disk;
 use super::directory::{EntryName, ROOT};
-use super::{Disk, FileId};
+use crate::engine::FileId;
 use crate::engine::file_system::{Access, OpenMode, StorageError, StorageResult};
 
 const MAX_NAME_BYTES: usize = 255;

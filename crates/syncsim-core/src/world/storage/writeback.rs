@@ -2,7 +2,8 @@
 //!
 //! Programs written for Linux rely on it. LevelDB, for one, never syncs the rename that names its manifest.
 
-use super::{Disk, FileId, SyncScope, WriteAtomicity};
+use super::{Disk, WriteAtomicity};
+use crate::engine::{FileId, SyncScope};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// By default, Linux writes back pages that have been dirty for 30 s, and looks for them every 5 s.
