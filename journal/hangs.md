@@ -67,6 +67,13 @@ With the reduced limit, 40 `release` seeds of which 8 hang took 144 s on 6 jobs 
 time, and were shrunk to 1 step. The floor of a busy loop is 40 s. In these runs the shrink tasks were preempted like those
 of late failures, and finished only after the last execution; they now count as early shrink tasks.
 
+## Overloaded machines
+
+At a load average of 120 on 32 cores, the audit's busy loop got `attempts_exhausted` instead of `handler_timeout`. Our explanation, which three
+reruns at that load did not reproduce: its pinned process had so little of a core that the wall time ended first, and the monitor then counts each attempt as killed.
+A correct engine with a long handler would lose its verdict in the same way. So the watchdog subtracts the run-queue time of `/proc/PID/schedstat`.
+Counting only intervals without any CPU time was rejected, because a loop that sleeps for a millisecond would then take a hundred times its limit.
+
 ## Crashes in the simulator
 
 The marker that says "the engine is running" is now cleared after every handler, with one store. Setting it in every

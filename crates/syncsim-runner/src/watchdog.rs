@@ -67,6 +67,8 @@ pub struct HandlerWatchdog {
     activity: Activity,
     /// The execution's total at the latest check.
     total_cpu_micros: u64,
+    /// The execution's total at the latest call of `exclude_run_queue_time`.
+    total_run_queue_millis: u64,
     cpu_micros: u64,
     wall_millis: u64,
 }
@@ -77,9 +79,19 @@ impl HandlerWatchdog {
             timeout_millis,
             activity: Activity::default(),
             total_cpu_micros: 0,
+            total_run_queue_millis: 0,
             cpu_micros: 0,
             wall_millis: 0,
         }
+    }
+
+    /// Removes the time that the execution has waited for a core from the current activity's wall time,
+    /// so that an overloaded machine causes no timeout. `total_micros` is that of the execution.
+    pub fn exclude_run_queue_time(&mut self, total_micros: u64) {
+        let total_millis = total_micros / 1_000;
+        let added_millis = total_millis.saturating_sub(self.total_run_queue_millis);
+        self.total_run_queue_millis = total_millis;
+        self.wall_millis = self.wall_millis.saturating_sub(added_millis);
     }
 
     /// Returns the limit that the current activity has exceeded.
@@ -148,6 +160,20 @@ mod tests {
         assert_eq!(watch_activities(|_| (7, false), 100), expected);
         let expected = Some((HandlerLimit::WallTime(60_000), 601));
         assert_eq!(watch_activities(|_| (7, false), 1), expected);
+    }
+
+    #[test]
+    fn busy_handler_with_a_fiftieth_of_a_core_gets_its_whole_cpu_time() {
+        let mut watchdog = HandlerWatchdog::new(10_000);
+        let activity = Activity {
+            event_count: 7,
+            is_in_model: false,
+        };
+        let limit = (0..10_000).find_map(|index| {
+            watchdog.exclude_run_queue_time(index * 98_000);
+            watchdog.check_limits(activity, index * 2_000, 100)
+        });
+        assert_eq!(limit, Some(HandlerLimit::CpuTime(10_000)));
     }
 
     #[test]

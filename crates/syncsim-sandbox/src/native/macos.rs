@@ -108,6 +108,11 @@ unsafe extern "C" {
     safe fn _dyld_get_image_vmaddr_slide(index: u32) -> usize;
 }
 
+/// macOS has no `schedstat`.
+pub fn read_run_queue_micros(_process_id: libc::pid_t) -> Option<u64> {
+    None
+}
+
 pub fn read_cpu_micros(process_id: libc::pid_t) -> Option<u64> {
     let mut timebase = [1, 1];
     // SAFETY: all zeros is a valid `rusage_info_v0`, and both calls write only to their argument.

@@ -77,7 +77,16 @@ impl RunningTask {
             }
             let cpu_micros = self.read_cpu_micros();
             let activity = Activity::from(&get_shared_state().progress);
-            let waited_millis = if has_output { 0 } else { interval_millis };
+            let waited_millis = match has_output {
+                true => 0,
+                false => {
+                    watchdog.exclude_run_queue_time(sum_over_processes(
+                        self.process_id,
+                        platform::read_run_queue_micros,
+                    ));
+                    interval_millis
+                }
+            };
             if let Some(limit) = watchdog.check_limits(activity, cpu_micros, waited_millis) {
                 let hang = locate_hang(self.process_id, limit)?;
                 // The host may answer that the hang is due to something that it does not simulate.
@@ -126,13 +135,18 @@ impl RunningTask {
 
     /// Returns the CPU time of this task and its child processes.
     fn read_cpu_micros(&self) -> u64 {
-        let total_micros: u64 = (get_shared_state().list_child_processes())
-            .chain([self.process_id])
-            .filter_map(platform::read_cpu_micros)
-            .sum();
+        let total_micros = sum_over_processes(self.process_id, platform::read_cpu_micros);
         let guest_micros = get_shared_state().guest_cpu_micros.load(Relaxed);
         (total_micros + guest_micros).saturating_sub(self.start_cpu_micros)
     }
+}
+
+/// Sums `read_value` over the task with `process_id` and its child processes.
+fn sum_over_processes(process_id: libc::pid_t, read_value: fn(libc::pid_t) -> Option<u64>) -> u64 {
+    (get_shared_state().list_child_processes())
+        .chain([process_id])
+        .filter_map(read_value)
+        .sum()
 }
 
 /// Kills a child and all that it spawned. Returns its wait status and what they used.

@@ -17,7 +17,8 @@ mod snapshot;
 mod thread_local;
 
 use std::ffi::{c_int, c_long, c_void};
-use std::io;
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -180,6 +181,17 @@ pub fn exit_with_parent(parent_id: libc::pid_t) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns how long the main thread of a process has been runnable without a core. It does not allocate.
+pub fn read_run_queue_micros(process_id: libc::pid_t) -> Option<u64> {
+    let mut path = io::Cursor::new([0; 32]);
+    write!(path, "/proc/{process_id}/schedstat").ok()?;
+    let path = str::from_utf8(&path.get_ref()[..path.position() as usize]).ok()?;
+    let mut buffer = [0; 64];
+    let length = File::open(path).ok()?.read(&mut buffer).ok()?;
+    let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
+    Some(nanos.parse::<u64>().ok()? / 1_000)
 }
 
 pub fn read_cpu_micros(process_id: libc::pid_t) -> Option<u64> {
