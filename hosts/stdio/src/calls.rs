@@ -8,7 +8,7 @@ use syncsim_core::engine::file_system::{FileHandle, StorageError, StorageResult}
 use syncsim_core::engine::{Context, SyncId};
 
 use crate::protocol::Bytes;
-use crate::protocol::call::{Call, CallAnswer, Metadata};
+use crate::protocol::call::{Call, CallAnswer, CallResult, Metadata};
 use crate::streams::StreamTable;
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -47,28 +47,47 @@ impl CallTarget<'_> {
                 errno: None,
             },
             Err(error) => CallAnswer {
-                result: Value::Null,
+                result: CallResult::Json(Value::Null),
                 errno: Some(error.get_linux_errno()),
             },
         }
     }
 
-    fn run_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<Value> {
-        let handles = self.handles;
-        Ok(match call {
-            Call::GetValue { key } => {
-                json!(context.try_get_value(key.as_bytes())?.map(borrow_bytes))
-            }
-            Call::ScanValues { prefix } => (context.try_scan_prefix(prefix.as_bytes())?)
-                .map(|(key, value)| json!([String::from_utf8_lossy(key), borrow_bytes(value)]))
-                .collect(),
-            Call::WriteBatch { entries } => {
-                context.try_write_batch(&borrow_batch(&entries))?.into()
-            }
+    fn run_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<CallResult> {
+        let content = match call {
+            Call::GetValue { key } => context.try_get_value(key.as_bytes())?,
             Call::ReadFile { name } => {
                 let file = context.find_file(&name);
-                let content = file.map(|file| context.try_read_file(file)).transpose()?;
-                json!(content.map(borrow_bytes))
+                file.map(|file| context.try_read_file(file)).transpose()?
+            }
+            Call::ReadHandle {
+                handle,
+                offset,
+                max_length,
+            } => {
+                Some(context.read_handle(self.handles.find_handle(handle)?, offset, max_length)?)
+            }
+            Call::ScanValues { prefix } => {
+                let entries = (context.try_scan_prefix(prefix.as_bytes())?)
+                    .map(|(key, value)| (String::from_utf8_lossy(key).into(), copy_bytes(value)));
+                return Ok(CallResult::Entries(entries.collect()));
+            }
+            Call::ResumeStream { stream } => {
+                return Ok(CallResult::Received(self.streams.resume(context, stream)));
+            }
+            call => return self.run_json_call(context, call).map(CallResult::Json),
+        };
+        Ok(content
+            .map(copy_bytes)
+            .map_or(CallResult::Json(Value::Null), CallResult::Bytes))
+    }
+
+    /// Runs a call whose result has no bytes.
+    fn run_json_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<Value> {
+        let handles = self.handles;
+        Ok(match call {
+            Call::WriteBatch { entries } => {
+                context.try_write_batch(&borrow_batch(&entries))?.into()
             }
             Call::OpenPath { path, access, mode } => {
                 let handle = context.open_path(&path, access.into(), mode.into())?;
@@ -81,14 +100,6 @@ impl CallTarget<'_> {
             Call::GetHandleMetadata { handle } => {
                 let metadata = context.get_handle_metadata(handles.find_handle(handle)?)?;
                 json!(Metadata::from(metadata))
-            }
-            Call::ReadHandle {
-                handle,
-                offset,
-                max_length,
-            } => {
-                let data = context.read_handle(handles.find_handle(handle)?, offset, max_length)?;
-                json!(borrow_bytes(data))
             }
             Call::WriteHandle {
                 handle,
@@ -136,15 +147,14 @@ impl CallTarget<'_> {
                     None => context.unlock_range(handle, range)?.into(),
                 }
             }
-            Call::ResumeStream { stream } => json!(self.streams.resume(context, stream)),
             Call::CountUnsentBytes { stream } => self.streams.count_unsent_bytes(stream).into(),
             call => call.make_declared_call(context)?,
         })
     }
 }
 
-fn borrow_bytes(bytes: &[u8]) -> Bytes<'_> {
-    Bytes(bytes.into())
+fn copy_bytes(bytes: &[u8]) -> Bytes<'static> {
+    Bytes(bytes.to_vec().into())
 }
 
 pub fn borrow_batch<'a>(

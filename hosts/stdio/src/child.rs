@@ -71,7 +71,7 @@ impl ChildSession {
                 configuration.protocol_version
             )));
         }
-        session.end_configuration(configuration.answers_stack_requests);
+        session.end_configuration(&configuration);
         session.reads_storage_by_calls = configuration.reads_storage_by_calls;
         session.reports_state = configuration.reports_state || !configuration.invariants.is_empty();
         let Configuration {

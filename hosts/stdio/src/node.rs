@@ -91,7 +91,7 @@ impl ChildNode {
                     syncs: &mut self.syncs,
                 };
                 let answer = target.answer_call(context, call);
-                response = self.session.borrow_mut().send_message(&answer)?;
+                response = self.session.borrow_mut().send_answer(&answer)?;
                 continue;
             }
             let Some(name) = &response.fault_point else {

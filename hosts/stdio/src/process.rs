@@ -10,6 +10,7 @@ use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use syncsim::runner::{ChildSource, Task, is_stack_requested};
 
+use crate::protocol::binary;
 use crate::spawn::ProcessHandle;
 use crate::usage::{find_innermost_process, read_usage};
 
@@ -70,6 +71,8 @@ pub struct ChildProcess {
     line_count: u32,
     memory_limit_bytes: u64,
     is_configured: bool,
+    /// From the result of `configure`.
+    pub uses_binary_messages: bool,
     /// Whether the child has become a fork server, which outlives the task.
     is_detached: bool,
     /// A line on it asks the child for its stack.
@@ -105,6 +108,7 @@ impl ChildProcess {
             line_count: 0,
             memory_limit_bytes: task.get_memory_limit_bytes(),
             is_configured: false,
+            uses_binary_messages: false,
             is_detached: false,
             stack_requests: stack_pipe.map(|(_, writer)| writer),
         })
@@ -153,7 +157,7 @@ impl ChildProcess {
         String::from_utf8_lossy(&dump).into_owned()
     }
 
-    /// Writes `input` and returns the next line of stdout, without its newline.
+    /// Writes `input` and returns the next binary message of stdout, or its next line without the newline.
     pub fn exchange_line(&mut self, mut input: &[u8]) -> Result<&[u8], ProcessError> {
         self.output.drain(..self.returned_length);
         self.line_count += 1;
@@ -167,13 +171,22 @@ impl ChildProcess {
                 return Err(ProcessError::Hung);
             }
             self.write_input(&mut input)?;
-            let unscanned = &self.output[scanned_length..];
-            let newline_index = unscanned.iter().position(|&byte| byte == b'\n');
-            scanned_length += newline_index.unwrap_or(unscanned.len());
-            self.check_line_length(scanned_length)?;
-            if newline_index.is_some() {
-                self.returned_length = scanned_length + 1;
-                return Ok(&self.output[..scanned_length]);
+            if self.uses_binary_messages && self.output.first() == Some(&binary::MARKER) {
+                let length = binary::read_message_length(&self.output);
+                self.check_response_length(length.unwrap_or(0))?;
+                if let Some(length) = length.filter(|&length| length <= self.output.len()) {
+                    self.returned_length = length;
+                    return Ok(&self.output[..length]);
+                }
+            } else {
+                let unscanned = &self.output[scanned_length..];
+                let newline_index = unscanned.iter().position(|&byte| byte == b'\n');
+                scanned_length += newline_index.unwrap_or(unscanned.len());
+                self.check_line_length(scanned_length)?;
+                if newline_index.is_some() {
+                    self.returned_length = scanned_length + 1;
+                    return Ok(&self.output[..scanned_length]);
+                }
             }
             match self.wait_for_pipes(!input.is_empty())? {
                 Readiness::Stdout => self.read_stdout()?,
@@ -205,6 +218,10 @@ impl ChildProcess {
         if self.output[..MAX_TEXT_BYTES].trim_ascii_start().first() != Some(&b'{') {
             return Err(ProcessError::EndlessText);
         }
+        self.check_response_length(length)
+    }
+
+    fn check_response_length(&self, length: usize) -> Result<(), ProcessError> {
         let limit_bytes = MIN_LINE_LIMIT_BYTES.max(self.memory_limit_bytes / LINE_MEMORY_FACTOR);
         if length as u64 > limit_bytes {
             return Err(ProcessError::LineTooLong { limit_bytes });
@@ -236,7 +253,7 @@ impl ChildProcess {
         if has_input {
             descriptors[2] = PollFd::new(&self.stdin, PollFlags::OUT);
         }
-        wait_for_descriptors(&mut descriptors)?;
+        wait_for_descriptors(&mut descriptors[..2 + usize::from(has_input)])?;
         Ok(match descriptors.map(|entry| !entry.revents().is_empty()) {
             [true, _, _] => Readiness::Stdout,
             [_, true, _] => Readiness::Stderr,

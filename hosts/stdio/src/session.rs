@@ -18,7 +18,8 @@ use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
 use crate::process::{ChildProcess, ProcessError};
-use crate::protocol::{Envelope, Failure, Frame, Request, Response};
+use crate::protocol::call::CallAnswer;
+use crate::protocol::{Configuration, Envelope, Failure, Frame, Request, Response, binary};
 use crate::warm_up::WarmUp;
 
 /// The most characters of a malformed line that an error message quotes.
@@ -73,8 +74,10 @@ impl Session {
         }
     }
 
-    pub fn end_configuration(&mut self, answers_stack_requests: bool) {
-        self.process.end_configuration(answers_stack_requests);
+    pub fn end_configuration(&mut self, configuration: &Configuration) {
+        self.process
+            .end_configuration(configuration.answers_stack_requests);
+        self.process.uses_binary_messages = configuration.uses_binary_messages;
     }
 
     pub fn send_request(
@@ -90,7 +93,21 @@ impl Session {
         }
         self.request_id += 1;
         let id = self.request_id;
-        self.send_message(&Envelope { id, request, frame })
+        let envelope = Envelope { id, request, frame };
+        let Some(frame) = frame.filter(|_| self.process.uses_binary_messages) else {
+            return self.send_message(&envelope);
+        };
+        binary::encode_request(&mut self.line, &envelope, &frame)?;
+        self.exchange_line()
+    }
+
+    /// Sends `answer` and returns the next response to the current request.
+    pub fn send_answer(&mut self, answer: &CallAnswer) -> EngineResult<Response> {
+        if !self.process.uses_binary_messages {
+            return self.send_message(answer);
+        }
+        binary::encode_answer(&mut self.line, answer)?;
+        self.exchange_line()
     }
 
     /// Reports the lines that have run since the previous call. The IDs of other requests stay as they are.
@@ -160,11 +177,16 @@ impl Session {
 
     fn exchange_line(&mut self) -> EngineResult<Response> {
         self.is_between_requests = false;
+        let uses_binary_messages = self.process.uses_binary_messages;
         let line = match self.process.exchange_line(&self.line) {
             Ok(line) => line,
             Err(error) => return Err(self.convert_process_error(error)),
         };
-        let problem = match serde_json::from_slice::<Response>(line) {
+        let decoded = match line {
+            [binary::MARKER, ..] if uses_binary_messages => binary::decode_response(line),
+            _ => serde_json::from_slice(line).map_err(Into::into),
+        };
+        let problem = match decoded {
             Ok(response) if response.id == self.request_id => {
                 // A child that waits for an answer, or has more to send, would misread a request.
                 self.is_between_requests = response.call.is_none()

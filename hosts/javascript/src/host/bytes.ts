@@ -1,6 +1,8 @@
-/** Conversions between the binary types that engines pass and the protocol's base64. */
+/** Conversions between the binary types that engines pass. */
 
 import { types } from "node:util";
+
+import type { Payload } from "./protocol.js";
 
 /** Returns a string's UTF-8 encoding, or a view of the same memory for any binary type. */
 export function toBuffer(data: unknown): Buffer {
@@ -16,15 +18,9 @@ export function replaceLoneSurrogates(text: string): string {
   return (text as string & { toWellFormed(): string }).toWellFormed();
 }
 
-/** Saves the allocation of a buffer for each string that fits. */
-const scratchBuffer = Buffer.alloc(1 << 16);
-
-export function encodeBase64(data: unknown): string {
-  // A UTF-16 code unit has at most three bytes.
-  if (typeof data === "string" && data.length * 3 <= scratchBuffer.length) {
-    return scratchBuffer.toString("base64", 0, scratchBuffer.write(data));
-  }
-  return toBuffer(data).toString("base64");
+/** Returns `data` as a payload of the protocol, without copying it. */
+export function toPayload(data: unknown): Payload {
+  return typeof data === "string" || data instanceof Uint8Array ? data : toBuffer(data);
 }
 
 /** Returns the concatenation of `chunks`, which shares the memory of a single one. */

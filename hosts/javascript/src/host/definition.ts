@@ -6,7 +6,7 @@ import type { EditStatus, SystemState } from "../invariants.js";
 import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
 import { getEngineBundle } from "./bundle.js";
-import { type Handler, mapResponse } from "./handler.js";
+import type { Handler } from "./handler.js";
 import { type CheckRequest, type ConfigureRequest, PROTOCOL_VERSION } from "./protocol.js";
 import { Realm } from "./realm.js";
 import type { Configuration } from "./running-node.js";
@@ -67,12 +67,10 @@ export class Definition {
   #engine: Engine | undefined;
 
   handleRequest(id: number, request: ConfigureRequest | CheckRequest): Handler {
-    const handler = this.#runtime.startQuery(id, {
+    return this.#runtime.startQuery(id, {
       subject: "module-level code or a check",
       run: () => (request.type === "configure" ? this.#configure(request) : this.#check(request)),
     });
-    // Module-level code may have set timers or logged, but there is no node to apply that to.
-    return mapResponse(handler, (response) => (response.effects = []));
   }
 
   async #configure(request: ConfigureRequest): Promise<object> {
@@ -87,6 +85,7 @@ export class Definition {
       protocol_version: PROTOCOL_VERSION,
       answers_stack_requests: true,
       reads_storage_by_calls: true,
+      uses_binary_messages: true,
       name: engine.name,
       model: engine.model,
       contract: {

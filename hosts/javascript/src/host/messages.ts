@@ -5,7 +5,8 @@
 
 import type * as Core from "../generated.js";
 
-export type Base64 = string;
+/** A string stands for its UTF-8 encoding. */
+export type Payload = Uint8Array | string;
 export type NodeName = number | "backend";
 
 export const PROTOCOL_VERSION = 1;
@@ -14,7 +15,7 @@ export const INCOMPATIBLE_HOST_STATUS = 78;
 
 export type Frame = { node: NodeName; process?: string; monotonic_micros: number; wall_clock_micros: number; is_online: boolean; random: number };
 
-export type StoredData = { services: string[]; version_age: number; values: Record<string, Base64>; files: Record<string, Base64> };
+export type StoredData = { services: string[]; version_age: number; values: Record<string, Buffer>; files: Record<string, Buffer> };
 
 export type Request =
   | { type: "configure"; protocol_version: number; options: Record<string, string> }
@@ -22,7 +23,7 @@ export type Request =
   | { type: "start_backend"; members: Record<string, number[]>; restore_count: number } & StoredData
   | { type: "connection_opened"; connection: number; peer: NodeName }
   | { type: "connection_closed"; connection: number; reason: Core.CloseReason }
-  | { type: "message"; connection: number; peer: NodeName; payload: Base64 }
+  | { type: "message"; connection: number; peer: NodeName; payload: Buffer }
   | { type: "error_response"; connection: number; status: number }
   | { type: "access_changed"; client: number; notebook: number; is_member: boolean }
   | { type: "stream_accepted"; stream: number; peer: NodeName; port: number }
@@ -34,7 +35,7 @@ export type Request =
   | { type: "sync_completed"; sync: number }
   | { type: "sync_failed"; sync: number; errno: number }
   | { type: "storage_evicted" }
-  | { type: "notification"; payload: Base64 }
+  | { type: "notification"; payload: Buffer }
   | { type: "lock_released" }
   | { type: "connectivity_changed" }
   | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
@@ -65,22 +66,22 @@ export type Effect =
   | { type: "set_timer"; timer: number; name: string; delay_micros: number }
   | { type: "cancel_timer"; timer: number }
   | { type: "connect"; connection: number; peer: NodeName; service?: string | null }
-  | { type: "send"; connection: number; payload: Base64 }
+  | { type: "send"; connection: number; payload: Payload }
   | { type: "close"; connection: number }
   | { type: "listen"; port: number }
   | { type: "connect_stream"; stream: number; peer: NodeName; service?: string | null; port: number }
-  | { type: "write_stream"; stream: number; data: Base64 }
+  | { type: "write_stream"; stream: number; data: Payload }
   | { type: "pause_stream"; stream: number }
   | { type: "set_stream_keepalive"; stream: number; timeout_micros: number }
   | { type: "shut_down_stream"; stream: number }
   | { type: "close_stream"; stream: number }
   | { type: "reset_stream"; stream: number }
-  | { type: "write_batch"; entries: [string, Base64 | null][] }
-  | { type: "write_file"; name: string; offset?: number | null; data: Base64 }
+  | { type: "write_batch"; entries: [string, Payload | null][] }
+  | { type: "write_file"; name: string; offset?: number | null; data: Payload }
   | { type: "set_file_length"; name: string; length: number }
   | { type: "start_sync"; sync: number; scope?: Scope }
   | { type: "sync_blocking"; scope?: Scope }
-  | { type: "notify_processes"; payload: Base64 }
+  | { type: "notify_processes"; payload: Payload }
   | { type: "exit_process" }
   | { type: "restart_process" }
   | { type: "defer_operation"; description: string }
@@ -99,7 +100,7 @@ export type Effect =
   | { type: "delete_file"; name: string }
   | { type: "rename_file"; from: string; to: string };
 
-export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; reports_state?: boolean; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
+export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; reports_state?: boolean; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean; uses_binary_messages?: boolean };
 
 export type ModelName =
   | "notebook"
@@ -112,13 +113,13 @@ export type Finding = { kind: string; message: string; edit?: number | null };
 export type Call =
   | { type: "get_value"; key: string }
   | { type: "scan_values"; prefix: string }
-  | { type: "write_batch"; entries: [string, Base64 | null][] }
+  | { type: "write_batch"; entries: [string, Payload | null][] }
   | { type: "read_file"; name: string }
   | { type: "open_path"; path: string; access: Access; mode: OpenMode }
   | { type: "close_handle"; handle: number }
   | { type: "get_handle_metadata"; handle: number }
   | { type: "read_handle"; handle: number; offset: number; max_length: number }
-  | { type: "write_handle"; handle: number; offset?: number | null; data: Base64 }
+  | { type: "write_handle"; handle: number; offset?: number | null; data: Payload }
   | { type: "set_handle_length"; handle: number; length: number }
   | { type: "start_handle_sync"; handle: number; sync: number; range?: ByteRange | null }
   | { type: "sync_handle_blocking"; handle: number; range?: ByteRange | null }
@@ -135,11 +136,17 @@ export type Call =
   | { type: "list_directory"; path: string }
   | { type: "get_path_metadata"; path: string };
 
-export type CallAnswer = { result: unknown; errno?: number | null };
+export type CallAnswer = { result: CallResult; errno?: number | null };
+
+export type CallResult =
+  | unknown
+  | Buffer
+  | [string, Buffer][]
+  | StreamData;
 
 export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
 
-export type StreamData = { data: Base64; is_ended: boolean };
+export type StreamData = { data: Buffer; is_ended: boolean };
 
 export type Access =
   | "read"
@@ -163,3 +170,53 @@ export type ClientRequest =
   | { type: "list_items"; notebook: number }
   | { type: "read_item"; notebook: number; item: number }
   | { type: "read_notebook"; notebook: number };
+
+export const MARKER = 255;
+
+export const HEADER_BYTES = 5;
+
+export const JSON_TAG = 0;
+
+export const TIMER_TAG = 1;
+
+export const SYNC_COMPLETED_TAG = 2;
+
+export const MESSAGE_TAG = 3;
+
+export const STREAM_DATA_TAG = 4;
+
+export const STREAM_FAILED_TAG = 5;
+
+export const NOTIFICATION_TAG = 6;
+
+export const READ_ITEM_TAG = 7;
+
+export const NULL_TAG = 8;
+
+export const BYTES_TAG = 9;
+
+export const ENTRIES_TAG = 10;
+
+export const RECEIVED_TAG = 11;
+
+export const JSON_EFFECT_TAG = 12;
+
+export const SET_TIMER_TAG = 13;
+
+export const CANCEL_TIMER_TAG = 14;
+
+export const SEND_TAG = 15;
+
+export const WRITE_STREAM_TAG = 16;
+
+export const WRITE_BATCH_TAG = 17;
+
+export const WRITE_FILE_TAG = 18;
+
+export const NOTIFY_PROCESSES_TAG = 19;
+
+export const END_TAG = 20;
+
+export const BATCH_CALL_TAG = 21;
+
+export const HANDLE_CALL_TAG = 22;

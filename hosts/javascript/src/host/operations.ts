@@ -45,7 +45,7 @@ export class OperationRunner {
       response.result = operation.outcome?.result;
       if (operation.outcome || response.error) return;
       this.#deferred = operation;
-      response.effects?.push({ type: "defer_operation", description: describe() });
+      runtime.emitEffect({ type: "defer_operation", description: describe() });
     });
   }
 }

@@ -3,7 +3,7 @@
  * loop runs in one callback, and returns to Node only where that is necessary.
  */
 
-import { readMessage, writeResponse } from "./channel.js";
+import { channel } from "./channel.js";
 import { Execution } from "./execution.js";
 import { type ForkRequest, serveForks } from "./fork-server.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
@@ -29,7 +29,7 @@ function runHostCode<Value>(callback: () => Value): Value {
 }
 
 function startNextHandler(): Handler {
-  const request = readMessage() as Envelope | ForkRequest;
+  const request = channel.readRequest() as Envelope | ForkRequest;
   switch (request.type) {
     case "reset_host":
       loadProfile().discardProfiles();
@@ -45,7 +45,7 @@ function startNextHandler(): Handler {
 }
 
 function finishHandler(): void {
-  if (handler) writeResponse(handler.createResponse());
+  if (handler) channel.finishRequest(handler.createResponse());
   handler = undefined;
 }
 

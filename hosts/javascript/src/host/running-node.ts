@@ -95,7 +95,7 @@ export class RunningNode {
         return runtime.startHandler(id, () => runtime.deviceEvents.emit(request.type));
       case "notification":
         return runtime.startHandler(id, () =>
-          runtime.deviceEvents.emit(request.type, Buffer.from(request.payload, "base64")),
+          runtime.deviceEvents.emit(request.type, request.payload),
         );
       case "connectivity_changed":
         return runtime.startHandler(id, () => {

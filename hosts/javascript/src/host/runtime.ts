@@ -8,7 +8,7 @@ import type { Contract } from "../contract.js";
 import { bindAsyncContext } from "./async-context.js";
 import type { Platform } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
-import { readMessage, writeResponse } from "./channel.js";
+import { channel } from "./channel.js";
 import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
 import { type Handler, mapResponse } from "./handler.js";
 import { pendingRequestId } from "./hang.js";
@@ -40,37 +40,9 @@ const DETACHED_ANSWERS: Partial<Record<Call["type"], CallAnswer>> = {
   list_directory: { result: [] },
   list_files: { result: [] },
   read_file: { result: null },
-  read_handle: { result: "" },
+  read_handle: { result: Buffer.alloc(0) },
   scan_values: { result: [] },
 };
-
-/** The effects of a handler are sent in parts of about this many characters. */
-const MAX_PENDING_CHARACTER_COUNT = 8 << 20;
-/** About the length of an effect without its payload. */
-const EFFECT_CHARACTER_COUNT = 80;
-
-/** Returns about the length of `effect` as JSON. */
-function estimateLength(effect: Effect): number {
-  switch (effect.type) {
-    case "send":
-    case "notify_processes":
-      return EFFECT_CHARACTER_COUNT + effect.payload.length;
-    case "write_file":
-      return EFFECT_CHARACTER_COUNT + effect.data.length;
-    case "log":
-      return EFFECT_CHARACTER_COUNT + effect.message.length;
-    case "write_batch":
-      return effect.entries.reduce(
-        (sum, entry) => sum + EFFECT_CHARACTER_COUNT + entry[0].length + (entry[1]?.length ?? 0),
-        0,
-      );
-    case "record_edit":
-      return JSON.stringify(effect).length;
-    default:
-      // A `write_stream` is small or followed by a call, which sends the pending effects.
-      return EFFECT_CHARACTER_COUNT;
-  }
-}
 
 let activeRuntime: Runtime | undefined;
 
@@ -117,8 +89,6 @@ export class Runtime implements Handler {
   #requestId = 0;
   /** A task that has left the queue and has not begun. */
   #nextTask: Task | undefined;
-  #effects: Effect[] = [];
-  #pendingCharacterCount = 0;
   #failure: Failure | undefined;
   #hasExited = false;
   #query: Query | undefined;
@@ -190,16 +160,11 @@ export class Runtime implements Handler {
   }
 
   createResponse(): Response {
-    return {
-      id: this.#requestId,
-      effects: this.#takeEffects(),
-      result: undefined,
-      error: this.#failure,
-    };
+    return { id: this.#requestId, result: undefined, error: this.#failure };
   }
 
   emitEffect(effect: Effect): void {
-    if (activeRuntime !== this) {
+    if (activeRuntime !== this || !channel.hasPendingRequest) {
       getActiveRuntime().rejectUnsupported(
         "a callback of one node inside another node's handler",
         "do not share state through Node's built-in objects",
@@ -208,23 +173,13 @@ export class Runtime implements Handler {
     if (this.#query && WAITING_EFFECTS.has(effect.type)) {
       this.#waitError ??= createWaitError(this.#query);
     }
-    this.#effects.push(effect);
-    this.#pendingCharacterCount += estimateLength(effect);
-    if (this.#pendingCharacterCount > MAX_PENDING_CHARACTER_COUNT) {
-      writeResponse({ id: this.#requestId, effects: this.#takeEffects(), is_partial: true });
-    }
-  }
-
-  /** Returns true if no other effect or call has followed `effect`. */
-  isLastEffect(effect: Effect): boolean {
-    return this.#effects.at(-1) === effect;
+    channel.addEffect(effect);
   }
 
   /** Costs an additional round trip. */
   makeCall(call: Call): CallAnswer {
     if (this.#query) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
-    writeResponse({ id: this.#requestId, effects: this.#takeEffects(), call });
-    const answer = readMessage() as CallAnswer;
+    const answer = channel.makeCall(call);
     this.hasMetStorageFault ||= answer.errno === EIO || answer.errno === ENOSPC;
     return answer;
   }
@@ -237,8 +192,7 @@ export class Runtime implements Handler {
 
   /** Costs an additional round trip, because the answer depends on the effects so far. */
   shouldInjectFault(name: string): boolean {
-    writeResponse({ id: this.#requestId, effects: this.#takeEffects(), fault_point: name });
-    return (readMessage() as { inject: boolean }).inject;
+    return channel.requestFaultDecision(name);
   }
 
   /**
@@ -300,12 +254,5 @@ export class Runtime implements Handler {
       const event = Object.assign(new Event(type, { cancelable: true }), { message }, fields);
       return !target.dispatchEvent(event);
     });
-  }
-
-  #takeEffects(): Effect[] {
-    const effects = this.#effects;
-    this.#effects = [];
-    this.#pendingCharacterCount = 0;
-    return effects;
   }
 }

@@ -4,9 +4,9 @@
  */
 
 import type { Bytes, FileSystem, KeyValueStore, Syncable } from "../node.js";
-import { copyBytes, encodeBase64, toBuffer } from "./bytes.js";
+import { copyBytes, replaceLoneSurrogates, toPayload } from "./bytes.js";
 import { createFileError } from "./node/system-error.js";
-import type { Base64, Call, Scope } from "./protocol.js";
+import type { Call, Payload, Scope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
 import { ValueCopy } from "./value-copy.js";
 
@@ -77,13 +77,16 @@ function readFromDisk(runtime: Runtime, call: Call): unknown {
 }
 
 function loadValues(runtime: Runtime): ValueCopy {
-  const entries = readFromDisk(runtime, { type: "scan_values", prefix: "" }) as [string, Base64][];
+  const entries = readFromDisk(runtime, { type: "scan_values", prefix: "" }) as [string, Buffer][];
   return new ValueCopy(entries.filter(([key]) => !isReservedName(key)));
 }
 
 function checkName(parameter: string, value: unknown): void {
   if (typeof value !== "string") {
     throw new TypeError(`${parameter} must be a string, but it is a ${typeof value}`);
+  }
+  if (value !== replaceLoneSurrogates(value)) {
+    throw new TypeError(`${parameter} ${JSON.stringify(value)} has a lone surrogate`);
   }
 }
 
@@ -100,26 +103,24 @@ function createStore(
   findCopy: () => ValueCopy | undefined,
 ): Omit<KeyValueStore, keyof Syncable> {
   function writeBatch(batch: Iterable<readonly [string, Bytes | null]>): void {
-    const entries: [string, Base64 | null][] = [];
+    const entries: [string, Payload | null][] = [];
     for (const [key, value] of batch) {
       checkName("key", key);
-      entries.push([key, value === null ? null : encodeBase64(value)]);
+      const payload = value === null ? null : toPayload(value);
+      entries.push([key, payload instanceof Uint8Array ? copyBytes(payload) : payload]);
     }
     const copy = findCopy();
     if (copy) for (const [key, value] of entries) copy.setValue(key, value);
     runtime.emitEffect({ type: "write_batch", entries });
   }
   return {
-    get(key) {
-      const value = loadCopy().getValue(key);
-      return value && copyBytes(value);
-    },
-    getText: (key) => loadCopy().getValue(key)?.toString(),
+    get: (key) => loadCopy().copyValue(key),
+    getText: (key) => loadCopy().getText(key),
     scanPrefix(prefix) {
       const copy = loadCopy();
-      return copy.listKeys(prefix).map((key) => [key, copyBytes(copy.getValue(key) as Buffer)]);
+      return copy.listKeys(prefix).map((key) => [key, copy.copyValue(key) as Uint8Array]);
     },
-    put: (key, value) => writeBatch([[key, toBuffer(value)]]),
+    put: (key, value) => writeBatch([[key, toPayload(value)]]),
     delete: (key) => writeBatch([[key, null]]),
     writeBatch,
   };
@@ -134,17 +135,17 @@ function createFileSystem(runtime: Runtime): Omit<FileSystem, keyof Syncable> {
         .sort(),
     read(name) {
       checkName("name", name);
-      const content = readFromDisk(runtime, { type: "read_file", name }) as Base64 | null;
-      return content === null ? undefined : copyBytes(Buffer.from(content, "base64"));
+      const content = readFromDisk(runtime, { type: "read_file", name }) as Buffer | null;
+      return content === null ? undefined : new Uint8Array(content.buffer);
     },
     write(name, offset, data) {
       checkName("name", name);
       checkSize("offset", offset);
-      runtime.emitEffect({ type: "write_file", name, offset, data: encodeBase64(data) });
+      runtime.emitEffect({ type: "write_file", name, offset, data: toPayload(data) });
     },
     append(name, data) {
       checkName("name", name);
-      runtime.emitEffect({ type: "write_file", name, data: encodeBase64(data) });
+      runtime.emitEffect({ type: "write_file", name, data: toPayload(data) });
     },
     setLength(name, length) {
       checkName("name", name);

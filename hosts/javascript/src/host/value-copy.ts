@@ -1,5 +1,8 @@
 /** A process's copy of its key-value store. */
 
+import { copyBytes, replaceLoneSurrogates, toBuffer } from "./bytes.js";
+import type { Payload } from "./protocol.js";
+
 /** Returns the index of the first of the ascending `keys` that is not below `key`. */
 function findLowerBound(keys: string[], key: string): number {
   let low = 0;
@@ -16,26 +19,34 @@ function findLowerBound(keys: string[], key: string): number {
 const MAX_SPLICE_COUNT = 4096;
 
 export class ValueCopy {
-  /** As base64, which the protocol needs anyway, and which is far cheaper to keep than a `Buffer`. */
-  readonly #values: Map<string, string>;
+  /** Text stays a string, which is far cheaper to keep and to return than its bytes. */
+  readonly #values: Map<string, Payload>;
   /** Only a scan updates it, so a write does not cost more in a large store. */
   #sortedKeys: string[] = [];
   /** The keys that were added or deleted since, or `undefined` if they are many. */
   #changedKeys: string[] | undefined;
 
-  constructor(entries: Iterable<[key: string, base64: string]>) {
+  constructor(entries: Iterable<[key: string, value: Payload]>) {
     this.#values = new Map(entries);
   }
 
-  getValue(key: string): Buffer | undefined {
+  copyValue(key: string): Uint8Array | undefined {
     const value = this.#values.get(key);
-    return value === undefined ? undefined : Buffer.from(value, "base64");
+    if (typeof value === "string") return new Uint8Array(Buffer.from(value).buffer);
+    return value && copyBytes(value);
   }
 
-  setValue(key: string, base64: string | null): void {
+  getText(key: string): string | undefined {
+    const value = this.#values.get(key);
+    if (typeof value === "string") return replaceLoneSurrogates(value);
+    return value && (Buffer.isBuffer(value) ? value : toBuffer(value)).toString();
+  }
+
+  /** It keeps `value` without copying it. */
+  setValue(key: string, value: Payload | null): void {
     const { size } = this.#values;
-    if (base64 === null) this.#values.delete(key);
-    else this.#values.set(key, base64);
+    if (value === null) this.#values.delete(key);
+    else this.#values.set(key, value);
     if (size === this.#values.size) return;
     if ((this.#changedKeys?.push(key) ?? 0) > MAX_SPLICE_COUNT) this.#changedKeys = undefined;
   }

@@ -8,7 +8,7 @@ import { Socket } from "node:net";
 import { workerData } from "node:worker_threads";
 
 import { type Bundle, findBundle } from "./bundle.js";
-import { writeResponse } from "./channel.js";
+import { writeJsonLine } from "./channel.js";
 import { createFrame, describeFrame, type SourceFrame } from "./stack.js";
 
 export interface WatchdogSettings {
@@ -26,7 +26,7 @@ function reportFrames(frames: SourceFrame[]): void {
   const kind = "handler timeout";
   const details = frames.map(describeFrame);
   const error = { kind, message: kind, details, is_unsupported: false };
-  writeResponse({ id: pendingRequestId[0] ?? 0, error });
+  writeJsonLine({ id: pendingRequestId[0] ?? 0, error });
 }
 
 function pauseMainThread(): void {

@@ -167,6 +167,23 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     assert.ok(performance.now() > start);
   },
 
+  "stored text and bytes are copies with the same encoding"({ storage, files }) {
+    const bytes = Uint8Array.of(255, 10);
+    for (const value of ["", "\ufeffé\ud83d", "€".repeat(1 << 20), bytes, new DataView(bytes.buffer, 1)]) {
+      const expected = Buffer.from(value instanceof DataView ? [10] : (value as string));
+      storage.put("copied", value);
+      files.write("copied", 0, value);
+      bytes.reverse();
+      assert.ok(expected.equals(storage.get("copied") as Uint8Array));
+      assert.ok(expected.equals(files.read("copied") as Uint8Array));
+      assert.equal(storage.getText("copied"), expected.toString());
+      bytes.reverse();
+      storage.delete("copied");
+      files.delete("copied");
+    }
+    assert.throws(() => storage.put("\ud83d", ""), /lone surrogate/);
+  },
+
   "scanPrefix is complete after any number of writes"({ storage }) {
     const expected = new Set<string>();
     for (const writeCount of [3, 50, 12_000, 3]) {

@@ -82,10 +82,23 @@ define_call_messages! {
 /// The answer to a response that has a `call`.
 #[derive(Serialize)]
 pub struct CallAnswer {
-    pub result: Value,
+    pub result: CallResult,
     /// The error number of Linux, if the call failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub errno: Option<i32>,
+}
+
+/// Its bytes stay unencoded until it is sent.
+#[derive(Serialize)]
+pub enum CallResult {
+    #[serde(untagged)]
+    Json(Value),
+    #[serde(untagged)]
+    Bytes(Bytes<'static>),
+    #[serde(untagged)]
+    Entries(Vec<(String, Bytes<'static>)>),
+    #[serde(untagged)]
+    Received(StreamData),
 }
 
 /// The result of `get_path_metadata` and `get_handle_metadata`.

@@ -1,5 +1,6 @@
 //! The messages of the stdio protocol. docs/stdio-protocol.md is their specification.
 
+pub mod binary;
 mod bytes;
 pub mod call;
 
@@ -203,7 +204,7 @@ pub struct FaultDecision {
     pub inject: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Response {
     pub id: u64,
@@ -357,6 +358,9 @@ pub struct Configuration {
     /// Whether the child reads storage with calls, so that a start request need not carry it.
     #[serde(default)]
     pub reads_storage_by_calls: bool,
+    /// Only the TypeScript host of the same release may set it.
+    #[serde(default)]
+    pub uses_binary_messages: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

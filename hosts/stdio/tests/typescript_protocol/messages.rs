@@ -14,9 +14,12 @@ const SOURCES: [&str; 3] = [
     include_str!("../../src/protocol/call.rs"),
     include_str!("../../../../crates/syncsim-core/src/boundary/client_request.rs"),
 ];
+/// Only its constants are declared.
+const BINARY_SOURCE: &str = include_str!("../../src/protocol/binary.rs");
 const PRELUDE: &str = r#"import type * as Core from "../generated.js";
 
-export type Base64 = string;
+/** A string stands for its UTF-8 encoding. */
+export type Payload = Uint8Array | string;
 export type NodeName = number | "backend";
 "#;
 
@@ -28,7 +31,9 @@ fn format_field(field: &Field, is_from_child: bool) -> String {
         || (is_from_child && split_type(&field.ty).0 == "Option");
     let name = field.ident.as_ref().unwrap();
     let marker = if may_be_absent { "?" } else { "" };
-    format!("{name}{marker}: {}", format_type(&field.ty))
+    let bytes_type = if is_from_child { "Payload" } else { "Buffer" };
+    let field_type = format_type(&field.ty).replace("Buffer", bytes_type);
+    format!("{name}{marker}: {field_type}")
 }
 
 fn format_object(tag: Option<String>, fields: &Fields, is_from_child: bool) -> String {
@@ -121,7 +126,15 @@ fn format_declared_variant(call: &DeclaredCall) -> String {
 
 pub fn generate_messages() -> String {
     let items = SOURCES.map(|source| syn::parse_file(source).unwrap().items);
-    let declarations = items.iter().flatten().filter_map(format_item);
+    let binary_items = syn::parse_file(BINARY_SOURCE).unwrap().items;
+    let constants = binary_items
+        .iter()
+        .filter(|item| matches!(item, Item::Const(_)));
+    let declarations = items
+        .iter()
+        .flatten()
+        .chain(constants)
+        .filter_map(format_item);
     declarations.fold(PRELUDE.to_owned(), |text, declaration| {
         format!("{text}\nexport {declaration};\n")
     })

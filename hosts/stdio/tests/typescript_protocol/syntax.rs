@@ -69,7 +69,7 @@ pub fn format_type(rust_type: &Type) -> String {
         "ClientId" | "EditId" | "ItemId" | "NotebookId" => "number".into(),
         "str" | "String" => "string".into(),
         "bool" => "boolean".into(),
-        "Bytes" => "Base64".into(),
+        "Bytes" => "Buffer".into(),
         "Value" | "RawValue" => "unknown".into(),
         "EngineOptions" => "Record<string, string>".into(),
         "AcknowledgementLevel"

@@ -1,8 +1,9 @@
 //! The responses of a child process in the stdio protocol.
 
-use crate::stdio_protocol::{Configuration, Finding, Response};
+use crate::stdio_protocol::{Configuration, Finding, Response, binary};
 
 pub fn check_input(input: &[u8]) {
+    let _ = binary::decode_response(input);
     if let Ok(Response {
         result: Some(result),
         ..

@@ -6,7 +6,6 @@
 import { EventEmitter } from "node:events";
 
 import type { RealmServices } from "../active-realm.js";
-import { encodeBase64 } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
 import { TaskPacer } from "./task-pacer.js";
 
@@ -114,7 +113,7 @@ export class Tab {
     receiver.#inbox.set(id, task);
     this.runtime.emitEffect({
       type: "notify_processes",
-      payload: encodeBase64(`${id} ${subject}`),
+      payload: `${id} ${subject}`,
     });
   }
 }

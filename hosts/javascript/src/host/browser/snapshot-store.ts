@@ -7,7 +7,6 @@
 import { constants } from "node:os";
 
 import type { RealmServices } from "../active-realm.js";
-import { encodeBase64 } from "../bytes.js";
 import type { Call } from "../protocol.js";
 import { RESERVED_PREFIX } from "../storage.js";
 import { getLockClient } from "./lock-table.js";
@@ -33,8 +32,8 @@ function computeChecksum(content: string): string {
 
 /** A file has three lines: the checksum, the generation and the text. Old bytes may follow. */
 function decodeSnapshot(file: unknown): Snapshot[] {
-  if (typeof file !== "string") return [];
-  const [checksum, generation = "", text = ""] = Buffer.from(file, "base64").toString().split("\n");
+  if (!Buffer.isBuffer(file)) return [];
+  const [checksum, generation = "", text = ""] = file.toString().split("\n");
   const isIntact = checksum === computeChecksum(`${generation}\n${text}`);
   return isIntact ? [{ generation: Number(generation), text }] : [];
 }
@@ -119,8 +118,7 @@ export class SnapshotStore {
     const open: Call = { type: "open_path", path, access: "write", mode: "create" };
     const handle = makeCall(page, open) as number;
     try {
-      if (text)
-        makeCall(page, { type: "write_handle", handle, offset: 0, data: encodeBase64(text) });
+      if (text) makeCall(page, { type: "write_handle", handle, offset: 0, data: text });
       await page.disk.trackSync((sync) =>
         makeCall(page, { type: "start_handle_sync", handle, sync }),
       );

@@ -2,7 +2,7 @@
 
 import type { Bytes, CloseReason, Connection, NodeId } from "../../node.js";
 import { captureAsyncContext } from "../async-context.js";
-import { copyBytes, encodeBase64 } from "../bytes.js";
+import { toPayload } from "../bytes.js";
 import type { ConnectionEvent } from "../protocol.js";
 import type { Runtime } from "../runtime.js";
 
@@ -34,7 +34,7 @@ class SimulatedConnection implements Connection {
     this.#runtime.emitEffect({
       type: "send",
       connection: this.#id,
-      payload: encodeBase64(payload),
+      payload: toPayload(payload),
     });
   }
 
@@ -81,7 +81,7 @@ export class Connections {
         break;
       }
       case "message":
-        known?.onMessage?.(copyBytes(Buffer.from(event.payload, "base64")));
+        known?.onMessage?.(new Uint8Array(event.payload.buffer));
         break;
       case "error_response":
         known?.onErrorResponse?.(event.status);

@@ -1,6 +1,7 @@
 /** A byte stream of the simulator's network. */
 
 import { captureAsyncContext } from "../async-context.js";
+import { channel } from "../channel.js";
 import type { Effect, StreamData, StreamEvent } from "../protocol.js";
 import type { Runtime } from "../runtime.js";
 import type { ByteStream, Endpoint, StreamListener } from "./byte-stream.js";
@@ -8,34 +9,13 @@ import type { ByteStream, Endpoint, StreamListener } from "./byte-stream.js";
 /** The runner is asked for backpressure only after this many bytes, because that costs a call. */
 const UNCHECKED_WRITE_BYTES = 64 << 10;
 
-/** A `write_stream` effect that can grow. It encodes each chunk at once, so it needs no copy of it. */
-class StreamWrite {
-  readonly effect: Extract<Effect, { type: "write_stream" }>;
-  /** The text before `#lastText`, which has no padding. */
-  #earlierText = "";
-  #lastText: string;
-
-  constructor(stream: number, chunk: Buffer) {
-    this.#lastText = chunk.toString("base64");
-    this.effect = { type: "write_stream", stream, data: this.#lastText };
-  }
-
-  appendBytes(chunk: Buffer): void {
-    // The last group of four characters may have padding, so it is encoded again.
-    const lastGroup = Buffer.from(this.#lastText.slice(-4), "base64");
-    this.#earlierText += this.#lastText.slice(0, -4);
-    this.#lastText = Buffer.concat([lastGroup, chunk]).toString("base64");
-    this.effect.data = this.#earlierText + this.#lastText;
-  }
-}
-
 export class RemoteStream implements ByteStream {
   listener: StreamListener | undefined;
   readonly #runtime: Runtime;
   readonly #table: Map<number, RemoteStream>;
   readonly #id: number;
   readonly #runInContext = captureAsyncContext();
-  #lastWrite: StreamWrite | undefined;
+  #lastWrite: Effect | undefined;
   #shutdown: Effect | undefined;
   #uncheckedByteCount = 0;
   #isPaused = false;
@@ -59,11 +39,11 @@ export class RemoteStream implements ByteStream {
    */
   write(chunk: Buffer): boolean {
     if (chunk.length === 0 || !this.#table.has(this.#id)) return true;
-    if (this.#lastWrite && this.#runtime.isLastEffect(this.#lastWrite.effect)) {
-      this.#lastWrite.appendBytes(chunk);
+    if (this.#lastWrite && channel.lastEffect === this.#lastWrite) {
+      channel.extendLastEffect(chunk);
     } else {
-      this.#lastWrite = new StreamWrite(this.#id, chunk);
-      this.#runtime.emitEffect(this.#lastWrite.effect);
+      this.#lastWrite = { type: "write_stream", stream: this.#id, data: chunk };
+      this.#runtime.emitEffect(this.#lastWrite);
     }
     this.#uncheckedByteCount += chunk.length;
     if (this.#uncheckedByteCount < UNCHECKED_WRITE_BYTES) return true;
@@ -119,16 +99,16 @@ export class RemoteStream implements ByteStream {
 
   /** As in Node, the end of the data is a callback of its own. */
   #deliverData({ data, is_ended }: StreamData): void {
-    if (data === "") return is_ended ? this.listener?.onEnd() : undefined;
+    if (data.length === 0) return is_ended ? this.listener?.onEnd() : undefined;
     if (is_ended) this.#runtime.tasks.queueTask(() => this.listener?.onEnd());
-    this.listener?.onData(Buffer.from(data, "base64"));
+    this.listener?.onData(data);
   }
 
   #release(type: "close_stream" | "reset_stream"): void {
     this.listener = undefined;
     if (!this.#table.delete(this.#id)) return;
     // A close ends the data too, so the shutdown just before it would only be one more segment.
-    if (this.#shutdown && this.#runtime.isLastEffect(this.#shutdown)) this.#shutdown.type = type;
-    else this.#runtime.emitEffect({ type, stream: this.#id });
+    if (this.#shutdown && channel.lastEffect === this.#shutdown) channel.removeLastEffect();
+    this.#runtime.emitEffect({ type, stream: this.#id });
   }
 }

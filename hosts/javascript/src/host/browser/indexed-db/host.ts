@@ -10,7 +10,6 @@ import { Script } from "node:vm";
 import type { StoredRecord } from "fake-indexeddb:internals";
 
 import type { RealmServices } from "../../active-realm.js";
-import { encodeBase64 } from "../../bytes.js";
 import type { Call } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import {
@@ -50,7 +49,6 @@ export interface Peer {
 }
 
 const createPeers = () => new Set<Peer>();
-const decodeText = (data: unknown) => Buffer.from(data as string, "base64").toString();
 
 function createStorageException(errno: number | undefined): DOMException {
   return errno === constants.errno.ENOSPC
@@ -118,17 +116,17 @@ export class IndexedDbHost {
   }
 
   readValue(key: string): string | undefined {
-    const data = this.#makeCall({ type: "get_value", key: KEY_PREFIX + key });
-    return data === null ? undefined : decodeText(data);
+    const data = this.#makeCall({ type: "get_value", key: KEY_PREFIX + key }) as Buffer | null;
+    return data?.toString();
   }
 
   scanValues(prefix: string): [key: string, value: string][] {
     // A process that has crashed may have left unsynced writes.
     this.#scheduleWriteback();
     const entries = this.#makeCall({ type: "scan_values", prefix: KEY_PREFIX + prefix });
-    return (entries as [string, string][]).map(([key, data]) => [
+    return (entries as [string, Buffer][]).map(([key, data]) => [
       key.slice(KEY_PREFIX.length),
-      decodeText(data),
+      data.toString(),
     ]);
   }
 
@@ -136,7 +134,7 @@ export class IndexedDbHost {
   writeBatch(batch: Batch): void {
     const entries = Array.from(batch, ([key, value]): [string, string | null] => [
       KEY_PREFIX + key,
-      value === undefined ? null : encodeBase64(value),
+      value ?? null,
     ]);
     this.#makeCall({ type: "write_batch", entries });
     for (const peer of this.listPeers()) {

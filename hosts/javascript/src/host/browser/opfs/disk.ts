@@ -82,8 +82,7 @@ export class PrivateDisk {
   }
 
   readRange(handle: number, offset: number, maxLength: number): Buffer {
-    const data = this.makeCall({ type: "read_handle", handle, offset, max_length: maxLength });
-    return Buffer.from(data as string, "base64");
+    return this.makeCall({ type: "read_handle", handle, offset, max_length: maxLength }) as Buffer;
   }
 
   readFile(path: string): Buffer {
@@ -103,7 +102,7 @@ export class PrivateDisk {
     const from = `${ROOT_PATH}.swap-${++getLockClient(this.realm).tab.profile.lastId}`;
     const handle = this.openFile(from, "create_or_truncate");
     try {
-      this.makeCall({ type: "write_handle", handle, offset: 0, data: content.toString("base64") });
+      this.makeCall({ type: "write_handle", handle, offset: 0, data: content });
       await this.#syncHandle(handle);
     } finally {
       this.closeFile(handle);

@@ -46,8 +46,7 @@ export class FileSystemSyncAccessHandle {
   write(buffer: unknown, { at = this.#position } = {}): number {
     const source = toBuffer(buffer);
     const offset = checkOffset("at", at);
-    const data = source.toString("base64");
-    this.#disk.makeCall({ type: "write_handle", handle: this.#getHandle(), offset, data });
+    this.#disk.makeCall({ type: "write_handle", handle: this.#getHandle(), offset, data: source });
     recordModification(this.#disk.realm, this.#inode);
     this.#position = offset + source.length;
     return source.length;

@@ -179,9 +179,9 @@ export function createStorageManager(realm: RealmServices): object {
   const disk = new PrivateDisk(realm);
   function computeUsage(): number {
     disk.createDirectory(ROOT_PATH);
-    const values = disk.makeCall({ type: "scan_values", prefix: "" }) as [string, string][];
+    const values = disk.makeCall({ type: "scan_values", prefix: "" }) as [string, Buffer][];
     const sizes = [
-      ...values.map(([, data]) => Buffer.byteLength(data, "base64")),
+      ...values.map(([, data]) => data.length),
       ...disk.listTree(ROOT_PATH).map(([, metadata]) => metadata.length),
     ];
     return sizes.reduce((sum, size) => sum + size, 0);

@@ -103,7 +103,7 @@ export class Descriptors {
         offset,
         max_length: maxLength,
       };
-      data = Buffer.from(this.makeCall(call, "read") as string, "base64");
+      data = this.makeCall(call, "read") as Buffer;
     }
     if (position === undefined) file.position += data.length;
     return data;
@@ -115,8 +115,7 @@ export class Descriptors {
     }
     const file = this.#findDiskFile(descriptor, "write");
     const offset = file.flags & O_APPEND ? undefined : (position ?? file.position);
-    const data = bytes.toString("base64");
-    const call: Call = { type: "write_handle", handle: file.handle, offset, data };
+    const call: Call = { type: "write_handle", handle: file.handle, offset, data: bytes };
     const end = this.makeCall(call, "write") as number;
     if (position === undefined) file.position = end;
     if (file.flags & O_DSYNC) this.sync(descriptor, { start: end - bytes.length, end });
