@@ -35,6 +35,14 @@ export const RECENT_BUILTIN_PROBES: Probes = {
     const bytes = Uint8Array.fromBase64("AQI=");
     return [bytes.toHex(), bytes.buffer.transfer(4).byteLength, bytes.buffer.detached];
   },
+  base64_forms: () =>
+    ["", "/w==", "/w", "/x==", " AQ I=", "_w==", "AQ=I"].map((text) => {
+      try {
+        return Uint8Array.fromBase64(text).subarray(-1).toBase64();
+      } catch (error) {
+        return (error as Error).name;
+      }
+    }),
   disposal() {
     const events: string[] = [];
     {

@@ -7,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { setFlagsFromString } from "node:v8";
 import { Script } from "node:vm";
 
+import { BASE64_FAST_PATHS } from "./base64.js";
 import POLYFILLS from "./polyfills.json";
 
 type Global = typeof globalThis;
@@ -63,6 +64,7 @@ function definePolyfill(owner: object, name: string, loadPolyfill: () => void): 
 
 /** Libraries test for far more methods than they call, so only a call loads the polyfill. */
 function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => void): void {
+  const fastPath = BASE64_FAST_PATHS.get(name);
   let polyfill: unknown;
   function findPolyfill(): unknown {
     const descriptor = Object.getOwnPropertyDescriptor(owner, name);
@@ -73,7 +75,10 @@ function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => v
     return loaded;
   }
   function value(this: unknown, ...parameters: unknown[]): unknown {
-    return Reflect.apply((polyfill ??= findPolyfill()) as () => unknown, this, parameters);
+    return (
+      fastPath?.(this, parameters) ??
+      Reflect.apply((polyfill ??= findPolyfill()) as () => unknown, this, parameters)
+    );
   }
   Object.defineProperty(owner, name, { value, writable: true, configurable: true });
 }
