@@ -19,7 +19,7 @@ use crate::protocol::{
     Check, Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
 };
 use crate::session::{Session, SharedSession};
-use crate::warm_up::WarmUp;
+use crate::warm_up::{WARM_UP_VARIABLE, WarmUp};
 
 /// A child that has answered `configure`.
 pub struct ChildSession {
@@ -177,6 +177,9 @@ fn spawn_process(
     if let Some(library) = metadata.get(FORK_SERVER_KEY) {
         // The variable cannot quote the spaces of an absolute path.
         command.env("LD_PRELOAD", format!("./{library}"));
+    }
+    if let ChildSource::WarmUp(_) = source {
+        command.env(WARM_UP_VARIABLE, "1");
     }
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");

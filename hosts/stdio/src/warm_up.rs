@@ -8,6 +8,9 @@ use serde_json::json;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::{Envelope, Request};
 
+/// Tells the child that its forks will inherit the code that it optimizes.
+pub const WARM_UP_VARIABLE: &str = "SYNCSIM_IS_WARM_UP";
+
 pub struct WarmUp {
     /// The child has inherited it under the same number.
     socket: UnixStream,

@@ -8,6 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
 import { createSpareContexts } from "./contexts.js";
+import { configureTieringOfForks } from "./tiering.js";
 
 /** The requests that only this host has. */
 export type ForkRequest =
@@ -31,6 +32,7 @@ function collectGarbage(): void {
 export function serveForks(descriptor: number): void {
   createSpareContexts();
   collectGarbage();
+  configureTieringOfForks();
   process.env[DESCRIPTOR_VARIABLE] = String(descriptor);
   // Loading the addon runs the server.
   process.dlopen({ exports: {} }, resolve(__dirname, ADDON_FILE_NAME));

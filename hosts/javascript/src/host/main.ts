@@ -1,13 +1,12 @@
 /** The child process of a TypeScript build. It hosts all nodes of one execution. */
 
-import { setFlagsFromString } from "node:v8";
-
 import { startCoverage } from "./coverage.js";
 import { startWatchdog } from "./hang.js";
 import { INCOMPATIBLE_HOST_STATUS } from "./protocol.js";
 import { serveRequests } from "./request-loop.js";
 import { getActiveRuntime } from "./runtime.js";
 import { formatStack } from "./stack.js";
+import { configureTiering } from "./tiering.js";
 import { prepareSharedGlobals } from "./web/shared.js";
 
 /** Another version of V8 may order or format values differently, which would change trace hashes. */
@@ -19,22 +18,12 @@ function checkNodeVersion(expectedMajorVersion: string | undefined): void {
   process.exit(INCOMPATIBLE_HOST_STATUS);
 }
 
-/**
- * Most executions are short, and V8's optimizing compilers share the engine's one core, so they
- * wait for hotter code. journal/typescript-execution-cost.md has the measurements.
- */
-function delayOptimization(): void {
-  setFlagsFromString("--wasm-tiering-budget=1000000000");
-  // Later versions have a cheaper middle tier, and not this flag.
-  if (process.versions.node.startsWith("20.")) setFlagsFromString("--interrupt-budget=2000000");
-}
-
 checkNodeVersion(process.argv[2]);
 // Node makes the pipe non-blocking when it creates this stream, which every `pipe` call reads.
 Object.defineProperty(process, "stdout", { value: undefined });
 startWatchdog();
 startCoverage();
-delayOptimization();
+configureTiering();
 Error.stackTraceLimit = 30;
 // Node also calls it for every context that has none of its own.
 Error.prepareStackTrace = formatStack;
