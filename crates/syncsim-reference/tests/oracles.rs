@@ -110,6 +110,13 @@ fn each_common_bug_fails_its_oracle() {
 }
 
 #[test]
+fn surviving_retry_timer_does_not_repair_a_stale_request() {
+    let engine = create_engine("bug", "retry_after_close,stale_connection_state");
+    let mut oracles = generate_plans(MAX_SEED_COUNT).map(|plan| get_failed_oracle(&engine, &plan));
+    assert!(oracles.any(|oracle| oracle == Some(Oracle::Convergence)));
+}
+
+#[test]
 fn some_bugs_fail_no_other_oracle() {
     let bugs = [
         Bug::RetryAfterClose,

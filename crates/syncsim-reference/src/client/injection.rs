@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
 use syncsim::{
     AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, DeviceEvent, EditId,
-    EngineResult, ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId,
+    EngineResult, ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId, TimerId,
 };
 
 use super::ReferenceClient;
@@ -40,6 +40,8 @@ pub struct InjectingClient {
     tombstones: TombstoneCache,
     /// The granted notebooks that [`Bug::GrantSkipsBackfill`] affects at their first update.
     granted_notebooks: BTreeSet<NotebookId>,
+    /// The timers of the requests that [`Bug::StaleConnectionState`] keeps outstanding.
+    stale_timers: Vec<TimerId>,
 }
 
 impl InjectingClient {
@@ -56,6 +58,7 @@ impl InjectingClient {
             looping_notebooks: BTreeSet::new(),
             tombstones: TombstoneCache::default(),
             granted_notebooks: BTreeSet::new(),
+            stale_timers: Vec::new(),
         })
     }
 
@@ -73,6 +76,12 @@ impl InjectingClient {
             }
             Event::Message { payload, .. } => self.handle_message(context, payload),
             Event::ConnectionClosed { .. } => self.handle_closed(context, event),
+            // It fires only with `Bug::RetryAfterClose`, whose retry would repair the stale request.
+            Event::Timer { timer, .. }
+                if self.stale_timers.contains(&timer) && self.client.connection.is_open() =>
+            {
+                Ok(())
+            }
             _ => self.client.handle_event(context, event),
         }
     }
@@ -88,6 +97,7 @@ impl InjectingClient {
         }
         self.client.handle_event(context, event)?;
         if self.defects.has_bug(Bug::StaleConnectionState) {
+            self.stale_timers = timers.iter().flatten().copied().collect();
             for (subscription, timer) in self.client.subscriptions.iter_mut().zip(timers) {
                 subscription.retry_timer = timer;
             }
