@@ -3,8 +3,8 @@
 //! | Its shrunk plan | Status |
 //! | --- | --- |
 //! | has another result on the baseline, and so have its variants | regression |
-//! | fails alike there | known if a file covers its oracle and kind, or else new |
-//! | cannot run there, or there is no baseline | known if that file also covers its steps, or else new |
+//! | fails alike there | known if a file covers its oracle and kind, or those of a subsequence of its steps, or else new |
+//! | cannot run there, or there is no baseline | known if a file covers its oracle, kind and steps, or else new |
 //!
 //! An execution ends at its first violation, and shrinking can move from one bug to another. So a known seed's whole
 //! plan is compared with the baseline too, and then runs without its trigger until it passes.
@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
-use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
 use syncsim_runner::failure::{ShrunkFailure, Symptom};
 
 use crate::execution::{
@@ -23,7 +23,7 @@ use crate::execution::{
 use crate::known::KnownFailure;
 use crate::shrinking::{shrink_difference, shrink_failure};
 use crate::tally::FailureStatus;
-use crate::trigger::{remove_edits, remove_single_steps, remove_step_kinds};
+use crate::trigger::{remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps};
 use crate::variants::VariantSearch;
 
 /// The executions of a seed's plan and its remainders may take this multiple of the longest one's events, plus
@@ -31,6 +31,10 @@ use crate::variants::VariantSearch;
 const BUDGET_FACTOR: u64 = 5;
 const BASE_BUDGET: u64 = 100_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 4;
+/// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
+/// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
+const REMAINDER_EVENT_FACTOR: u64 = 10;
+const BASE_REMAINDER_EVENT_LIMIT: u64 = 500_000;
 /// Like `BASE_BUDGET`, for shrinking among the plans that the baseline passes.
 const DIFFERENCE_BUDGET: u64 = 300_000;
 /// Variants that pass on the baseline mean little if they pass on the current build too. So the search goes on until
@@ -40,6 +44,8 @@ const MAX_SEARCH_ROUND_COUNT: u32 = 8;
 /// A shrink among the plans that the baseline passes selects those that depend on the exact timing of a changed protocol.
 /// Few of their variants fail even on the current build. So such a plan must be conclusive within this many budgets.
 const SELECTED_SEARCH_ROUND_COUNT: u32 = 2;
+/// How many variants of its known shrunk plan a thorough seed tries.
+const TRIGGER_VARIANT_COUNT: usize = 8;
 /// The most further shrinks of one seed that end in a known failure.
 const MAX_SHRINK_COUNT: u32 = 2;
 /// A plan that passes with less than this share of its edits has shown too little.
@@ -125,10 +131,15 @@ pub fn judge_seed(
         shrink_count: 0,
         used_work: 0,
         max_execution_work: 0,
+        remainder_event_limit: None,
     };
     judgement.prefetch_on_baseline(seed.plan);
-    match Conclusion::from_status(judgement.classify_failure(failure, Source::Seed)?, None) {
-        Some(conclusion) => Ok(conclusion),
+    let status = judgement.classify_failure(failure, Source::Seed)?;
+    if let Some(conclusion) = Conclusion::from_status(status, None) {
+        return Ok(conclusion);
+    }
+    match judgement.find_regression_with_same_trigger(failure)? {
+        Some(regression) => Ok(Conclusion::Regression(Some(Box::new(regression)))),
         None => judgement.search_masked_failure(seed),
     }
 }
@@ -158,6 +169,8 @@ struct Judgement<'a> {
     shrink_count: u32,
     used_work: u64,
     max_execution_work: u64,
+    /// `None` until a remainder has a long gap, because it takes an execution of the seed's plan.
+    remainder_event_limit: Option<u64>,
 }
 
 impl Judgement<'_> {
@@ -172,15 +185,16 @@ impl Judgement<'_> {
     ) -> Result<FailureStatus, GateError> {
         let may_be_timing = source == Source::Difference
             && !self.has_equal_traces
-            && (self.list_covering_files(&failure.violation).next()).is_some();
+            && self.contains_known_failure(failure)?;
         let comparison = self.compare_with_baseline(failure, may_be_timing)?;
-        if source != Source::Seed && self.contains_known_trigger(failure, comparison)? {
+        if comparison == Comparison::SameFailure && self.contains_known_failure(failure)?
+            || source != Source::Seed && self.contains_known_trigger(failure, comparison)?
+        {
             return Ok(FailureStatus::Known);
         }
         let mut files = self.list_covering_files(&failure.violation);
         Ok(match comparison {
             Comparison::OtherResult => FailureStatus::Regression,
-            Comparison::SameFailure if files.next().is_some() => FailureStatus::Known,
             Comparison::NoResult if files.any(|known| known.covers_steps(failure)) => {
                 FailureStatus::Known
             }
@@ -189,7 +203,8 @@ impl Judgement<'_> {
     }
 
     /// Returns `SameFailure` also if only a variant of the plan fails alike on the baseline, or if it
-    /// `may_be_timing` and the search is not conclusive.
+    /// `may_be_timing` and the search is not conclusive. Otherwise such a search after a change of the protocol gives
+    /// `NoResult`: nearly any change of timing makes the plan pass, so the baseline's result is no evidence.
     fn compare_with_baseline(
         &mut self,
         failure: &ShrunkFailure,
@@ -215,9 +230,9 @@ impl Judgement<'_> {
         let mut search = VariantSearch::with_timed_crashes(self.executor, &failure.plan)?;
         let mut control_search = VariantSearch::new(&failure.plan);
         let mut control_failure_count = 0;
-        let (round_count, inconclusive_comparison) = match may_be_timing {
-            true => (SELECTED_SEARCH_ROUND_COUNT, Comparison::SameFailure),
-            false => (MAX_SEARCH_ROUND_COUNT, Comparison::OtherResult),
+        let round_count = match may_be_timing {
+            true => SELECTED_SEARCH_ROUND_COUNT,
+            false => MAX_SEARCH_ROUND_COUNT,
         };
         for _ in 0..round_count {
             if search
@@ -237,7 +252,65 @@ impl Judgement<'_> {
                 return Ok(Comparison::OtherResult);
             }
         }
-        Ok(inconclusive_comparison)
+        Ok(match may_be_timing {
+            true => Comparison::SameFailure,
+            false if self.has_protocol_changed()? => Comparison::NoResult,
+            false => Comparison::OtherResult,
+        })
+    }
+
+    /// Returns true if there are known failures, and each has another trace on the baseline.
+    fn has_protocol_changed(&mut self) -> Result<bool, GateError> {
+        for KnownFailure { failure, .. } in self.known_failures {
+            let result = (self.executor).execute_plan(BuildRole::Baseline, &failure.plan, None)?;
+            if result.is_some_and(|result| result.trace_hash == failure.trace_hash) {
+                return Ok(false);
+            }
+        }
+        Ok(!self.known_failures.is_empty())
+    }
+
+    /// Returns true if the steps of `failure` have a known symptom: as they are, with a further observation, or without
+    /// some of them. A large campaign reaches symptoms of a known bug that are too rare for any committed file.
+    fn contains_known_failure(&mut self, failure: &ShrunkFailure) -> Result<bool, GateError> {
+        let files = self.known_failures;
+        let is_known = |_: &mut dyn PlanExecutor, _: &Plan, violation: &Violation, _| {
+            Ok(is_covered(files, violation))
+        };
+        Ok(is_covered(files, &failure.violation)
+            || VariantSearch::with_unchanged_steps(&failure.plan)
+                .find_failing_variant(self.executor, BuildRole::Current, is_known)?
+                .is_some())
+    }
+
+    /// A remainder cannot show a new bug that needs the trigger of the known `failure`. Another timing of that trigger can.
+    fn find_regression_with_same_trigger(
+        &mut self,
+        failure: &ShrunkFailure,
+    ) -> Result<Option<ShrunkFailure>, GateError> {
+        if !self.is_thorough || !self.executor.has_baseline() {
+            return Ok(None);
+        }
+        let (files, has_equal_traces) = (self.known_failures, self.has_equal_traces);
+        let is_suspect =
+            |executor: &mut dyn PlanExecutor, plan: &Plan, violation: &Violation, _| {
+                if has_same_symptom(violation, &failure.violation)
+                    || !has_equal_traces && is_covered(files, violation)
+                {
+                    return Ok(false);
+                }
+                let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
+                Ok(compare_result(result.as_ref(), violation) == Comparison::OtherResult)
+            };
+        let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
+        let Some((plan, _)) =
+            search.find_failing_variant(self.executor, BuildRole::Current, is_suspect)?
+        else {
+            return Ok(None);
+        };
+        let suspect = shrink_failure(self.executor, &plan)?;
+        let status = self.classify_failure(&suspect, Source::MaskedPlan)?;
+        Ok((status == FailureStatus::Regression).then_some(suspect))
     }
 
     fn search_masked_failure(&mut self, seed: &FailingSeed<'_>) -> Result<Conclusion, GateError> {
@@ -265,14 +338,48 @@ impl Judgement<'_> {
             {
                 return Ok(Conclusion::Untested);
             }
-            self.prefetch_on_baseline(&plan);
-            let result = self.execute_counted(BuildRole::Current, &plan)?;
+            let result = self.execute_remainder(&mut plan, seed)?;
             match result.map(|result| result.outcome) {
                 Some(Outcome::Pass) => return Ok(Conclusion::Cleared),
                 Some(Outcome::Fail(next_violation)) => violation = *next_violation,
                 Some(Outcome::HarnessError(_)) | None => return Ok(Conclusion::Untested),
             }
         }
+    }
+
+    /// Executes `plan` on the current build. If it has long gaps and exceeds `remainder_event_limit`, it is replaced
+    /// by the plan with shortened gaps.
+    fn execute_remainder(
+        &mut self,
+        plan: &mut Plan,
+        seed: &FailingSeed<'_>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        if let Some(shortened_plan) = shorten_gaps(plan) {
+            let bounded_plan = Plan {
+                event_limit: self.get_remainder_event_limit(seed)?.min(plan.event_limit),
+                ..plan.clone()
+            };
+            let result = (self.executor).execute_plan(BuildRole::Current, &bounded_plan, None)?;
+            let outcome = result.as_ref().map(|result| &result.outcome);
+            if !matches!(outcome, Some(Outcome::HarnessError(error)) if error.reason == HarnessErrorReason::EventLimit)
+            {
+                self.count_work(result.as_ref());
+                return Ok(result);
+            }
+            *plan = shortened_plan;
+        }
+        self.prefetch_on_baseline(plan);
+        self.execute_counted(BuildRole::Current, plan)
+    }
+
+    fn get_remainder_event_limit(&mut self, seed: &FailingSeed<'_>) -> Result<u64, GateError> {
+        if let Some(event_limit) = self.remainder_event_limit {
+            return Ok(event_limit);
+        }
+        let result = (self.executor).execute_plan(BuildRole::Current, seed.plan, None)?;
+        let event_count = result.map_or(0, |result| result.event_count);
+        let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
+        Ok(*self.remainder_event_limit.insert(event_limit))
     }
 
     /// One bug has many symptoms, and removing a few steps often turns a frequent one into one that no file covers.
@@ -286,12 +393,7 @@ impl Judgement<'_> {
         let files = Vec::from_iter(
             (self.known_failures.iter()).filter(|known| known.has_faults_within(failure)),
         );
-        if files.is_empty()
-            || self
-                .list_covering_files(&failure.violation)
-                .next()
-                .is_some()
-        {
+        if files.is_empty() || is_covered(self.known_failures, &failure.violation) {
             return Ok(false);
         }
         let has_known_faults = !failure.get_signature().fault_kinds.is_empty()
@@ -329,9 +431,9 @@ impl Judgement<'_> {
             Comparison::OtherResult => true,
             Comparison::NoResult => self.is_thorough && !is_original,
         };
-        let is_covered = self.list_covering_files(violation).next().is_some()
+        let is_known = is_covered(self.known_failures, violation)
             || self.related_symptoms.contains(&violation.into());
-        if is_covered && !(is_suspect && self.shrink_count < MAX_SHRINK_COUNT) {
+        if is_known && !(is_suspect && self.shrink_count < MAX_SHRINK_COUNT) {
             return Ok(None);
         }
         self.shrink_count += 1;
@@ -397,11 +499,19 @@ impl Judgement<'_> {
         plan: &Plan,
     ) -> Result<Option<ExecutionResult>, GateError> {
         let result = self.executor.execute_plan(build, plan, None)?;
-        let work = compute_work(result.as_ref());
-        self.used_work += work;
-        self.max_execution_work = self.max_execution_work.max(work);
+        self.count_work(result.as_ref());
         Ok(result)
     }
+
+    fn count_work(&mut self, result: Option<&ExecutionResult>) {
+        let work = compute_work(result);
+        self.used_work += work;
+        self.max_execution_work = self.max_execution_work.max(work);
+    }
+}
+
+fn is_covered(known_failures: &[KnownFailure], violation: &Violation) -> bool {
+    (known_failures.iter()).any(|known| known.covers_symptom(violation))
 }
 
 fn list_actions(failure: &ShrunkFailure) -> Vec<Action> {

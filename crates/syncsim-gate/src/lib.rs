@@ -21,4 +21,4 @@ pub use self::known::{KnownFailure, SavedPlanStatus, check_saved_failure};
 pub use self::tally::{FailureStatus, GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 2;
+pub const GATE_VERSION: u32 = 3;

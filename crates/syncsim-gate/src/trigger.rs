@@ -5,6 +5,9 @@
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::Witness;
 
+/// Ten minutes, in which heartbeat timeouts and retries still happen.
+const MAX_GAP_MICROS: u64 = 600_000_000;
+
 /// Removes the edit that `witness` names, and for each action of `trigger` the similar step that is closest to the
 /// witness. Other steps of those kinds stay, because another bug may need them.
 pub(crate) fn remove_single_steps(plan: &mut Plan, trigger: &[Action], witness: &Witness) {
@@ -58,6 +61,18 @@ pub(crate) fn remove_edits(plan: &mut Plan, witness: &Witness, mut count: usize)
         count -= usize::from(is_removed);
         !is_removed
     });
+}
+
+/// Returns `plan` with at most `MAX_GAP_MICROS` before each step and before the barrier, or `None` if no gap is longer.
+pub(crate) fn shorten_gaps(plan: &Plan) -> Option<Plan> {
+    let mut shortened = plan.clone();
+    let (mut previous_time, mut new_time) = (0, 0);
+    let step_times = shortened.steps.iter_mut().map(|step| &mut step.at);
+    for time in step_times.chain([&mut shortened.barrier]) {
+        new_time += MAX_GAP_MICROS.min(time.0 - previous_time);
+        previous_time = std::mem::replace(&mut time.0, new_time);
+    }
+    (shortened.barrier != plan.barrier && shortened.validate().is_ok()).then_some(shortened)
 }
 
 fn find_witness_index(plan: &Plan, witness: &Witness) -> Option<usize> {

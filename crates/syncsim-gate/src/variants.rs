@@ -3,16 +3,21 @@
 //! A plan says "drop the third message" or "crash after two effects". If a build sends one more message or takes
 //! longer, the same bug needs another count or time. No variant has a new step.
 
-use syncsim_core::id::{NodeId, Seed, TraceHash};
-use syncsim_core::plan::{Action, Plan, Step};
+use syncsim_core::id::{ClientId, NodeId, Seed, StepId, TraceHash};
+use syncsim_core::plan::action::Read;
+use syncsim_core::plan::{Action, ClientPlan, EditIntent, Plan, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
-use syncsim_core::time::VirtualTime;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
 
 /// In events. It allows about 400 variants of a typical shrunk plan.
 const SEARCH_BUDGET: u64 = 1_000_000;
+/// A variant may take this multiple of its plan's events, plus `BASE_EVENT_LIMIT`. Otherwise a variant without a
+/// suspension, or with an endless exchange of messages, runs until the scenario's `event_limit`.
+const EVENT_LIMIT_FACTOR: u64 = 10;
+const BASE_EVENT_LIMIT: u64 = 100_000;
 /// Batches double up to this size, because the first variants are the most likely to fail.
 const MAX_BATCH_SIZE: usize = 16;
 const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
@@ -20,18 +25,44 @@ const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
 const CRASH_SHIFT_MICROS: [i64; 2] = [-1, 1];
 /// A longer plan has only its last steps shifted or removed one by one.
 const MAX_VARIED_STEP_COUNT: usize = 16;
+/// The most crashes of a trace whose times are tried for one step.
+const MAX_CRASH_TIME_COUNT: usize = 4;
+/// An appended step waits this long for the messages and reconnections of the others.
+const OBSERVATION_DELAY: VirtualDuration = VirtualDuration::from_secs(10);
 const RANDOM_VARIANT_COUNT: u64 = 4_096;
 /// A time shifts by up to 2 to this power of microseconds.
 const MAX_TIME_SHIFT_EXPONENT: u64 = 24;
 
 pub(crate) struct VariantSearch<'a> {
+    plan: &'a Plan,
     variants: Box<dyn Iterator<Item = Plan> + 'a>,
 }
 
 impl<'a> VariantSearch<'a> {
     pub fn new(plan: &'a Plan) -> Self {
         Self {
+            plan,
             variants: Box::new(list_variants(plan)),
+        }
+    }
+
+    /// Has only `count` random variants. They depend on the plan's seed, so each failure tries others.
+    pub fn with_random_variants(plan: &'a Plan, count: usize) -> Self {
+        let variants = list_random_variants(plan).filter(|variant| is_variant(variant, plan));
+        Self {
+            plan,
+            variants: Box::new(variants.take(count)),
+        }
+    }
+
+    /// Has the plans that add an observation to `plan`, and then those that lack some of its steps. No step changes.
+    pub fn with_unchanged_steps(plan: &'a Plan) -> Self {
+        let variants = list_observed_plans(plan)
+            .into_iter()
+            .chain(list_subsequences(plan));
+        Self {
+            plan,
+            variants: Box::new(variants.filter(|variant| is_variant(variant, plan))),
         }
     }
 
@@ -49,17 +80,14 @@ impl<'a> VariantSearch<'a> {
             true => Vec::new(),
             false => executor.list_crashes(plan)?,
         };
-        let selections = indexes
-            .chunks(1)
-            .chain((indexes.len() > 1).then_some(&indexes[..]));
         let mut variants = Vec::new();
-        for selection in selections {
-            variants.extend(
-                CRASH_SHIFT_MICROS.map(|shift| time_crashes(plan, selection, &crashes, shift)),
-            );
+        for crash_times in list_crash_assignments(plan, &indexes, &crashes) {
+            variants
+                .extend(CRASH_SHIFT_MICROS.map(|shift| time_crashes(plan, &crash_times, shift)));
         }
         variants.retain(|variant| variant != plan && variant.validate().is_ok());
         Ok(Self {
+            plan,
             variants: Box::new(variants.into_iter().chain(list_variants(plan))),
         })
     }
@@ -76,14 +104,19 @@ impl<'a> VariantSearch<'a> {
             TraceHash,
         ) -> Result<bool, GateError>,
     ) -> Result<Option<(Plan, ExecutionResult)>, GateError> {
+        let event_count =
+            (executor.execute_plan(build, self.plan, None)?).map_or(0, |result| result.event_count);
+        let event_limit =
+            (self.plan.event_limit).min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * event_count);
         let (mut work, mut batch_size) = (0, 1);
         while work < SEARCH_BUDGET {
-            let batch = Vec::from_iter(self.variants.by_ref().take(batch_size));
+            let mut batch = Vec::from_iter(self.variants.by_ref().take(batch_size));
+            (batch.iter_mut()).for_each(|plan| plan.event_limit = event_limit);
             if batch.is_empty() {
                 break;
             }
             executor.prefetch_plans(build, &batch);
-            for plan in batch {
+            for mut plan in batch {
                 let result = executor.execute_plan(build, &plan, None)?;
                 work += compute_work(result.as_ref());
                 if let Some(result) = result
@@ -91,6 +124,7 @@ impl<'a> VariantSearch<'a> {
                     && accept_variant(executor, &plan, violation, result.trace_hash)?
                 {
                     executor.cancel_prefetched_plans(build);
+                    plan.event_limit = self.plan.event_limit;
                     return Ok(Some((plan, result)));
                 }
             }
@@ -100,20 +134,45 @@ impl<'a> VariantSearch<'a> {
     }
 }
 
-/// Gives each crash step of `indexes` the time of the next of `crashes` on its node, plus `shift_micros`.
-fn time_crashes(
+/// Returns lists of step indexes with crash times: each step of `indexes` alone, then all of them together.
+///
+/// A trace does not say which step caused a crash, and the first crash after a step may belong to another step that
+/// still waited for its effect. So a single step gets each later crash of its node, and no two steps share a crash.
+fn list_crash_assignments(
     plan: &Plan,
     indexes: &[usize],
     crashes: &[(NodeId, VirtualTime)],
-    shift_micros: i64,
-) -> Plan {
-    let mut variant = plan.clone();
+) -> Vec<Vec<(usize, VirtualTime)>> {
+    let can_cause_crash = |index: usize, &(node, time): &(NodeId, VirtualTime)| {
+        let step = &plan.steps[index];
+        matches!(&step.action, Action::Crash(crash) if crash.node == node && step.at <= time)
+    };
+    let mut assignments = Vec::new();
     for &index in indexes {
-        let step = &mut variant.steps[index];
-        if let Action::Crash(crash) = &mut step.action
-            && let Some((_, time)) =
-                (crashes.iter()).find(|(node, time)| *node == crash.node && *time >= step.at)
+        let candidates = crashes.iter().filter(|crash| can_cause_crash(index, crash));
+        assignments
+            .extend((candidates.take(MAX_CRASH_TIME_COUNT)).map(|crash| vec![(index, crash.1)]));
+    }
+    let mut unassigned_crashes = crashes.to_vec();
+    let mut joint_assignment = Vec::new();
+    for index in 0..plan.steps.len() {
+        if let Some(crash_index) =
+            (unassigned_crashes.iter()).position(|crash| can_cause_crash(index, crash))
         {
+            joint_assignment.push((index, unassigned_crashes.remove(crash_index).1));
+        }
+    }
+    joint_assignment.retain(|(index, _)| indexes.contains(index));
+    assignments.extend((joint_assignment.len() > 1).then_some(joint_assignment));
+    assignments
+}
+
+/// Moves each crash step of `crash_times` to its time plus `shift_micros`, and removes its trigger.
+fn time_crashes(plan: &Plan, crash_times: &[(usize, VirtualTime)], shift_micros: i64) -> Plan {
+    let mut variant = plan.clone();
+    for &(index, time) in crash_times {
+        let step = &mut variant.steps[index];
+        if let Action::Crash(crash) = &mut step.action {
             crash.trigger = None;
             step.at.0 = time.0.saturating_add_signed(shift_micros);
             variant.barrier = variant.barrier.max(step.at);
@@ -158,16 +217,100 @@ fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
         variant.steps[index].at = plan.steps[index - 1].at;
         variant
     });
-    let advanced = advanced.chain([advance_last_faults(plan)]);
-    let key = RandomKey::from_seed(plan.seed).derive_named("variants");
-    let random =
-        (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)));
+    let advanced = advanced.chain([advance_last_faults(plan), repeat_reads(plan)]);
     (shifted
         .chain(reduced)
         .chain(advanced)
         .chain(shortened)
-        .chain(random))
-    .filter(move |variant| variant != plan && variant.validate().is_ok())
+        .chain(list_random_variants(plan)))
+    .filter(|variant| is_variant(variant, plan))
+}
+
+fn is_variant(variant: &Plan, plan: &Plan) -> bool {
+    variant != plan && variant.validate().is_ok()
+}
+
+fn list_random_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
+    let key = RandomKey::from_seed(plan.seed).derive_named("variants");
+    (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)))
+}
+
+/// Which oracle notices a wrong state depends on who observes it: a later read, a later edit or a peer.
+fn list_observed_plans(plan: &Plan) -> Vec<Plan> {
+    let mut edits = plan.steps.iter().filter_map(|step| step.action.get_edit());
+    let Some(first_edit) = edits.next() else {
+        return Vec::new();
+    };
+    let mut variants = Vec::new();
+    for edit in edits.next_back().into_iter().chain([first_edit]) {
+        for &ClientPlan { id: client, .. } in plan.clients.iter().take(MAX_VARIED_STEP_COUNT) {
+            let mut variant = plan.clone();
+            let time = plan.barrier + OBSERVATION_DELAY;
+            variant.barrier = time;
+            let read = Read {
+                client,
+                message_count: 0,
+            };
+            insert_step(&mut variant, time, Action::Read(read));
+            let edit = EditIntent {
+                client,
+                ..edit.clone()
+            };
+            insert_step(&mut variant, time, Action::Edit(edit));
+            variants.push(variant);
+        }
+    }
+    let mut with_peer = plan.clone();
+    with_peer.clients.push(ClientPlan {
+        id: ClientId(plan.clients.last().map_or(0, |client| client.id.0 + 1)),
+        notebooks: vec![first_edit.notebook],
+    });
+    variants.push(with_peer);
+    variants
+}
+
+/// A read may wait for a message that only one of the builds sends. Its copies follow each later step instead.
+fn repeat_reads(plan: &Plan) -> Plan {
+    let mut variant = plan.clone();
+    let last_steps = || plan.steps.iter().rev().take(MAX_VARIED_STEP_COUNT);
+    for read in last_steps().filter(|step| matches!(step.action, Action::Read(_))) {
+        for step in last_steps().filter(|step| step.at > read.at) {
+            insert_step(&mut variant, step.at, read.action.clone()).process = read.process;
+        }
+    }
+    variant
+}
+
+/// The new step follows the others of its time.
+fn insert_step(plan: &mut Plan, at: VirtualTime, action: Action) -> &mut Step {
+    let id = StepId((plan.steps.iter()).fold(0, |id, step| id.max(step.id.0 + 1)));
+    let index = plan.steps.partition_point(|step| step.at <= at);
+    plan.steps.insert(
+        index,
+        Step {
+            id,
+            at,
+            action,
+            process: None,
+        },
+    );
+    &mut plan.steps[index]
+}
+
+/// Returns the longest first.
+fn list_subsequences(plan: &Plan) -> impl Iterator<Item = Plan> {
+    let step_count = plan.steps.len();
+    let bit_count = step_count.min(MAX_VARIED_STEP_COUNT);
+    // Bit 0 removes the last step.
+    let mut masks = Vec::from_iter(1..1_u32 << bit_count);
+    masks.sort_by_key(|mask| mask.count_ones());
+    masks.into_iter().map(move |mask| {
+        let mut variant = plan.clone();
+        for bit in (0..bit_count).filter(|bit| mask >> bit & 1 == 1) {
+            variant.steps.remove(step_count - 1 - bit);
+        }
+        variant
+    })
 }
 
 /// The steps after the last edit follow the last remaining one as closely, because a fault is often aimed at an edit.
@@ -253,4 +396,138 @@ fn create_random_variant(plan: &Plan, key: RandomKey) -> Plan {
     }
     variant.barrier.0 = new_time + (plan.barrier.0 - previous_time);
     variant
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::Contract;
+    use syncsim_core::id::NotebookId;
+    use syncsim_core::plan::action::Crash;
+    use syncsim_core::plan::{
+        CrashTrigger, EffectKind, PLAN_VERSION, SettlementPlan, UnsyncedWrites,
+    };
+    use syncsim_core::result::Coverage;
+    use syncsim_core::stage::Stage;
+    use syncsim_shrink::Recording;
+
+    use super::*;
+
+    /// Returns a plan in which the backend crashes after its next effect from each of `step_times` on.
+    fn create_crash_plan(step_times: &[u64]) -> Plan {
+        let create_step = |(id, &time)| Step {
+            id: StepId(id),
+            at: VirtualTime(time),
+            action: Action::Crash(Crash {
+                node: NodeId::Backend,
+                trigger: Some(CrashTrigger {
+                    after_effect: EffectKind::Any,
+                    count: 1,
+                }),
+                unsynced_writes: UnsyncedWrites::Keep,
+                downtime: VirtualDuration::ZERO,
+            }),
+            process: None,
+        };
+        Plan {
+            version: PLAN_VERSION,
+            seed: Seed(0),
+            clients: vec![ClientPlan {
+                id: ClientId(0),
+                notebooks: vec![NotebookId(0)],
+            }],
+            steps: (0..).zip(step_times).map(create_step).collect(),
+            barrier: VirtualTime(100),
+            settlement: SettlementPlan {
+                timeout: VirtualDuration::ZERO,
+                quiescence_period: VirtualDuration::ZERO,
+            },
+            event_limit: 50_000_000,
+            topology: None,
+        }
+    }
+
+    /// Passes every plan with `event_count` events.
+    struct PassingExecutor {
+        event_count: u64,
+        event_limits: Vec<u64>,
+    }
+
+    impl PlanExecutor for PassingExecutor {
+        fn get_contract(&self) -> Contract {
+            Contract::default()
+        }
+
+        fn has_baseline(&self) -> bool {
+            false
+        }
+
+        fn set_last_stage(&mut self, _: Option<Stage>) {}
+
+        fn execute_plan(
+            &mut self,
+            _: BuildRole,
+            plan: &Plan,
+            _: Option<&mut Recording>,
+        ) -> Result<Option<ExecutionResult>, GateError> {
+            self.event_limits.push(plan.event_limit);
+            Ok(Some(ExecutionResult {
+                outcome: Outcome::Pass,
+                trace_hash: TraceHash(Default::default()),
+                client_count: 1,
+                edit_count: 0,
+                event_count: self.event_count,
+                coverage: Coverage::default(),
+            }))
+        }
+
+        fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
+            Ok(Vec::new())
+        }
+    }
+
+    #[test]
+    fn waiting_crash_steps_get_each_later_crash_and_never_share_one() {
+        let plan = create_crash_plan(&[10, 20]);
+        let (first, second) = (VirtualTime(30), VirtualTime(50));
+        let crashes = [
+            (NodeId::Backend, VirtualTime(5)),
+            (NodeId::Client(ClientId(0)), VirtualTime(25)),
+            (NodeId::Backend, first),
+            (NodeId::Backend, second),
+        ];
+        assert_eq!(
+            list_crash_assignments(&plan, &[1, 0], &crashes),
+            [
+                vec![(1, first)],
+                vec![(1, second)],
+                vec![(0, first)],
+                vec![(0, second)],
+                vec![(0, first), (1, second)],
+            ]
+        );
+    }
+
+    #[test]
+    fn event_limit_of_variants_follows_the_event_count_of_the_plan() {
+        let plan = create_crash_plan(&[10, 20]);
+        for (event_count, expected_limit) in [
+            (500, 105_000),
+            (2_000_000, 20_100_000),
+            (40_000_000, plan.event_limit),
+        ] {
+            let mut executor = PassingExecutor {
+                event_count,
+                event_limits: Vec::new(),
+            };
+            let variant = VariantSearch::new(&plan).find_failing_variant(
+                &mut executor,
+                BuildRole::Current,
+                |_, _, _, _| Ok(true),
+            );
+            assert_eq!(variant, Ok(None));
+            let mut variant_limits = executor.event_limits.split_off(1);
+            variant_limits.dedup();
+            assert_eq!(variant_limits, [expected_limit], "{event_count} events");
+        }
+    }
 }

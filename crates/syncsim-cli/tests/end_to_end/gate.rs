@@ -46,6 +46,19 @@ fn new_bug_with_a_known_symptom_is_a_regression() {
 }
 
 #[test]
+fn new_bug_with_the_trigger_of_a_known_assertion_is_a_regression() {
+    let workspace = Workspace::new();
+    let run = "run --scenario quick --seed-count 20 --jobs 2 --engine-option bug=retry_after_close";
+    workspace.run_command(&format!("{run} --output-directory first"), 1);
+    let summary = workspace.run_json_command(
+        &format!("{run},stale_connection_state --known-failures first --baseline first"),
+        1,
+    );
+    assert_eq!(summary["problems"][0]["status"], "regression");
+    assert_ne!(summary["problems"][0]["oracle"], "engine_error");
+}
+
+#[test]
 fn known_bug_stays_known_after_a_change_of_the_protocol() {
     let workspace = Workspace::new();
     // Its plans select a message by position.
