@@ -13,17 +13,33 @@ const MAX_NECESSARY_CHUNK_COUNT: usize = 128;
 /// So few elements are removed singly, because most of them are necessary.
 const MAX_UNCHUNKED_ELEMENT_COUNT: usize = 6;
 
+/// The numbers of chunks in the first round of a removal, and at most in its last.
+#[derive(Clone, Copy)]
+pub(super) struct ChunkCounts {
+    pub first: usize,
+    pub max: usize,
+}
+
+impl ChunkCounts {
+    pub const ALL: Self = Self::new(1, usize::MAX);
+    /// For elements of which no large chunk was removable before.
+    pub const FINE: Self = Self::new(16, usize::MAX);
+
+    pub const fn new(first: usize, max: usize) -> Self {
+        Self { first, max }
+    }
+}
+
 impl Search<'_, '_> {
-    /// Tries to remove all of `elements`, then each half, each quarter and so on, from the end.
-    /// It stops before a round would have more than `max_chunk_count` chunks.
+    /// Tries to remove each chunk of `elements`, from the end, in rounds that halve the chunks.
     pub fn remove_elements<T: Copy + Ord>(
         &mut self,
         mut elements: Vec<T>,
-        max_chunk_count: usize,
+        chunk_counts: ChunkCounts,
         remove_from_plan: impl Fn(&mut Plan, &BTreeSet<T>),
     ) -> SearchResult {
-        let mut chunk_length = elements.len();
-        while !elements.is_empty() && elements.len().div_ceil(chunk_length) <= max_chunk_count {
+        let mut chunk_length = elements.len().div_ceil(chunk_counts.first);
+        while !elements.is_empty() && elements.len().div_ceil(chunk_length) <= chunk_counts.max {
             let previous_length = elements.len();
             let mut end = previous_length;
             while end > 0 {
@@ -44,7 +60,7 @@ impl Search<'_, '_> {
                 break;
             }
             chunk_length = chunk_length.min(elements.len()).div_ceil(2);
-            if elements.len() <= MAX_UNCHUNKED_ELEMENT_COUNT.min(max_chunk_count) {
+            if elements.len() <= MAX_UNCHUNKED_ELEMENT_COUNT.min(chunk_counts.max) {
                 chunk_length = 1;
             }
         }

@@ -16,6 +16,7 @@ use super::edit_values::change_edit;
 use super::steps::{remove_edit_chunks, remove_step_chunks};
 use super::{MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT};
 use crate::candidate::is_edit;
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// The most often sufficient size is first (journal/shrinker.md).
@@ -50,13 +51,20 @@ fn try_amplification(
         let step_count = search.get_plan().steps.len();
         // An amplification that helps a long plan makes a quarter of its edits unnecessary.
         if step_count > MAX_READABLE_STEP_COUNT {
-            remove_edit_chunks(search, 4)?;
+            remove_edit_chunks(search, ChunkCounts::new(2, 4))?;
             if search.get_plan().steps.len() == step_count {
                 return Ok(());
             }
         }
         let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
-        remove_step_chunks(search, if is_large { 8 } else { usize::MAX })
+        remove_step_chunks(
+            search,
+            if is_large {
+                ChunkCounts::new(1, 8)
+            } else {
+                ChunkCounts::FINE
+            },
+        )
     })
 }
 

@@ -7,6 +7,7 @@ use syncsim_core::plan::{Action, Plan};
 
 use super::clients::list_other_clients;
 use crate::candidate::retain_clients;
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// With at most this many clients, every ordered pair is tried.
@@ -16,7 +17,7 @@ pub(super) fn merge_clients(search: &mut Search<'_, '_>) -> SearchResult {
     let mut others = list_other_clients(search);
     if others.len() > 1 {
         let recipient = others.remove(0);
-        search.remove_elements(others, usize::MAX, |plan, removed| {
+        search.remove_elements(others, ChunkCounts::ALL, |plan, removed| {
             transfer_steps(plan, removed, recipient, |action| {
                 action.get_edit().is_some()
             });

@@ -7,20 +7,20 @@ use syncsim_core::id::ClientId;
 
 use super::witness::list_witness_clients;
 use crate::candidate::retain_clients;
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// With at most this many clients, those that the violation names are tried too.
 const MAX_EXHAUSTIVE_CLIENT_COUNT: usize = 8;
 
-pub(super) fn remove_clients(search: &mut Search<'_, '_>, max_chunk_count: usize) -> SearchResult {
+pub(super) fn remove_clients(
+    search: &mut Search<'_, '_>,
+    chunk_counts: ChunkCounts,
+) -> SearchResult {
     let remove_from_plan = |plan: &mut _, removed: &BTreeSet<ClientId>| {
         retain_clients(plan, |client| !removed.contains(&client.id));
     };
-    search.remove_elements(
-        list_other_clients(search),
-        max_chunk_count,
-        remove_from_plan,
-    )?;
+    search.remove_elements(list_other_clients(search), chunk_counts, remove_from_plan)?;
     if search.get_plan().clients.len() <= MAX_EXHAUSTIVE_CLIENT_COUNT {
         for client in list_witness_clients(search) {
             search.try_change(|plan| remove_from_plan(plan, &[client].into()))?;

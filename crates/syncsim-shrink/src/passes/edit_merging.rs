@@ -8,11 +8,12 @@ use syncsim_core::id::StepId;
 use syncsim_core::plan::{MAX_EDIT_BYTES, Plan};
 
 use super::edit_values::change_edit;
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// Guesses at the bytes that an engine stores for an edit besides its content.
 const OVERHEAD_BYTES: [u32; 3] = [32, 96, 384];
-const MAX_CHUNK_COUNT: usize = 8;
+const CHUNK_COUNTS: ChunkCounts = ChunkCounts::new(1, 8);
 
 pub(super) fn merge_edits(search: &mut Search<'_, '_>) -> SearchResult {
     if !search.contract.edit_kinds.contains(&EditKind::InsertText) {
@@ -34,7 +35,7 @@ pub(super) fn merge_edits(search: &mut Search<'_, '_>) -> SearchResult {
                         .get_edit()
                         .is_some_and(|edit| edit.client == client)
             });
-            search.remove_elements(ids, MAX_CHUNK_COUNT, |plan, ids| {
+            search.remove_elements(ids, CHUNK_COUNTS, |plan, ids| {
                 merge_run(plan, ids, overhead_bytes)
             })?;
         }

@@ -5,6 +5,7 @@ use syncsim_core::id::{ItemId, StepId};
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 
 use crate::candidate::is_edit;
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// Only this many of the oldest items are tried as the target of an edit.
@@ -36,7 +37,7 @@ pub(super) fn simplify_edits(search: &mut Search<'_, '_>) -> SearchResult {
             simplified != *edit
         };
         let ids = search.list_step_ids(|step| step.action.get_edit().is_some_and(is_changed));
-        search.remove_elements(ids, usize::MAX, |plan, ids| {
+        search.remove_elements(ids, ChunkCounts::ALL, |plan, ids| {
             plan.steps
                 .iter_mut()
                 .filter(|step| ids.contains(&step.id))

@@ -9,6 +9,7 @@ use syncsim_core::plan::{
 use syncsim_core::trace::FiredFault;
 
 use crate::candidate::{is_keyed_fault, remove_steps};
+use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 /// With more fired faults than this, the other passes must shrink the plan first.
@@ -69,7 +70,11 @@ pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult 
             plan.steps.extend(steps);
         })?;
         if is_accepted {
-            return search.remove_elements(search.list_step_ids(is_keyed_fault), 16, remove_steps);
+            return search.remove_elements(
+                search.list_step_ids(is_keyed_fault),
+                ChunkCounts::new(1, 16),
+                remove_steps,
+            );
         }
         if !has_random_latency {
             break;

@@ -33,6 +33,8 @@ use syncsim_runner::failure::ShrinkStatus;
 
 use self::executed_edits::restate_edits;
 use super::ShrinkOptions;
+use super::candidate::is_edit;
+use super::reduction::ChunkCounts;
 use super::search::{Search, SearchResult};
 
 /// Passes that try each step, client or gap on its own run only on plans up to this size.
@@ -65,7 +67,7 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
         while search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT
             && sampling::find_smaller_sample(search)
         {
-            reduce_coarsely(search, 4)?;
+            reduce_coarsely(search, ChunkCounts::new(1, 4))?;
         }
         let is_complete = search.run_with_budget(FINE_BUDGET_PERCENT, |search| {
             reduce_to_local_minimum(search, options)
@@ -85,20 +87,27 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
 /// A plan that keeps many steps probably needs their volume. Removing them one by one would only
 /// find the threshold, so something stronger takes their place first.
 fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
-    for max_chunk_count in [2, 4, 16] {
-        reduce_coarsely(search, max_chunk_count)?;
+    reduce_coarsely(search, ChunkCounts::new(1, 2))?;
+    let previous_edit_count = search.list_step_ids(is_edit).len();
+    reduce_coarsely(search, ChunkCounts::new(4, 4))?;
+    let edit_count = search.list_step_ids(is_edit).len();
+    let needs_volume = (MAX_UNAMPLIFIED_STEP_COUNT + 1..=MAX_SMALL_STEP_COUNT)
+        .contains(&edit_count)
+        && edit_count * 3 > previous_edit_count;
+    if !needs_volume {
+        reduce_coarsely(search, ChunkCounts::new(8, 16))?;
     }
     if search.get_plan().steps.len() > MAX_UNAMPLIFIED_STEP_COUNT {
         replace_volume(search)?;
-        reduce_coarsely(search, 16)?;
+        reduce_coarsely(search, ChunkCounts::new(8, 16))?;
     }
     Ok(())
 }
 
 /// Replaces many weak steps with a few strong ones.
 fn replace_volume(search: &mut Search<'_, '_>) -> SearchResult {
-    amplification::amplify_steps(search)?;
-    edit_merging::merge_edits(search)
+    edit_merging::merge_edits(search)?;
+    amplification::amplify_steps(search)
 }
 
 fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
@@ -141,22 +150,22 @@ fn simplify_and_remove_steps(search: &mut Search<'_, '_>, options: ShrinkOptions
     }
 }
 
-/// Makes at most a few times `max_chunk_count` attempts along each dimension of the plan.
-fn reduce_coarsely(search: &mut Search<'_, '_>, max_chunk_count: usize) -> SearchResult {
+/// Makes at most a few times `chunk_counts.max` attempts along each dimension of the plan.
+fn reduce_coarsely(search: &mut Search<'_, '_>, chunk_counts: ChunkCounts) -> SearchResult {
     truncation::truncate_end(search)?;
-    notebooks::remove_notebooks(search, max_chunk_count)?;
-    clients::remove_clients(search, max_chunk_count)?;
+    notebooks::remove_notebooks(search, chunk_counts)?;
+    clients::remove_clients(search, chunk_counts)?;
     services::remove_optional_services(search)?;
     time_gaps::cap_gaps(search)?;
-    fault_kinds::remove_fault_kinds(search, max_chunk_count)?;
-    steps::remove_edits_by_target(search, max_chunk_count)?;
-    steps::remove_step_chunks(search, max_chunk_count)
+    fault_kinds::remove_fault_kinds(search, chunk_counts)?;
+    steps::remove_edits_by_target(search, chunk_counts)?;
+    steps::remove_step_chunks(search, chunk_counts)
 }
 
 fn remove_finely(search: &mut Search<'_, '_>) -> SearchResult {
     explicit_faults::make_faults_explicit(search)?;
     client_merging::merge_clients(search)?;
-    reduce_coarsely(search, usize::MAX)
+    reduce_coarsely(search, ChunkCounts::FINE)
 }
 
 fn simplify_steps(search: &mut Search<'_, '_>) -> SearchResult {

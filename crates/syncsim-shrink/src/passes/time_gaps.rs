@@ -40,9 +40,24 @@ pub(super) fn round_gaps(search: &mut Search<'_, '_>) -> SearchResult {
             SECOND
         };
         let whole_milliseconds = VirtualDuration(gap.0 / 1_000 * 1_000);
-        for new_gap in list_round_durations(min, gap).chain([whole_milliseconds]) {
+        let mut try_gap = |new_gap| {
             let map_gap = |index, gap| if index == gap_index { new_gap } else { gap };
-            if search.try_change(|plan| map_gaps(plan, map_gap))? {
+            search.try_change(|plan| map_gaps(plan, map_gap))
+        };
+        let mut new_gaps =
+            Vec::from_iter(list_round_durations(min, gap).chain([whole_milliseconds]));
+        if let [shortest, .., longest, _] = new_gaps[..] {
+            if try_gap(shortest)? {
+                continue;
+            }
+            // If the longest round duration is too short, so are the others.
+            match try_gap(longest)? {
+                true => new_gaps.retain(|&new_gap| shortest < new_gap && new_gap < longest),
+                false => new_gaps = vec![whole_milliseconds],
+            }
+        }
+        for new_gap in new_gaps {
+            if try_gap(new_gap)? {
                 break;
             }
         }
