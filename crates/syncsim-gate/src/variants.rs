@@ -21,6 +21,7 @@ const BASE_EVENT_LIMIT: u64 = 100_000;
 /// Batches double up to this size, because the first variants are the most likely to fail.
 const MAX_BATCH_SIZE: usize = 16;
 const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
+const MAX_ADVANCED_SKIP_COUNT: u32 = 6;
 /// Just before the handler in which the crash happened, and just after it.
 const CRASH_SHIFT_MICROS: [i64; 2] = [-1, 1];
 /// A longer plan has only its last steps shifted or removed one by one.
@@ -212,16 +213,28 @@ fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
     let shortened = (1..=MAX_VARIED_STEP_COUNT).map_while(|count| remove_last_edits(plan, count));
     let shortened = shortened.flat_map(|variant| [start_at_once(&variant), variant]);
     // A fault that waits for a retry must begin before it, however the timer's period has changed.
-    let advanced = indexes().filter(|&index| index > 0).map(|index| {
+    let advance_step = move |index: usize| {
         let mut variant = plan.clone();
         variant.steps[index].at = plan.steps[index - 1].at;
         variant
+    };
+    let advanced = indexes().filter(|&index| index > 0).map(advance_step);
+    // It must then let the messages or effects pass that it used to follow.
+    let recounted = (1..=MAX_ADVANCED_SKIP_COUNT).flat_map(move |skip_count| {
+        indexes()
+            .filter(|&index| index > 0)
+            .filter_map(move |index| {
+                let mut variant = advance_step(index);
+                change_skip_count(&mut variant.steps[index], |count| count + skip_count);
+                (variant.steps[index].action != plan.steps[index].action).then_some(variant)
+            })
     });
     let advanced = advanced.chain([advance_last_faults(plan), repeat_reads(plan)]);
     (shifted
         .chain(reduced)
         .chain(advanced)
         .chain(shortened)
+        .chain(recounted)
         .chain(list_random_variants(plan)))
     .filter(|variant| is_variant(variant, plan))
 }
