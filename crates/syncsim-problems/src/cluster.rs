@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::affinity::{Cluster, Observation, PassingExecutions, Terms, compute_terms};
 use crate::evidence::Evidence;
 use crate::failure_set::{FailureSet, Origin};
-use crate::features::{Feature, list_plan_features};
+use crate::features::{Feature, count_features, list_plan_features};
 use crate::symptom::Symptom;
 
 /// A single observation joins a cluster at once only above this affinity. The doubtful ones wait until the
@@ -22,8 +22,8 @@ struct FeatureIndexes<'a>(BTreeMap<&'a Feature, usize>);
 impl<'a> FeatureIndexes<'a> {
     fn new(sets: impl Iterator<Item = &'a BTreeSet<Feature>>) -> Self {
         Self(
-            BTreeSet::from_iter(sets.flatten())
-                .into_iter()
+            count_features(sets.flatten())
+                .into_keys()
                 .zip(0..)
                 .collect(),
         )
@@ -31,7 +31,11 @@ impl<'a> FeatureIndexes<'a> {
 
     fn encode_features(&self, features: &BTreeSet<Feature>) -> FixedBitSet {
         let mut bits = FixedBitSet::with_capacity(self.0.len());
-        bits.extend(features.iter().map(|feature| self.0[feature]));
+        // Both are sorted, and an execution has most features.
+        let mut features = features.iter().peekable();
+        let entries =
+            (self.0.iter()).filter(|(feature, _)| features.next_if_eq(*feature).is_some());
+        bits.extend(entries.map(|(_, &index)| index));
         bits
     }
 }

@@ -32,6 +32,14 @@ pub enum Feature {
     Timer(String),
 }
 
+pub(crate) fn count_features<'a>(
+    features: impl Iterator<Item = &'a Feature>,
+) -> BTreeMap<&'a Feature, usize> {
+    let mut counts = BTreeMap::new();
+    features.for_each(|feature| *counts.entry(feature).or_default() += 1);
+    counts
+}
+
 pub fn list_plan_features(plan: &Plan) -> BTreeSet<Feature> {
     let mut features = BTreeSet::new();
     let mut kind_counts = BTreeMap::<String, usize>::new();

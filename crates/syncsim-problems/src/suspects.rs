@@ -7,7 +7,7 @@ use syncsim_report::problem::Suspect;
 use syncsim_runner::source_path::SourceFrame;
 
 use crate::evidence::Evidence;
-use crate::features::Feature;
+use crate::features::{Feature, count_features};
 
 const MAX_SUSPECT_COUNT: usize = 5;
 /// A plan has about this many passing neighbors.
@@ -24,20 +24,15 @@ const SCORE_TOLERANCE: f64 = 0.02;
 pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspect> {
     let neighbors = evidence.iter().flat_map(|it| &it.neighbors);
     let passing: Vec<_> = neighbors.filter(|it| it.symptom.is_none()).collect();
-    let mut failing_counts = BTreeMap::<&Feature, usize>::new();
-    for feature in evidence.iter().flat_map(|it| &it.features) {
-        *failing_counts.entry(feature).or_default() += 1;
-    }
+    let failing_counts = count_features(evidence.iter().flat_map(|it| &it.features));
+    let passing_counts = count_features(passing.iter().flat_map(|it| &it.features));
     let mut functions = BTreeMap::<_, Vec<(f64, &SourceFrame)>>::new();
     for (feature, failing_count) in failing_counts {
         let (Feature::Line(index) | Feature::EarlyLine(index)) = feature else {
             continue;
         };
         let line = &lines[*index];
-        let passing_count = passing
-            .iter()
-            .filter(|it| it.features.contains(feature))
-            .count();
+        let passing_count = passing_counts.get(feature).copied().unwrap_or(0);
         let failing_share = failing_count as f64 / evidence.len() as f64;
         let passing_share = passing_count as f64 / passing.len().max(1) as f64;
         // The Ochiai coefficient.
