@@ -14,7 +14,9 @@ use crate::shrink::execute_plan;
 use crate::{AbortHandle, Build, Executor};
 
 /// An execution that is no longer predicted is aborted only after this time, because its runner must then start again.
-const MIN_ABORT_AGE: Duration = Duration::from_millis(100);
+/// A JavaScript engine's needs seconds to warm up.
+const MIN_ABORT_AGE: Duration = Duration::from_secs(5);
+const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Queue {
@@ -95,8 +97,11 @@ impl Prefetcher {
         queue.pending.retain(|(hash, _)| *hash != plan_hash);
         while queue.running.contains_key(&plan_hash) {
             abort_handle.check_not_aborted().ok()?;
-            (queue, _) = (self.shared.queue_changed.wait_timeout(queue, MIN_ABORT_AGE))
-                .expect("no holder panics");
+            (queue, _) = (self
+                .shared
+                .queue_changed
+                .wait_timeout(queue, ABORT_POLL_INTERVAL))
+            .expect("no holder panics");
         }
         queue.finished.remove(&plan_hash)
     }
