@@ -28,5 +28,6 @@ run_mypy scripts/benchmark-builds
 run_mypy scripts/benchmark-gate
 run_mypy scripts/benchmark-night
 run_mypy scripts/benchmark-problems
+run_mypy scripts/benchmark-shrink
 run_mypy scripts/benchmark-typescript
 run_mypy tests/platform/cpython
