@@ -450,3 +450,39 @@ fn stream_reaches_the_named_service() {
     });
     assert_eq!(Vec::from_iter(log.keys()), ["database", "second"]);
 }
+
+#[test]
+fn latency_between_services_overrides_a_later_one_for_all_links() {
+    let create_latency = |node, millis| {
+        let latency = syncsim_core::distribution::Distribution::Constant(to_duration(millis));
+        Action::Network(action::Network {
+            from: node,
+            to: node,
+            duration: None,
+            condition: NetworkCondition::Latency(latency),
+        })
+    };
+    let mut plan = create_plan([
+        (0, create_latency(Some(NodeId::Backend), 1)),
+        (0, create_latency(None, 100)),
+    ]);
+    plan.topology = Some(create_topology());
+    let log = collect_values(&plan, |context, call| {
+        let is_sender = ["api", "reader"].contains(&get_name(context).as_str());
+        match call {
+            Call::Start if is_sender => _ = context.set_timer("connect", 0, Duration::from_secs(1)),
+            Call::Event(Event::Timer { .. }) => _ = context.connect_to_service("database"),
+            Call::Event(Event::ConnectionOpened { connection, .. }) if is_sender => {
+                context.send(connection, b"query")
+            }
+            Call::Event(Event::Message { peer, .. }) => return Some(peer),
+            _ => {}
+        }
+        None
+    });
+    // Each has a handshake of two packets, and one message.
+    assert_eq!(
+        log["database"],
+        [(1_003, NodeId::Backend), (1_120, READER_NODE)]
+    );
+}

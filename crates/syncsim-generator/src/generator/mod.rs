@@ -96,6 +96,7 @@ pub fn generate_plan(
     }
     generator.add_reads();
     generator.distribute_steps_over_tabs();
+    generator.add_service_latency();
     let settlement = SettlementPlan {
         timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout, key),
         quiescence_period: draw_duration(

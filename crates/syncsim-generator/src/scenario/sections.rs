@@ -213,6 +213,8 @@ define_section! {
         crash_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         /// The fraction of those in which the service runs on, partitioned from the others.
         partition_probability: Rate = Constant(Probability::from_percent(40)) => NoRange,
+        /// The one-way latency between two services.
+        latency: Period = Uniform(VirtualDuration(500), VirtualDuration(1_500)) => ZERO..=MAX_MESSAGE_DELAY,
     }
 }
 

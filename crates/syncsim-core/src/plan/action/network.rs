@@ -15,7 +15,7 @@ use crate::plan::parameters::NetworkCondition;
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// A random condition on the matching links. Of several active steps of one kind of condition, the
-/// latest applies.
+/// latest applies. A latency from the backend to itself takes precedence over any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename = "Action::network", deny_unknown_fields)]
 pub struct Network {
@@ -56,7 +56,12 @@ impl ActionKind for Network {
         let from = describe_end(self.from);
         let to = describe_end(self.to);
         let condition = describe_condition(&self.condition);
-        write!(output, "messages from {from} to {to} {condition} ")?;
+        match (self.from, self.to) {
+            (Some(NodeId::Backend), Some(NodeId::Backend)) => {
+                write!(output, "messages between services {condition} ")?
+            }
+            _ => write!(output, "messages from {from} to {to} {condition} ")?,
+        }
         match self.duration {
             Some(duration) => write!(output, "for {duration}"),
             None => output.write_str("until the barrier"),

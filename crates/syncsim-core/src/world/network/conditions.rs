@@ -123,6 +123,8 @@ struct PositionalFault {
 pub(crate) struct Conditions {
     allows_resets: bool,
     latency: Rules<Sampler<VirtualDuration>>,
+    /// Those for the links from the backend to itself. They take precedence over `latency`.
+    service_latency: Rules<Sampler<VirtualDuration>>,
     loss: Rules<Probability>,
     duplication: Rules<Probability>,
     reordering: Rules<(Probability, Sampler<VirtualDuration>)>,
@@ -175,7 +177,11 @@ impl Conditions {
     ) {
         match condition {
             NetworkCondition::Latency(latency) => {
-                self.latency.add(step, from, to, Sampler::new(latency))
+                let rules = match (from, to) {
+                    (Some(NodeId::Backend), Some(NodeId::Backend)) => &mut self.service_latency,
+                    _ => &mut self.latency,
+                };
+                rules.add(step, from, to, Sampler::new(latency))
             }
             NetworkCondition::Loss(probability) => self.loss.add(step, from, to, *probability),
             NetworkCondition::Duplication(probability) => {
@@ -190,6 +196,7 @@ impl Conditions {
 
     pub(crate) fn deactivate(&mut self, step: StepId) {
         self.latency.remove(step);
+        self.service_latency.remove(step);
         self.loss.remove(step);
         self.duplication.remove(step);
         self.reordering.remove(step);
@@ -232,7 +239,23 @@ impl Conditions {
 
     #[inline(always)]
     fn draw_latency(&self, link: Link<'_>, key: RandomKey) -> Option<VirtualDuration> {
-        Some(self.latency.find(link)?.sample(key))
+        let sampler = (self.find_service_latency(link)).or_else(|| self.latency.find(link))?;
+        Some(sampler.sample(key))
+    }
+
+    /// Returns the delay of a packet without a payload: of a handshake or a window update.
+    pub(super) fn draw_control_delay(&self, link: Link<'_>, key: RandomKey) -> VirtualDuration {
+        (self.find_service_latency(link)).map_or(PROMPT_LATENCY, |sampler| {
+            sampler
+                .sample(key.derive_named("latency"))
+                .min(PROMPT_LATENCY)
+        })
+    }
+
+    #[inline(always)]
+    fn find_service_latency(&self, link: Link<'_>) -> Option<&Sampler<VirtualDuration>> {
+        let rule = self.service_latency.rules.last()?;
+        (link.get_nodes() == (NodeId::Backend, NodeId::Backend)).then_some(&rule.value)
     }
 
     /// Returns the link's probability of loss, if this message is lost.

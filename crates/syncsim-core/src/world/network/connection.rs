@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::PROMPT_LATENCY;
+use super::conditions::Link;
 use super::ends::{End, EndState};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
@@ -59,7 +60,8 @@ impl World {
             self.observe(process, Observation::ConnectionAttempted);
         }
         if self.is_reachable(process) {
-            self.schedule_internal(PROMPT_LATENCY, peer, cause, Internal::Accept(connection));
+            let delay = self.draw_control_delay(process, peer, cause);
+            self.schedule_internal(delay, peer, cause, Internal::Accept(connection));
         } else {
             self.notify_closed(
                 connection,
@@ -69,6 +71,21 @@ impl World {
                 cause,
             );
         }
+    }
+
+    pub(super) fn draw_control_delay(
+        &self,
+        sender: ProcessIndex,
+        receiver: ProcessIndex,
+        cause: Cause,
+    ) -> VirtualDuration {
+        let link = Link {
+            sender,
+            receiver,
+            is_ordered: true,
+            table: &self.table,
+        };
+        self.faults.conditions.draw_control_delay(link, cause.key)
     }
 
     pub(crate) fn accept_connection(
@@ -81,9 +98,9 @@ impl World {
             && !self.connections[connection].is_broken
             && !self.is_partitioned(connection)
             && !self.refuse_stream(process, connection);
-        let open_time = self.now + PROMPT_LATENCY;
+        let peer = self.get_ends(connection, process).1.process;
+        let open_time = self.now + self.draw_control_delay(process, peer, cause);
         let (end, peer_end) = self.get_ends(connection, process);
-        let peer = peer_end.process;
         if !can_accept {
             return self.notify_closed(
                 connection,

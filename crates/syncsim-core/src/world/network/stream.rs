@@ -1,10 +1,10 @@
 //! Byte streams. A stream is an ordered connection whose messages are segments of its bytes, so it
 //! has the same faults, trace and evidence. An empty segment ends one direction.
 
+use super::EndState;
 use super::connection::SEND_TIMEOUT;
 use super::ends::End;
 use super::stream_end::StreamEnd;
-use super::{EndState, PROMPT_LATENCY};
 use crate::engine::stream::ANY_PORT;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::index::ProcessIndex;
@@ -107,7 +107,8 @@ impl World {
                 connection,
                 byte_count,
             };
-            self.schedule_input(self.now + PROMPT_LATENCY, peer, cause, update);
+            let delay = self.draw_control_delay(process, peer, cause);
+            self.schedule_input(self.now + delay, peer, cause, update);
         }
     }
 }

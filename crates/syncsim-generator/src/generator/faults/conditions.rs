@@ -46,6 +46,19 @@ impl Generator<'_> {
         }
     }
 
+    pub(in crate::generator) fn add_service_latency(&mut self) {
+        if self.topology.list_services().len() < 2 {
+            return;
+        }
+        let latency = &self.scenario.services.latency;
+        let conditions = NetworkOverride {
+            latency: Some(self.features.vary_latency("service_latency", latency)),
+            ..NetworkOverride::default()
+        };
+        let link = (Some(NodeId::Backend), Some(NodeId::Backend));
+        self.add_link_conditions(VirtualTime::default(), None, link, &conditions, self.key);
+    }
+
     /// Adds a step on all links for each condition that `conditions` states.
     pub(in crate::generator) fn add_global_conditions(
         &mut self,
