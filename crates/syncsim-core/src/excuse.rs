@@ -30,6 +30,8 @@ pub enum ExcuseReason {
     InvalidMove,
     /// The contract has `partial_cache`, and the item is not loaded.
     PartialCache,
+    /// A proxy refused a request of the author while the edit was pending.
+    PermanentError,
 }
 
 impl fmt::Display for ExcuseReason {
@@ -46,6 +48,7 @@ impl fmt::Display for ExcuseReason {
             Self::MissingDependency => "missing_dependency",
             Self::InvalidMove => "invalid_move",
             Self::PartialCache => "partial_cache",
+            Self::PermanentError => "permanent_error",
         })
     }
 }

@@ -25,12 +25,31 @@ enum Position {
 }
 
 /// The start line and what the headers say about the message.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Head {
     pub start_line: String,
     /// `None` for a request.
     pub status: Option<u16>,
     pub is_websocket_upgrade: bool,
+    /// All lines, as they were sent.
+    text: Vec<u8>,
+}
+
+impl Head {
+    /// Returns the name and the value of each header field.
+    pub(crate) fn list_fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let lines = self.text.trim_ascii().split(|&byte| byte == b'\n');
+        lines.skip(1).filter_map(|line| {
+            let index = line.iter().position(|&byte| byte == b':')?;
+            Some((&line[..index], line[index + 1..].trim_ascii()))
+        })
+    }
+
+    /// Returns the values of the header fields with `name`.
+    pub(crate) fn list_values(&self, name: &[u8]) -> impl Iterator<Item = &[u8]> {
+        (self.list_fields())
+            .filter_map(move |(other, value)| other.eq_ignore_ascii_case(name).then_some(value))
+    }
 }
 
 /// A part of a message.
@@ -198,6 +217,7 @@ fn parse_head(text: &[u8]) -> Option<(Head, Position)> {
         status,
         is_websocket_upgrade: find_header("upgrade")
             .is_some_and(|protocol| protocol == "websocket"),
+        text: text.to_vec(),
     };
     Some((head, position))
 }

@@ -51,8 +51,10 @@ pub(crate) enum Observation {
         backup_time: Option<VirtualTime>,
     },
 
-    /// It is observed only if the plan has error responses.
+    /// It is observed only if the plan has a step of the proxy.
     ConnectionAttempted,
+    /// The process has got a permanent error.
+    RequestRefused,
     /// The process has sent on a connection whose end it knows to be closed.
     SentAfterClose {
         connection: ConnectionId,

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `engine` | The [`syncsim::Engine`] implementation and its contract. Start here. |
 //! | `client`, `backend` | The two kinds of node. |
-//! | `protocol`, `operation` | What they send to each other. |
+//! | `protocol`, `operation`, `head_resource` | What they send to each other. |
 //! | `services`, `versions` | The backend as several processes, and the previous version. |
 //! | `document` | The CRDT. |
 //! | `log_file` | Crash-safe storage with compaction. |
@@ -20,6 +20,7 @@ mod defects;
 mod document;
 mod encoding;
 mod engine;
+mod head_resource;
 mod log_file;
 mod operation;
 mod probes;

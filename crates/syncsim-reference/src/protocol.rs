@@ -27,6 +27,15 @@ pub enum ClientMessage<'a> {
 /// Nine messages in ten are heartbeats, so they bypass the decoder of whole messages.
 pub const HEARTBEAT_TAG: &[u8] = &[0];
 
+/// The prefix of the encoding of [`BackendMessage::Update`].
+const UPDATE_TAG: &[u8] = &[1];
+
+/// Returns false for a message of another protocol, such as the page of a captive portal.
+#[inline(always)]
+pub fn is_backend_message(payload: &[u8]) -> bool {
+    payload.starts_with(HEARTBEAT_TAG) || payload.starts_with(UPDATE_TAG)
+}
+
 /// Pushes the start of the outbox and pulls the log from `cursor` on.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request<'a> {

@@ -40,7 +40,10 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::BackendAckBeforeWrite | Bug::RestoreNotReuploaded | Bug::RetryAfterClose => {
             Oracle::EngineError
         }
-        Bug::RetryLoop => Oracle::Settlement,
+        Bug::PortalPageSkipsBackoff | Bug::RefusedEditOvertaken | Bug::RetryLoop => {
+            Oracle::Settlement
+        }
+        Bug::StaleResponseHidesNote => Oracle::View,
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CursorPassesOpenCommit

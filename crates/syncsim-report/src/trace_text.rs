@@ -105,6 +105,20 @@ impl EventText<'_> {
             TraceEvent::ErrorResponse { connection, status } => {
                 write!(formatter, "got {status} on connection {}", connection.0)
             }
+            TraceEvent::StaleResponse { connection } => {
+                write!(
+                    formatter,
+                    "got a cached response on connection {}",
+                    connection.0
+                )
+            }
+            TraceEvent::AlteredResponse { connection } => {
+                write!(
+                    formatter,
+                    "got a captive portal's page on connection {}",
+                    connection.0
+                )
+            }
             TraceEvent::Upgraded { version_age: 0 } => {
                 formatter.write_str("upgraded to the newest version")
             }

@@ -14,6 +14,9 @@ fn is_client_fault(kind: FaultKind) -> bool {
     match kind {
         FaultKind::ClientCrash
         | FaultKind::ErrorResponse
+        | FaultKind::PermanentError
+        | FaultKind::StaleResponse
+        | FaultKind::AlteredResponse
         | FaultKind::Eviction
         | FaultKind::Tab => true,
         FaultKind::MessageLoss

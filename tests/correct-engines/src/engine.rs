@@ -79,7 +79,8 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
         };
         // To a design that ignores the status, an error response is a closed connection.
         if (contract.survived_faults).contains(&FaultKind::ConnectionReset) {
-            contract.survived_faults.insert(FaultKind::ErrorResponse);
+            (contract.survived_faults)
+                .extend([FaultKind::ErrorResponse, FaultKind::PermanentError]);
         }
         // Every design exits after a storage error or an eviction, and then recovers as from a crash or a wipe.
         let faults = &mut contract.survived_faults;

@@ -82,6 +82,12 @@ define_fault_kinds! {
         Eviction,
         /// Further processes of a client open, freeze, reload and close on its device.
         Tab,
+        /// A proxy refuses one request with 400, 401, 403 or 413.
+        PermanentError,
+        /// A cache repeats an earlier response, where HTTP's caching rules allow that.
+        StaleResponse,
+        /// A captive portal answers each request with status 200 and its own page.
+        AlteredResponse,
     }
 }
 

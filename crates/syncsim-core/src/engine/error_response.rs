@@ -15,11 +15,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 pub struct ErrorResponse {
     /// The connection on which a request failed.
     pub connection: ConnectionId,
-    /// Every status is temporary.
+    /// It is temporary, unless the engine declares the fault `permanent_error`.
     pub status: ErrorStatus,
 }
 
-/// An HTTP status that a proxy generates. It does not tell whether the backend got the request.
+/// An HTTP status that a proxy generates. A temporary one does not tell whether the backend got the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
@@ -32,16 +32,38 @@ pub enum ErrorStatus {
     ServiceUnavailable,
     /// 504.
     GatewayTimeout,
+    /// 400.
+    BadRequest,
+    /// 401.
+    Unauthorized,
+    /// 403.
+    Forbidden,
+    /// 413.
+    ContentTooLarge,
 }
 
 impl ErrorStatus {
-    /// Every status, ascending by code.
+    /// The statuses of the fault `error_response`, ascending by code.
     pub const ALL: &[Self] = &[
         Self::TooManyRequests,
         Self::BadGateway,
         Self::ServiceUnavailable,
         Self::GatewayTimeout,
     ];
+
+    /// The statuses of the fault `permanent_error`, ascending by code.
+    pub const PERMANENT: &[Self] = &[
+        Self::BadRequest,
+        Self::Unauthorized,
+        Self::Forbidden,
+        Self::ContentTooLarge,
+    ];
+
+    /// Returns true for a status of the fault `permanent_error`. The backend has not got that request,
+    /// but may have got an earlier one with the same edits.
+    pub fn is_permanent(self) -> bool {
+        Self::PERMANENT.contains(&self)
+    }
 
     /// Returns the three-digit status code.
     pub fn get_code(self) -> u16 {
@@ -59,6 +81,10 @@ impl ErrorStatus {
             Self::BadGateway => (502, "Bad Gateway"),
             Self::ServiceUnavailable => (503, "Service Unavailable"),
             Self::GatewayTimeout => (504, "Gateway Timeout"),
+            Self::BadRequest => (400, "Bad Request"),
+            Self::Unauthorized => (401, "Unauthorized"),
+            Self::Forbidden => (403, "Forbidden"),
+            Self::ContentTooLarge => (413, "Content Too Large"),
         }
     }
 }

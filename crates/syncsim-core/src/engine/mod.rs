@@ -118,8 +118,8 @@ pub trait Node {
         ))
     }
 
-    /// Only a client of an engine that declares the fault `error_response` gets these responses, on a
-    /// connection of messages. `ConnectionClosed` follows. The backend may have got the request.
+    /// Only a client of an engine that declares `error_response` or `permanent_error` gets these responses,
+    /// on a connection of messages. `ConnectionClosed` follows. The backend may have got the request.
     fn handle_error_response(
         &mut self,
         _context: &mut Context<'_>,

@@ -119,8 +119,8 @@ impl<E: Engine> Simulation<'_, E> {
             Input::AccessChanged { change_index, .. } => {
                 return self.handle_access_change(process, change_index, cause);
             }
-            Input::ErrorResponse(connection, status) => {
-                return self.handle_error_response(process, connection, status, cause);
+            Input::ProxyResponse(connection, response) => {
+                return self.handle_proxy_response(process, connection, response, cause);
             }
             Input::SyncCompleted { sync_number, .. } => {
                 world.enter_handler(process, Handler::SyncCompleted, cause, sync_number.into());

@@ -172,12 +172,20 @@ pub enum TraceEvent<'a> {
     NotificationDelivered {
         payload: Cow<'a, [u8]>,
     },
+    /// A cache's copy of an earlier response arrived.
+    StaleResponse {
+        connection: ConnectionId,
+    },
+    /// A captive portal's page arrived.
+    AlteredResponse {
+        connection: ConnectionId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DropCause {
-    /// A `Network`, `MessageFault` or `FailRequests` step.
+    /// A `Network` or `MessageFault` step, or the proxy.
     Fault,
     /// The connection was closed or broken.
     Disconnected,

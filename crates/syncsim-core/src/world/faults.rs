@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::network::{Conditions, ProxyRule};
+use super::network::{Conditions, ProxyFault, ProxyRule};
 use crate::contract::Contract;
 use crate::distribution::{Distribution, Sampler};
-use crate::id::StepId;
+use crate::id::{ClientId, StepId};
 use crate::random::{Probability, RandomKey};
 use crate::time::VirtualDuration;
 
@@ -16,7 +16,8 @@ const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct AmbientFaults {
     pub(crate) conditions: Conditions,
-    proxy_rules: Vec<ProxyRule>,
+    /// The oldest first.
+    pub(super) proxy_rules: Vec<ProxyRule>,
     sync_latency: Option<Sampler<VirtualDuration>>,
     fault_points: BTreeMap<String, Probability>,
 }
@@ -29,17 +30,16 @@ impl AmbientFaults {
         }
     }
 
-    pub(crate) fn add_proxy_rule(&mut self, rule: ProxyRule) {
-        self.proxy_rules.push(rule);
+    pub(crate) fn add_proxy_rule(&mut self, step: StepId, client: ClientId, fault: ProxyFault) {
+        self.proxy_rules.push(ProxyRule {
+            step,
+            client,
+            fault,
+        });
     }
 
     pub(crate) fn remove_proxy_rule(&mut self, step: StepId) {
         self.proxy_rules.retain(|rule| rule.step != step);
-    }
-
-    /// Returns the rules, the oldest first.
-    pub(super) fn list_proxy_rules(&self) -> &[ProxyRule] {
-        &self.proxy_rules
     }
 
     pub(crate) fn set_sync_latency(&mut self, latency: &Distribution<VirtualDuration>) {

@@ -192,6 +192,14 @@ define_section! {
         /// The number of periods in which a proxy answers one client with errors.
         error_response_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         error_response_duration: Period = span_seconds(1, 600) => ZERO..=MAX_DURATION,
+        /// The number of requests that a proxy refuses.
+        permanent_error_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        /// The number of periods in which a cache answers one client.
+        stale_response_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        stale_response_duration: Period = span_seconds(10, 600) => ZERO..=MAX_DURATION,
+        /// The number of periods in which a captive portal answers one client.
+        altered_response_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        altered_response_duration: Period = span_seconds(10, 600) => ZERO..=MAX_DURATION,
     }
 }
 

@@ -1,11 +1,13 @@
 //! The backend: orders, stores and distributes the operations of every notebook.
 
 mod access;
+mod head_endpoint;
 mod history;
 mod notebook_log;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use syncsim::stream::{StreamEvent, StreamId};
 use syncsim::{
     AccessChange, BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event,
     Node, NodeId, NotebookId, SyncId,
@@ -13,6 +15,7 @@ use syncsim::{
 
 use self::notebook_log::NotebookLog;
 use crate::defects::{Bug, Defects};
+use crate::head_resource;
 use crate::probes::fault_point;
 use crate::protocol::{
     BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request, Update,
@@ -63,6 +66,8 @@ pub struct ReferenceBackend {
     sessions: Vec<Session>,
     /// Oldest first.
     pending_commits: VecDeque<PendingCommit>,
+    /// The bytes so far of each HTTP request.
+    http_requests: BTreeMap<StreamId, Vec<u8>>,
     epoch: u32,
     /// See [`Bug::CursorPassesOpenCommit`].
     pub(crate) reads_assigned_positions: bool,
@@ -80,6 +85,7 @@ impl ReferenceBackend {
             notebooks: Vec::with_capacity(config.members.len()),
             sessions: Vec::new(),
             pending_commits: VecDeque::new(),
+            http_requests: BTreeMap::new(),
             epoch: context.get_restore_count(),
             reads_assigned_positions: false,
             encoder: Encoder::default(),
@@ -93,6 +99,7 @@ impl ReferenceBackend {
             let members = members.clone();
             backend.notebooks.push(Notebook { id, members, log });
         }
+        context.listen(head_resource::PORT)?;
         Ok(backend)
     }
 
@@ -243,6 +250,14 @@ impl ReferenceBackend {
 }
 
 impl Node for ReferenceBackend {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        self.serve_heads(context, event)
+    }
+
     fn handle_access_change(
         &mut self,
         _context: &mut Context<'_>,

@@ -4,17 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
+use syncsim::stream::StreamEvent;
 use syncsim::{
     AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, DeviceEvent, EditId,
     EngineResult, ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId, TimerId,
 };
 
 use super::ReferenceClient;
+use super::head_poll::{HeadPoller, POLL_TIMER};
+use super::missing_notes::MissingNotes;
 use super::replica::Replica;
 use super::tombstone_cache::TombstoneCache;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
-use crate::protocol::{BackendMessage, Content, MAX_PAGE_LENGTH, Page, Snapshot, Update};
+use crate::protocol::{
+    BackendMessage, Content, MAX_PAGE_LENGTH, Page, Snapshot, Update, is_backend_message,
+};
 use crate::versions::Version;
 
 /// The bugs that inspect every page, which slows the client down.
@@ -42,6 +47,9 @@ pub struct InjectingClient {
     granted_notebooks: BTreeSet<NotebookId>,
     /// The timers of the requests that [`Bug::StaleConnectionState`] keeps outstanding.
     stale_timers: Vec<TimerId>,
+    missing_notes: MissingNotes,
+    /// Whether [`Bug::PortalPageSkipsBackoff`] affects the end of the connection.
+    skips_backoff: bool,
 }
 
 impl InjectingClient {
@@ -59,6 +67,8 @@ impl InjectingClient {
             tombstones: TombstoneCache::default(),
             granted_notebooks: BTreeSet::new(),
             stale_timers: Vec::new(),
+            missing_notes: MissingNotes::default(),
+            skips_backoff: false,
         })
     }
 
@@ -72,6 +82,23 @@ impl InjectingClient {
             Event::Message { connection, .. } | Event::ConnectionClosed { connection, .. }
                 if !self.client.connection.is_current(connection) =>
             {
+                self.client.handle_event(context, event)
+            }
+            Event::Message { payload, .. } if !is_backend_message(payload) => {
+                self.skips_backoff = self.defects.has_bug(Bug::PortalPageSkipsBackoff);
+                self.client.handle_event(context, event)
+            }
+            Event::Timer {
+                name: POLL_TIMER,
+                token,
+                ..
+            } if self.client.poller.as_ref().is_some_and(HeadPoller::is_idle) => {
+                let index = self
+                    .client
+                    .find_index(NotebookId(u32::try_from(token)?))
+                    .ok();
+                self.missing_notes.head_before_poll =
+                    index.map(|index| self.client.subscriptions[index].get_known_head());
                 self.client.handle_event(context, event)
             }
             Event::Message { payload, .. } => self.handle_message(context, payload),
@@ -96,6 +123,9 @@ impl InjectingClient {
             }
         }
         self.client.handle_event(context, event)?;
+        if std::mem::take(&mut self.skips_backoff) {
+            self.client.connection.connect(context);
+        }
         if self.defects.has_bug(Bug::StaleConnectionState) {
             self.stale_timers = timers.iter().flatten().copied().collect();
             for (subscription, timer) in self.client.subscriptions.iter_mut().zip(timers) {
@@ -210,6 +240,16 @@ impl InjectingClient {
         Ok(())
     }
 
+    fn list_hidden_notes(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        let mut notes = (self.tombstones).list_hidden_notes(context, &mut self.client, notebook)?;
+        notes.extend(self.missing_notes.find_hidden_note(context, notebook));
+        Ok(notes)
+    }
+
     /// Returns the offset of the character whose index is `offset.utf16`.
     fn misread_offset(
         &mut self,
@@ -226,6 +266,20 @@ impl InjectingClient {
 }
 
 impl Node for InjectingClient {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        if !self.defects.has_bug(Bug::StaleResponseHidesNote) {
+            return self.client.handle_stream_event(context, event);
+        }
+        if let Some((notebook, head)) = self.client.handle_poll_event(context, event)? {
+            self.missing_notes.record_response(context, notebook, head);
+        }
+        Ok(())
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,
@@ -243,13 +297,17 @@ impl Node for InjectingClient {
         _context: &mut Context<'_>,
         response: ErrorResponse,
     ) -> EngineResult<()> {
-        if self.defects.has_bug(Bug::ErrorResponseDropsBatch)
-            && response.status == ErrorStatus::ServiceUnavailable
-        {
-            let subscriptions = self.client.subscriptions.iter_mut();
-            for subscription in subscriptions.filter(|other| other.retry_timer.is_some()) {
-                let outbox = &mut subscription.replica.state.outbox;
+        let subscriptions = self.client.subscriptions.iter_mut();
+        for subscription in subscriptions.filter(|other| other.retry_timer.is_some()) {
+            let outbox = &mut subscription.replica.state.outbox;
+            if self.defects.has_bug(Bug::ErrorResponseDropsBatch)
+                && response.status == ErrorStatus::ServiceUnavailable
+            {
                 outbox.drain(..outbox.len().min(MAX_PAGE_LENGTH));
+            } else if self.defects.has_bug(Bug::RefusedEditOvertaken)
+                && response.status.is_permanent()
+            {
+                outbox.rotate_left(outbox.len().min(1));
             }
         }
         Ok(())
@@ -281,6 +339,11 @@ impl Client<NotebookModel> for InjectingClient {
         edit: &NoteEdit,
     ) -> EngineResult<()> {
         self.version.check_edit(context, edit);
+        if let (&NoteEdit::CreateNote { note, .. }, true) =
+            (edit, self.defects.has_bug(Bug::StaleResponseHidesNote))
+        {
+            self.missing_notes.record_creation(notebook, note);
+        }
         if let (&NoteEdit::DeleteNote { note }, true) =
             (edit, self.defects.has_bug(Bug::RecreatedItemStaysDeleted))
         {
@@ -326,10 +389,7 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
         let mut notes = self.client.list_items(context, notebook)?;
-        for hidden_note in self
-            .tombstones
-            .list_hidden_notes(context, &mut self.client, notebook)?
-        {
+        for hidden_note in self.list_hidden_notes(context, notebook)? {
             notes.retain(|&note| note != hidden_note);
         }
         Ok(notes)
@@ -351,9 +411,7 @@ impl Client<NotebookModel> for InjectingClient {
                 .get_stored_parent(item);
         }
         self.version.hide_unknown_fields(&mut note);
-        let hidden_notes =
-            self.tombstones
-                .list_hidden_notes(context, &mut self.client, notebook)?;
+        let hidden_notes = self.list_hidden_notes(context, notebook)?;
         Ok(note.filter(|_| !hidden_notes.contains(&item)))
     }
 
@@ -363,10 +421,7 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<BTreeMap<ItemId, Note>> {
         let mut notes = self.client.read_notebook(context, notebook)?;
-        for hidden_note in self
-            .tombstones
-            .list_hidden_notes(context, &mut self.client, notebook)?
-        {
+        for hidden_note in self.list_hidden_notes(context, notebook)? {
             notes.remove(&hidden_note);
         }
         if self.defects.has_bug(Bug::MoveCycle) {

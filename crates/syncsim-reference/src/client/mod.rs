@@ -2,7 +2,9 @@
 
 mod connection;
 mod device;
+mod head_poll;
 mod injection;
+mod missing_notes;
 mod replica;
 mod subscription;
 mod tombstone_cache;
@@ -10,19 +12,22 @@ mod tombstone_cache;
 use std::collections::{BTreeMap, VecDeque};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
+use syncsim::stream::StreamEvent;
 use syncsim::{
     AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineError,
     EngineResult, Event, ItemId, Node, NotebookId, SyncId,
 };
 
 use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
+use self::head_poll::{HeadPoller, POLL_DELAY, POLL_TIMER};
 pub use self::injection::InjectingClient;
 use self::subscription::Subscription;
 use crate::defects::{Bug, Defects};
 use crate::document::Document;
+use crate::head_resource::LogHead;
 use crate::operation::AuthorId;
-use crate::probes::sometimes;
-use crate::protocol::{BackendMessage, HEARTBEAT_TAG};
+use crate::probes::{fault_point, sometimes};
+use crate::protocol::{BackendMessage, HEARTBEAT_TAG, is_backend_message};
 
 struct ReferenceClient {
     author: AuthorId,
@@ -31,6 +36,8 @@ struct ReferenceClient {
     subscriptions: Vec<Subscription>,
     /// The edits to acknowledge as `Local` when their sync completes, oldest first.
     unsynced_edits: VecDeque<(SyncId, EditId)>,
+    /// `None` unless the fault point `poll_head` has fired at the start.
+    poller: Option<HeadPoller>,
     defects: Defects,
 }
 
@@ -52,6 +59,7 @@ impl ReferenceClient {
             connection,
             subscriptions,
             unsynced_edits: VecDeque::new(),
+            poller: (context.should_inject_fault(fault_point::POLL_HEAD)).then(HeadPoller::default),
             defects,
         })
     }
@@ -85,6 +93,10 @@ impl ReferenceClient {
 
     #[inline(always)]
     fn handle_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
+        // A captive portal's page must not reset the backoff.
+        if !is_backend_message(payload) {
+            return Ok(());
+        }
         self.connection.record_message();
         match payload.strip_prefix(HEARTBEAT_TAG) {
             Some(head_sum) => self.handle_heartbeat(context, postcard::from_bytes(head_sum)?),
@@ -131,12 +143,37 @@ impl ReferenceClient {
                 }
             }
             RECONNECT_TIMER => self.connection.connect(context),
+            POLL_TIMER => {
+                if let Some(poller) = &mut self.poller {
+                    poller.start_poll(context, NotebookId(u32::try_from(token)?))?;
+                }
+            }
             _ => {
                 let index = self.find_index(NotebookId(u32::try_from(token)?))?;
                 self.subscriptions[index].retry_request(context, &mut self.connection)?;
             }
         }
         Ok(())
+    }
+
+    /// Pulls if a poll has found newer operations. Returns the result of a poll that `event` ends.
+    fn handle_poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<Option<(NotebookId, LogHead)>> {
+        let Some(poller) = &mut self.poller else {
+            return Ok(None);
+        };
+        let result = poller.handle_event(context, event)?;
+        if let Some((notebook, head)) = &result
+            && let Ok(index) = self.find_index(*notebook)
+            && let subscription = &mut self.subscriptions[index]
+            && *head > subscription.get_known_head()
+        {
+            subscription.start_request(context, &mut self.connection)?;
+        }
+        Ok(result)
     }
 
     fn acknowledge_synced_edits(&mut self, context: &mut Context<'_>, completed: SyncId) {
@@ -150,6 +187,14 @@ impl ReferenceClient {
 }
 
 impl Node for ReferenceClient {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        self.handle_poll_event(context, event).map(drop)
+    }
+
     /// The file of a notebook that the client leaves stays, and a later grant continues from it.
     fn handle_access_change(
         &mut self,
@@ -212,6 +257,9 @@ impl Client<NotebookModel> for ReferenceClient {
         }
         let sync = subscription.replica.apply_local(context, id, &operation)?;
         self.unsynced_edits.push_back((sync, id));
+        if self.poller.is_some() && matches!(edit, NoteEdit::CreateNote { .. }) {
+            context.set_timer(POLL_TIMER, notebook.0.into(), POLL_DELAY);
+        }
         subscription.start_request(context, &mut self.connection)
     }
 

@@ -8,6 +8,7 @@ use syncsim::{Context, EngineResult, NotebookId, TimerId};
 use super::connection::Connection;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
+use crate::head_resource::LogHead;
 use crate::probes::sometimes;
 use crate::protocol::{ClientMessage, Content, MAX_PAGE_LENGTH, Page, Request, Update};
 
@@ -64,6 +65,13 @@ impl Subscription {
             self.pending_pages.clear();
         }
         Ok(())
+    }
+
+    pub fn get_known_head(&self) -> LogHead {
+        LogHead {
+            epoch: self.replica.state.epoch,
+            position: self.replica.get_cursor(),
+        }
     }
 
     pub fn has_pending_pages(&self) -> bool {

@@ -65,6 +65,15 @@ pub enum Bug {
     UpgradeSkipsBackfill,
     /// A client ignores that the write of an edit has failed, and acknowledges it.
     WriteErrorAcknowledged,
+    /// After a permanent error, a client moves the first edit to the end of its outbox, so that the
+    /// later ones overtake it.
+    RefusedEditOvertaken,
+    /// A client takes a cached head, which precedes its cursor, for proof that its latest note does not
+    /// exist, and hides that note for a while.
+    StaleResponseHidesNote,
+    /// A client takes a captive portal's page for proof that the backend is reachable, and reconnects
+    /// without a backoff.
+    PortalPageSkipsBackoff,
 }
 
 impl Bug {

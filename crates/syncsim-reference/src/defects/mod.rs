@@ -19,9 +19,9 @@ pub use self::protocol_change::ProtocolChange;
 /// The enabled bugs, leaks and protocol changes, as bit sets.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Defects {
-    bugs: u32,
-    leaks: u32,
-    protocol_changes: u32,
+    bugs: u64,
+    leaks: u64,
+    protocol_changes: u64,
 }
 
 impl Defects {
@@ -69,7 +69,7 @@ fn parse_names<T: FromStr + VariantNames>(
     key: &str,
     names: &str,
     get_bit_index: fn(T) -> u32,
-) -> EngineResult<u32> {
+) -> EngineResult<u64> {
     names.split(',').try_fold(0, |bits, name| {
         let variant = name.trim().parse().map_err(|_| {
             let known_names = T::VARIANTS.join(", ");

@@ -5,6 +5,7 @@
 mod api_instance;
 mod database;
 
+use syncsim::stream::StreamEvent;
 use syncsim::{
     AccessChange, BackendConfig, ConnectionId, Context, EngineResult, Event, Node, NodeId, Service,
 };
@@ -75,6 +76,16 @@ impl ReferenceService {
 }
 
 impl Node for ReferenceService {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        (self.find_backend()).map_or(Ok(()), |backend| {
+            backend.handle_stream_event(context, event)
+        })
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,

@@ -238,6 +238,7 @@ impl Timeline {
             }
             TraceEvent::Digest { .. } | TraceEvent::Read { .. } => return 0,
             TraceEvent::AccessChanged { .. } | TraceEvent::ErrorResponse { .. } => 0,
+            TraceEvent::StaleResponse { .. } | TraceEvent::AlteredResponse { .. } => 0,
             TraceEvent::Evicted | TraceEvent::Upgraded { .. } => 0,
             event if find_outage_change(event).is_some() => 0,
             TraceEvent::ConnectionClosed {
@@ -323,6 +324,12 @@ impl Timeline {
                 None
             }
             TraceEvent::Upgraded { .. } => note("fault", format!("▲ {}", EventText(&record.event))),
+            TraceEvent::StaleResponse { .. } => {
+                note("fault", format!("↺ {}", EventText(&record.event)))
+            }
+            TraceEvent::AlteredResponse { .. } => {
+                note("fault", format!("≠ {}", EventText(&record.event)))
+            }
             TraceEvent::PartitionChanged { .. } => {
                 note("fault", format!("∥ {}", EventText(&record.event)))
             }

@@ -87,6 +87,8 @@ struct DeviceLog {
     process_stalls: BTreeMap<ProcessIndex, StallLog>,
     freeze_times: Vec<VirtualTime>,
     storage_failure_times: Vec<VirtualTime>,
+    /// The times of its permanent errors, ascending.
+    refusal_times: Vec<VirtualTime>,
     disk_replacement_count: u32,
 }
 
@@ -467,10 +469,16 @@ impl ActivityLog {
 
     /// Returns the time of the latest failed storage call of `client` up to `end`.
     pub fn find_storage_failure(&self, client: ClientId, end: VirtualTime) -> Option<VirtualTime> {
-        let times = &self.get_device(client).storage_failure_times;
-        times[..times.partition_point(|&time| time <= end)]
-            .last()
-            .copied()
+        find_latest_time(&self.get_device(client).storage_failure_times, end)
+    }
+
+    pub fn record_refusal(&mut self, process: ProcessIndex, time: VirtualTime) {
+        (self.devices[self.table.get_device(process)].refusal_times).push(time);
+    }
+
+    /// Returns the time of the latest permanent error of `client` up to `end`.
+    pub fn find_refusal(&self, client: ClientId, end: VirtualTime) -> Option<VirtualTime> {
+        find_latest_time(&self.get_device(client).refusal_times, end)
     }
 
     pub fn count_disk_replacements(&self, client: ClientId) -> u32 {
@@ -485,4 +493,10 @@ impl ActivityLog {
         let process = self.table.get_main_process(client.into());
         &self.devices[self.table.get_device(process)]
     }
+}
+
+/// Returns the latest of the ascending `times` up to `end`.
+fn find_latest_time(times: &[VirtualTime], end: VirtualTime) -> Option<VirtualTime> {
+    let count = times.partition_point(|&time| time <= end);
+    times[..count].last().copied()
 }

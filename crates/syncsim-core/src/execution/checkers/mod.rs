@@ -124,6 +124,7 @@ impl Checkers {
             Observation::ConnectionAttempted => {
                 self.meters.record_connection_attempt(process, time)
             }
+            Observation::RequestRefused => activity.record_refusal(process, time),
             Observation::SentAfterClose {
                 connection,
                 peer,

@@ -16,7 +16,7 @@ use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
 use crate::trace::TraceEvent;
 use crate::world::World;
-use crate::world::network::ProxyRule;
+use crate::world::network::ProxyFault;
 use crate::world::process::Process;
 use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
@@ -204,15 +204,28 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn begin_error_responses(&mut self, client: ClientId, status: ErrorStatus, is_handled: bool) {
-        self.world.faults.add_proxy_rule(ProxyRule {
-            step: self.step.id,
-            client,
-            status,
-            is_handled,
-        });
+        let fault = ProxyFault::Error { status, is_handled };
+        (self.world.faults).add_proxy_rule(self.step.id, client, fault);
     }
 
-    fn end_error_responses(&mut self) {
+    fn refuse_request(&mut self, client: ClientId, status: ErrorStatus, skip_count: u32) {
+        let fault = ProxyFault::Refusal { status, skip_count };
+        (self.world.faults).add_proxy_rule(self.step.id, client, fault);
+    }
+
+    fn enable_cache(&mut self, client: ClientId) {
+        self.world.proxy.enable_cache(client);
+    }
+
+    fn begin_stale_responses(&mut self, client: ClientId) {
+        (self.world.faults).add_proxy_rule(self.step.id, client, ProxyFault::Cache);
+    }
+
+    fn begin_altered_responses(&mut self, client: ClientId) {
+        (self.world.faults).add_proxy_rule(self.step.id, client, ProxyFault::CaptivePortal);
+    }
+
+    fn end_proxy_responses(&mut self) {
         self.world.faults.remove_proxy_rule(self.step.id);
     }
 

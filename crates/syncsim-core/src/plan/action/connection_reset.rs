@@ -19,6 +19,16 @@ pub struct ResetConnections {
     pub client: ClientId,
 }
 
+impl ResetConnections {
+    pub(super) fn create_weaker_fault(client: ClientId, at: VirtualTime) -> WeakerFault {
+        WeakerFault {
+            kind: FaultKind::ConnectionReset,
+            at,
+            action: Self { client }.into(),
+        }
+    }
+}
+
 impl ActionKind for ResetConnections {
     fn get_name(&self) -> &'static str {
         "connection_reset"

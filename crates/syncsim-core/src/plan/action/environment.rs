@@ -91,8 +91,20 @@ pub trait Environment {
     /// Makes the proxy answer `client` with `status`. With `is_handled`, the backend gets each request.
     fn begin_error_responses(&mut self, client: ClientId, status: ErrorStatus, is_handled: bool);
 
-    /// Ends the error responses of this step.
-    fn end_error_responses(&mut self);
+    /// Makes the proxy answer one request of `client` with `status`, after `skip_count` others.
+    fn refuse_request(&mut self, client: ClientId, status: ErrorStatus, skip_count: u32);
+
+    /// Makes the proxy store the cacheable responses to `client`. Call it before the execution starts.
+    fn enable_cache(&mut self, client: ClientId);
+
+    /// Makes the proxy answer `client` with stored responses, where it may.
+    fn begin_stale_responses(&mut self, client: ClientId);
+
+    /// Makes the proxy answer `client` with the page of a captive portal.
+    fn begin_altered_responses(&mut self, client: ClientId);
+
+    /// Ends the proxy's responses of this step.
+    fn end_proxy_responses(&mut self);
 
     /// Makes the device start one version older. Call it before the execution starts.
     fn add_pending_upgrade(&mut self);

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::environment::Environment;
 use super::kind::{ActionKind, Fields, WeakerFault};
 use super::{Action, ResetConnections};
-use crate::contract::FaultKind;
 use crate::engine::error_response::ErrorStatus;
 use crate::id::{ClientId, NodeId, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -58,7 +57,7 @@ impl ActionKind for FailRequests {
     }
 
     fn end(&self, environment: &mut dyn Environment) {
-        environment.end_error_responses();
+        environment.end_proxy_responses();
     }
 
     fn restarts_process(&self) -> bool {
@@ -86,11 +85,6 @@ impl ActionKind for FailRequests {
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {
-        let client = self.client;
-        Some(WeakerFault {
-            kind: FaultKind::ConnectionReset,
-            at,
-            action: ResetConnections { client }.into(),
-        })
+        Some(ResetConnections::create_weaker_fault(self.client, at))
     }
 }

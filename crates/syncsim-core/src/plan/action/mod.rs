@@ -4,6 +4,7 @@
 //! Each kind is one module, with its fields, description, limits, effect and weaker forms. It
 //! implements [`ActionKind`] and has one line in `define_actions!`.
 
+mod altered_response;
 mod backend_restore;
 mod clock_drift;
 mod clock_shift;
@@ -21,10 +22,12 @@ mod late_join;
 mod message_fault;
 mod network;
 mod offline;
+mod permanent_error;
 mod read;
 mod restore;
 mod revoke;
 mod service_crash;
+mod stale_response;
 mod storage_error;
 mod suspension;
 mod sync_latency;
@@ -109,6 +112,9 @@ define_actions! {
     StorageError(storage_error::StorageError),
     Evict(eviction::Evict),
     Tab(tab::Tab),
+    RefuseRequest(permanent_error::RefuseRequest),
+    RepeatResponses(stale_response::RepeatResponses),
+    AlterResponses(altered_response::AlterResponses),
 }
 
 impl Action {

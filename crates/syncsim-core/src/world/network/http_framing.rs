@@ -17,17 +17,25 @@ pub(super) struct HttpExchange {
     response: MessageParser,
     /// Whether the head of a request has no final response yet.
     is_unanswered: bool,
-    /// Whether the method of the latest request is `HEAD`.
-    pub(super) is_head_request: bool,
+    /// The latest request, until its response is complete.
+    latest_request: Option<Box<Head>>,
 }
 
 impl HttpExchange {
+    pub(super) fn get_request(&self) -> Option<&Head> {
+        self.latest_request.as_deref()
+    }
+
+    pub(super) fn is_head_request(&self) -> bool {
+        (self.get_request()).is_some_and(|request| request.start_line.starts_with("HEAD "))
+    }
+
     /// Takes the next bytes that the client has sent.
     pub(super) fn consume_request_bytes(&mut self, mut bytes: &[u8]) -> RequestProgress {
         let mut progress = RequestProgress::default();
         while let Some(part) = self.request.parse_part(&mut bytes) {
             if let Part::Head(head) = part {
-                self.begin_request(&head);
+                self.begin_request(head);
                 progress.has_completed_head = true;
                 progress.has_completed_request = false;
             }
@@ -43,11 +51,24 @@ impl HttpExchange {
         }
     }
 
-    /// Takes the next bytes that the client has received.
-    pub(super) fn consume_response_bytes(&mut self, mut bytes: &[u8]) {
+    /// Takes the next bytes that the client has received. `handle_part` gets the request, each part
+    /// of its final response, and whether that part is the last.
+    pub(super) fn consume_response_bytes(
+        &mut self,
+        mut bytes: &[u8],
+        mut handle_part: impl FnMut(&Head, Part<'_>, bool),
+    ) {
         while let Some(part) = self.response.parse_part(&mut bytes) {
-            if let Part::Head(head) = part {
-                self.begin_response(&head);
+            if let Part::Head(head) = &part {
+                self.begin_response(head);
+            }
+            if let Some(request) = self.get_request()
+                && !self.is_unanswered
+                && !self.request.has_last_message()
+            {
+                let is_last = self.response.is_between_messages();
+                handle_part(request, part, is_last);
+                self.latest_request.take_if(|_| is_last);
             }
         }
         if self.response.has_last_message() {
@@ -55,21 +76,21 @@ impl HttpExchange {
         }
     }
 
-    fn begin_request(&mut self, head: &Head) {
+    fn begin_request(&mut self, head: Head) {
         // An error would take the position of the response to an earlier request.
         let is_pipelined = self.is_unanswered || !self.response.is_between_messages();
         self.is_unanswered = true;
-        self.is_head_request = head.start_line.starts_with("HEAD ");
         if is_pipelined || head.status.is_some() {
             self.request.stop_parsing();
         }
+        self.latest_request = Some(Box::new(head));
     }
 
     fn begin_response(&mut self, head: &Head) {
         match head.status {
             None | Some(101) => self.response.stop_parsing(),
             Some(100..200) => return,
-            Some(_) if self.is_head_request => self.response.skip_body(),
+            Some(_) if self.is_head_request() => self.response.skip_body(),
             Some(_) => {}
         }
         self.is_unanswered = false;
@@ -123,7 +144,7 @@ mod tests {
                     prop_assert_eq!(actual.has_completed_request, index == progress.len() - 1);
                 }
                 for bytes in response.as_bytes().chunks(segment_length) {
-                    exchange.consume_response_bytes(bytes);
+                    exchange.consume_response_bytes(bytes, |_, _, _| {});
                 }
             }
         }
@@ -142,7 +163,7 @@ mod tests {
         for (request, response) in prefixes {
             let mut exchange = HttpExchange::default();
             exchange.consume_request_bytes(request.as_bytes());
-            exchange.consume_response_bytes(response.as_bytes());
+            exchange.consume_response_bytes(response.as_bytes(), |_, _, _| {});
             let progress = exchange.consume_request_bytes(GET.as_bytes());
             assert_eq!(progress, RequestProgress::default(), "{request}{response}");
         }

@@ -1,17 +1,16 @@
-//! The proxy in front of the backend, which answers requests with errors.
+//! The proxy in front of the backend, which answers requests in its place.
 //!
 //! A request is a client's message, or an HTTP/1.1 request on its stream. The proxy acts when the
 //! request arrives. It then delivers nothing further on that connection, and closes both ends.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use super::PROMPT_LATENCY;
 use super::ends::EndState;
-use super::http_framing::{HttpExchange, RequestProgress};
+use super::http_framing::RequestProgress;
 use super::payloads::PayloadId;
+use super::proxy_rule::{ProxyFault, ProxyResponse};
 use crate::contract::FaultKind;
-use crate::engine::{CloseReason, ConnectionId, ErrorStatus};
-use crate::id::{ClientId, NodeId, StepId};
+use crate::engine::{CloseReason, ConnectionId};
+use crate::id::{ClientId, NodeId};
 use crate::index::ProcessIndex;
 use crate::time::VirtualDuration;
 use crate::world::World;
@@ -20,44 +19,13 @@ use crate::world::scheduler::pending::{Cause, Input};
 /// The time for which the proxy lets the backend work on a request whose response it discards.
 const HANDLING_TIME: VirtualDuration = VirtualDuration::from_secs(1);
 
-/// A `FailRequests` step that is in effect.
+/// The proxy's answer to one request.
 #[derive(Clone, Copy)]
-pub(crate) struct ProxyRule {
-    pub(crate) step: StepId,
-    pub(crate) client: ClientId,
-    pub(crate) status: ErrorStatus,
-    pub(crate) is_handled: bool,
-}
-
-#[derive(Default)]
-pub(crate) struct Proxy {
-    /// False unless the plan has a `FailRequests` step.
-    pub(crate) is_enabled: bool,
-    exchanges: BTreeMap<ConnectionId, HttpExchange>,
-    failed_connections: BTreeSet<ConnectionId>,
-}
-
-impl Proxy {
-    /// Returns the bytes with which a request on the stream `connection` fails.
-    pub(crate) fn encode_response(&self, connection: ConnectionId, status: ErrorStatus) -> Vec<u8> {
-        let body = format!("<html><body><h1>{status}</h1></body></html>\n");
-        let mut response = format!(
-            "HTTP/1.1 {status}\r\nContent-Type: text/html\r\nContent-Length: {}\r\nConnection: close\r\n",
-            body.len()
-        );
-        if let Some(delay) = status.get_retry_delay() {
-            response += &format!("Retry-After: {}\r\n", delay.as_secs());
-        }
-        response += "\r\n";
-        if !self.exchanges[&connection].is_head_request {
-            response += &body;
-        }
-        response.into_bytes()
-    }
-
-    pub(crate) fn has_failed(&self, connection: ConnectionId) -> bool {
-        self.failed_connections.contains(&connection)
-    }
+struct Interception {
+    kind: FaultKind,
+    response: ProxyResponse,
+    /// Whether the backend still gets the request.
+    is_handled: bool,
 }
 
 impl World {
@@ -75,52 +43,122 @@ impl World {
         let (NodeId::Client(client), NodeId::Backend) = (client_end.node, backend_end.node) else {
             return true;
         };
-        if state.is_broken {
-            return !self.proxy.has_failed(connection);
+        if state.is_broken && self.proxy.has_failed(connection) {
+            return false;
         }
-        let is_request = backend_end.process == receiver;
-        let progress = if client_end.stream.is_some() {
-            let exchange = self.proxy.exchanges.entry(connection).or_default();
-            let bytes = self.payloads.get(&payload);
-            if !is_request {
-                exchange.consume_response_bytes(bytes);
-                return true;
+        let is_stream = client_end.stream.is_some();
+        if backend_end.process != receiver {
+            // The close of the backend breaks a stream while its last response is still on its way.
+            if is_stream && (!state.is_broken || client_end.state == EndState::Open) {
+                let bytes = self.payloads.get(&payload);
+                self.proxy.consume_response_bytes(client, connection, bytes);
             }
-            exchange.consume_request_bytes(bytes)
+            return true;
+        }
+        if state.is_broken {
+            return true;
+        }
+        let progress = if is_stream {
+            let bytes = self.payloads.get(&payload);
+            self.proxy.consume_request_bytes(connection, bytes)
         } else {
             RequestProgress {
-                has_completed_head: is_request,
-                has_completed_request: is_request,
+                has_completed_head: true,
+                has_completed_request: true,
             }
         };
-        let is_due = |rule: &&ProxyRule| {
-            rule.client == client
-                && match rule.is_handled {
-                    true => progress.has_completed_request,
-                    false => progress.has_completed_head,
-                }
-        };
-        match self.faults.list_proxy_rules().iter().rfind(is_due) {
-            Some(&rule) if backend_end.state == EndState::Open => {
-                self.fail_request(connection, rule, cause);
-                rule.is_handled
-            }
-            Some(_) | None => true,
+        if backend_end.state == EndState::Open
+            && let Some(interception) = self.apply_proxy_rules(client, connection, progress)
+        {
+            self.answer_request(client, connection, interception, cause);
+            return interception.is_handled;
         }
+        if is_stream && progress.has_completed_head {
+            (self.proxy).record_forwarded_request(client, connection, self.now);
+        }
+        true
     }
 
-    fn fail_request(&mut self, connection: ConnectionId, rule: ProxyRule, cause: Cause) {
-        self.counters.count_fault(FaultKind::ErrorResponse, 1);
-        self.proxy.failed_connections.insert(connection);
+    /// Returns the answer of the newest rule that has one.
+    fn apply_proxy_rules(
+        &mut self,
+        client: ClientId,
+        connection: ConnectionId,
+        progress: RequestProgress,
+    ) -> Option<Interception> {
+        let rules = &mut self.faults.proxy_rules;
+        for index in (0..rules.len()).rev() {
+            let rule = &mut rules[index];
+            let is_handled = matches!(
+                rule.fault,
+                ProxyFault::Error {
+                    is_handled: true,
+                    ..
+                }
+            );
+            let is_due = match is_handled {
+                true => progress.has_completed_request,
+                false => progress.has_completed_head,
+            };
+            if rule.client != client || !is_due {
+                continue;
+            }
+            let (kind, response) = match rule.fault {
+                ProxyFault::Error { status, .. } => {
+                    (FaultKind::ErrorResponse, ProxyResponse::Error(status))
+                }
+                ProxyFault::Refusal {
+                    status,
+                    skip_count: 0,
+                } => {
+                    rules.remove(index);
+                    (FaultKind::PermanentError, ProxyResponse::Error(status))
+                }
+                ProxyFault::Refusal {
+                    ref mut skip_count, ..
+                } => {
+                    *skip_count -= 1;
+                    continue;
+                }
+                ProxyFault::Cache
+                    if self
+                        .proxy
+                        .find_stored_response(client, connection, self.now)
+                        .is_some() =>
+                {
+                    (FaultKind::StaleResponse, ProxyResponse::Stale)
+                }
+                ProxyFault::Cache => continue,
+                ProxyFault::CaptivePortal => (FaultKind::AlteredResponse, ProxyResponse::Altered),
+            };
+            return Some(Interception {
+                kind,
+                response,
+                is_handled,
+            });
+        }
+        None
+    }
+
+    fn answer_request(
+        &mut self,
+        client: ClientId,
+        connection: ConnectionId,
+        interception: Interception,
+        cause: Cause,
+    ) {
+        let response = interception.response;
+        self.counters.count_fault(interception.kind, 1);
+        (self.proxy).fail_connection(client, connection, response, self.now);
         let state = &mut self.connections[connection];
         state.is_broken = true;
         let [client, backend] = state.ends.each_ref().map(|end| end.process);
-        let delay = match rule.is_handled {
+        let delay = match interception.is_handled {
             true => HANDLING_TIME,
             false => PROMPT_LATENCY,
         };
         let cause = Cause::from_key(cause.key.derive_named("proxy"));
-        let response = Input::ErrorResponse(connection, rule.status);
+        let response = Input::ProxyResponse(connection, response);
         self.schedule_input(self.now + delay, client, cause, response);
         for (index, process) in (0..).zip([client, backend]) {
             let reason = CloseReason::ClosedByPeer;

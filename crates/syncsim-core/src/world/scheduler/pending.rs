@@ -6,6 +6,7 @@ use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::random::RandomKey;
 use crate::world::network::payloads::PayloadId;
+use crate::world::network::proxy_rule::ProxyResponse;
 use crate::world::storage::PageRange;
 
 /// Where an event comes from.
@@ -157,7 +158,7 @@ pub(crate) enum Input {
         start_count: u32,
         change_index: u32,
     },
-    ErrorResponse(ConnectionId, ErrorStatus),
+    ProxyResponse(ConnectionId, ProxyResponse),
     /// An event of the operation with this ID.
     Operation(u32, OperationEvent),
     Device {

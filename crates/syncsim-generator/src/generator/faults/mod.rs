@@ -7,12 +7,12 @@ mod clock;
 mod conditions;
 mod connection_reset;
 mod crash;
-mod error_response;
 mod eviction;
 mod half_open_connection;
 mod late_join;
 mod message;
 mod offline;
+mod proxy;
 mod restore;
 mod service_crash;
 mod storage_error;
@@ -75,10 +75,13 @@ register_faults! {
     MessageDuplication => message::MESSAGE_DUPLICATION,
     MessageReordering => message::MESSAGE_REORDERING,
     ClockJump => clock::CLOCK_JUMP,
-    ErrorResponse => error_response::ERROR_RESPONSE,
+    ErrorResponse => proxy::ERROR_RESPONSE,
     Upgrade => upgrade::UPGRADE,
     ServiceCrash => service_crash::SERVICE_CRASH,
     StorageError => storage_error::STORAGE_ERROR,
+    PermanentError => proxy::PERMANENT_ERROR,
+    StaleResponse => proxy::STALE_RESPONSE,
+    AlteredResponse => proxy::ALTERED_RESPONSE,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

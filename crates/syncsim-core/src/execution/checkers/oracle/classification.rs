@@ -57,6 +57,7 @@ impl FaultHistory<'_> {
             if record.acknowledged_backend_at.is_none() {
                 record.add_excuse(self.find_author_loss(record));
                 record.add_excuse(self.find_storage_error(record));
+                record.add_excuse(self.find_permanent_error(record));
             }
         }
         for &restore in self.restores {
@@ -115,6 +116,13 @@ impl FaultHistory<'_> {
         let start = (self.activity).find_storage_failure(record.client, record.rejected_at?)?;
         let reason = ExcuseReason::StorageError;
         (record.time <= start + self.contract.persistence_delay).then_some(Excuse { reason, start })
+    }
+
+    /// A permanent error justifies a rejection, but no loss.
+    fn find_permanent_error(self, record: &EditRecord) -> Option<Excuse> {
+        let start = (self.activity).find_refusal(record.client, record.rejected_at?)?;
+        let reason = ExcuseReason::PermanentError;
+        (record.time <= start).then_some(Excuse { reason, start })
     }
 
     /// Returns true if `restore` may lose the edit, and its author need not upload it again.

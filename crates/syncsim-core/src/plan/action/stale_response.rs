@@ -1,0 +1,70 @@
+//! An HTTP cache between a client and the backend.
+
+use std::fmt::{self, Formatter};
+
+use serde::{Deserialize, Serialize};
+
+use super::environment::Environment;
+use super::kind::{ActionKind, Fields, WeakerFault};
+use super::{Action, ResetConnections};
+use crate::id::{ClientId, NodeId, StepId};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// A cache answers each request of the client for which it has a reusable response, and closes its
+/// connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "Action::repeat_responses", deny_unknown_fields)]
+pub struct RepeatResponses {
+    /// The sender of the requests.
+    pub client: ClientId,
+    /// The length of the period in which arriving requests are answered so.
+    pub duration: VirtualDuration,
+}
+
+impl ActionKind for RepeatResponses {
+    fn get_name(&self) -> &'static str {
+        "stale_response"
+    }
+
+    fn find_node(&self) -> Option<NodeId> {
+        None
+    }
+
+    fn get_fields(&mut self) -> Fields<'_> {
+        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    }
+
+    fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
+        write!(
+            output,
+            "for {}, a cache repeats the cacheable responses to {}",
+            self.duration, self.client
+        )
+    }
+
+    fn prepare(&self, environment: &mut dyn Environment) {
+        environment.enable_proxy();
+        environment.enable_cache(self.client);
+    }
+
+    fn begin(&self, environment: &mut dyn Environment) {
+        environment.begin_stale_responses(self.client);
+        environment.schedule_end(self.duration);
+    }
+
+    fn end(&self, environment: &mut dyn Environment) {
+        environment.end_proxy_responses();
+    }
+
+    fn restarts_process(&self) -> bool {
+        false
+    }
+
+    fn list_simpler_actions(&self) -> Vec<Action> {
+        Vec::new()
+    }
+
+    fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {
+        Some(ResetConnections::create_weaker_fault(self.client, at))
+    }
+}
