@@ -20,6 +20,7 @@ run_mypy tests/conformance/streams
 run_mypy tests/conformance/storage-faults
 run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
+run_mypy tests/conformance/process/proxy
 run_mypy tests/conformance/process/runtimes/redis/server
 run_mypy --ignore-missing-imports --follow-imports=skip tests/conformance/process/runtimes/mariadb/server/journal.py
 run_mypy tests/conformance/process/differential

@@ -1,7 +1,7 @@
 //! What the checkers learn about an execution. It is all that they share with the world.
 
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{ConnectionId, InvalidRead};
+use crate::engine::{ConnectionId, InvalidRead, SyncStatus};
 use crate::id::{EditId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
@@ -97,6 +97,7 @@ pub(crate) enum Observation {
         level: Option<AcknowledgementLevel>,
         logical_start_count: u32,
     },
+    SyncStatusReported(SyncStatus),
     ReadInvalid(Box<InvalidRead>),
     EngineFailed(Box<EngineFailure>),
 }

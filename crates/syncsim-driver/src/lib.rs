@@ -43,7 +43,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize, Serializer};
 use syncsim_core::boundary::ClientRequest;
 pub use syncsim_core::contract::AcknowledgementLevel;
-pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult};
+pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult, SyncStatus};
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
 
@@ -63,6 +63,9 @@ pub struct ClientStart {
     pub notebooks: Vec<NotebookId>,
     /// Whether the device has a network.
     pub is_online: bool,
+    /// Each client with each notebook that it may only read, under the fault `read_only_member`.
+    #[serde(default)]
+    pub read_only_members: Vec<(ClientId, NotebookId)>,
 }
 
 /// A running client. Its methods may wait for storage, timers and locks, but not for the network.

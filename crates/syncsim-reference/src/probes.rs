@@ -31,7 +31,7 @@ pub(crate) mod fault_point {
     pub const SHED_REQUEST: &str = "shed_request";
     /// The backend answers with a single operation where a full page would fit.
     pub const SHORT_PAGE: &str = "short_page";
-    /// A starting client decides to poll the head over HTTP after each note that it creates.
+    /// From this edit on, a client polls the head over HTTP after each note that it creates.
     pub const POLL_HEAD: &str = "poll_head";
 
     pub const ALL: [&str; 4] = [COMPACT_EARLY, SHED_REQUEST, SHORT_PAGE, POLL_HEAD];

@@ -49,6 +49,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill
         | Bug::PendingUpdateStuck
+        | Bug::ReadOnlyDropsDownloads
         | Bug::RecreatedItemStaysDeleted
         | Bug::SkippedBatchItem
         | Bug::StaleConnectionState
@@ -62,7 +63,9 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::WriteErrorAcknowledged
         | Bug::Utf16Index => Oracle::Durability,
         Bug::DuplicateApplied | Bug::EchoResurrectsNote | Bug::MoveCycle => Oracle::Model,
-        Bug::BatchAcknowledgedOnce => Oracle::Acknowledgement,
+        Bug::BatchAcknowledgedOnce | Bug::StatusStaysSyncing | Bug::SyncedBeforeConfirmation => {
+            Oracle::Acknowledgement
+        }
         Bug::SnapshotOmitsGap => Oracle::Recovery,
     }
 }

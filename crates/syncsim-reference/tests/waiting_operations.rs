@@ -138,6 +138,14 @@ impl WaitingClient {
 }
 
 impl Node for WaitingClient {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: syncsim::stream::StreamEvent,
+    ) -> EngineResult<()> {
+        self.inner.handle_stream_event(context, event)
+    }
+
     fn handle_device_event(
         &mut self,
         context: &mut Context<'_>,

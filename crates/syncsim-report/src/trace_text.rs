@@ -119,6 +119,7 @@ impl EventText<'_> {
                     connection.0
                 )
             }
+            TraceEvent::SyncStatusReported { status } => write!(formatter, "status: {status}"),
             TraceEvent::Upgraded { version_age: 0 } => {
                 formatter.write_str("upgraded to the newest version")
             }

@@ -175,6 +175,9 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
             None if check == Check::InterleavedText && !engine.contract.forbids_interleaving => {
                 "needs `forbids_interleaving` in the contract"
             }
+            None if check == Check::SyncStatus => {
+                "no client called `report_sync_status`, or no execution reached the check"
+            }
             Some(0) => "had nothing to judge",
             None => "not applicable to this model or contract, or never reached",
         };

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use syncsim_core::contract::{Contract, EditKind, FaultKind};
-use syncsim_core::engine::CloseReason;
+use syncsim_core::engine::{CloseReason, SyncStatus};
 use syncsim_core::model::Model;
 use syncsim_core::model::notebook::{NoteEdit, NotebookModel};
 use syncsim_core::model::rows::{COLUMN_NAMES, RowEdit, RowModel};
@@ -27,6 +27,7 @@ fn trace_layout() -> Layout {
     let mut layout = Layout::default();
     layout.add_type::<Contract>();
     layout.add_type::<CloseReason>();
+    layout.add_type::<SyncStatus>();
     layout.add_type::<NoteEdit>();
     layout.add_type::<RowEdit>();
     layout
@@ -127,6 +128,11 @@ fn generate_types() -> String {
             "What clients do when the backend has lost edits in a restore.",
         ),
         ("CloseReason", "CloseReason", "Why a connection ended."),
+        (
+            "SyncStatus",
+            "SyncStatus",
+            "What a client tells its user about its synchronization.",
+        ),
     ] {
         text += &format_union(name, comment, quote_names(layout.list_members(rust_name)));
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use syncsim_core::id::{ClientId, NotebookId, StepId};
+use syncsim_core::plan::action::ReadOnlyMember;
 use syncsim_core::plan::{Action, ClientPlan, MessageFaultPlan, MessageSelector, Plan, Step};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -10,12 +11,19 @@ pub(super) fn is_edit(step: &Step) -> bool {
     matches!(step.action, Action::Edit(_))
 }
 
-/// Returns true if the author of some edit has access to its notebook at that time.
+/// Returns true if the author of some edit has write access to its notebook at that time.
 pub(super) fn has_permitted_edit(plan: &Plan) -> bool {
     plan.steps.iter().enumerate().any(|(index, step)| {
         let Some(edit) = step.action.get_edit() else {
             return false;
         };
+        let restriction = Action::from(ReadOnlyMember {
+            client: edit.client,
+            notebook: edit.notebook,
+        });
+        if plan.steps.iter().any(|other| other.action == restriction) {
+            return false;
+        }
         let find_new_access = |other: &Step| {
             let is_member = match other.action {
                 Action::Grant(_) => true,

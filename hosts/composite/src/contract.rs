@@ -36,6 +36,7 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::ClockJump
         | FaultKind::Grant
         | FaultKind::Revoke
+        | FaultKind::ReadOnlyMember
         | FaultKind::BackendRestore
         | FaultKind::Upgrade
         | FaultKind::ServiceCrash

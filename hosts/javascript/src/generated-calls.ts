@@ -20,11 +20,23 @@ export interface DeclaredCalls {
    */
   assertSometimes(name: string, condition: boolean): void;
   /**
+   * Reports the status that a client's process shows from now on. It must not be `synced` while
+   * an edit of that process is unconfirmed, and must not stay `syncing` after settlement. A
+   * backend's is ignored.
+   */
+  reportSyncStatus(status: Core.SyncStatus): void;
+  /**
    * Returns 0, 1, 2 and so on for this device, across its crashes, wipes and restores. No real
    * device has such a counter. It stands in for a random ID that is too short to be unique in
    * every execution of a campaign.
    */
   allocateSerialNumber(): number;
+  /**
+   * Returns each client with each notebook that it may only read, ascending. It is the same on
+   * every node and in the whole execution, and empty unless the contract declares the fault
+   * `read_only_member`.
+   */
+  listReadOnlyMembers(): [number, number][];
 }
 
 interface CallTarget {
@@ -38,6 +50,8 @@ export function createDeclaredCalls(target: CallTarget): DeclaredCalls {
     rejectEdit: (edit: number) => target.emitEffect({ type: "reject_edit", edit: edit }),
     assertAlways: (name: string, condition: boolean) => target.emitEffect({ type: "assert_always", name: name, condition: Boolean(condition) }),
     assertSometimes: (name: string, condition: boolean) => target.emitEffect({ type: "assert_sometimes", name: name, condition: Boolean(condition) }),
+    reportSyncStatus: (status: Core.SyncStatus) => target.emitEffect({ type: "report_sync_status", status: status }),
     allocateSerialNumber: () => target.runQuery({ type: "allocate_serial_number" }) as number,
+    listReadOnlyMembers: () => target.runQuery({ type: "list_read_only_members" }) as [number, number][],
   };
 }

@@ -49,7 +49,11 @@ export type FaultKind =
   | "service_crash"
   | "storage_error"
   | "eviction"
-  | "tab";
+  | "tab"
+  | "permanent_error"
+  | "stale_response"
+  | "altered_response"
+  | "read_only_member";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =
@@ -67,7 +71,8 @@ export type CheckName =
   | "endless_activity"
   | "resumed_acknowledgement"
   | "isolation"
-  | "interleaved_text";
+  | "interleaved_text"
+  | "sync_status";
 
 /** Whether a connection delivers in order. */
 export type TransportMode =
@@ -107,6 +112,11 @@ export type CloseReason =
   | "closed_by_peer"
   | "reset"
   | "timed_out";
+
+/** What a client tells its user about its synchronization. */
+export type SyncStatus =
+  | "syncing"
+  | "synced";
 
 /** A column of a row. */
 export type ColumnName =

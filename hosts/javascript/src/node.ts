@@ -1,7 +1,7 @@
 /** The simulated device that a client or the backend runs on. */
 
 import type { DeclaredCalls } from "./generated-calls.js";
-import type { CloseReason } from "./generated.js";
+import type { CloseReason, SyncStatus } from "./generated.js";
 import type { ClientId, EditId, NotebookId } from "./models.js";
 
 /** The values of `--engine-option KEY=VALUE`, over the engine's defaults. */
@@ -46,7 +46,7 @@ export interface FileSystem extends Syncable {
   delete(name: string): void;
 }
 
-export type { CloseReason };
+export type { CloseReason, SyncStatus };
 
 /** A message connection without WebSocket framing. It works in both transport modes. */
 export interface Connection {

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use syncsim_core::boundary::types::{DeviceSession, Metadata, StorageResult};
+use syncsim_core::id::{ClientId, NotebookId};
 
 use crate::protocol::{Bytes, call};
 
@@ -56,6 +57,7 @@ macro_rules! serialize_results {
 }
 
 serialize_results!((), bool, u32, u64, String, Vec<String>, DeviceSession);
+serialize_results!(Vec<(ClientId, NotebookId)>);
 
 /// Defines an enum of messages: the variants that are written out, and one for each call of the
 /// sections that follow `with`. Its method `make_declared_call` makes the call of such a variant, and

@@ -93,6 +93,7 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
         if self.design.protocol.allows_tabs() {
             faults.insert(FaultKind::Tab);
         }
+        faults.insert(FaultKind::ReadOnlyMember);
         contract.exits_on_storage_error = true;
         contract
     }

@@ -120,6 +120,15 @@ fn known_failures_are_a_success_only_with_their_option() {
     let workspace = Workspace::new();
     let first_summary = create_known_failures(&workspace);
     let run = format_run(KNOWN_BUG, "first");
+    // Behind a known failure, the same bug may fail another oracle. That needs a file of its own.
+    let gated_summary = workspace.query_json(&format!("{run} --known-failures known"));
+    for problem in list_problems(&gated_summary) {
+        let path = problem["failure_file"].as_str().unwrap();
+        if let Some(name) = path.strip_prefix("masked_failures/") {
+            let text = workspace.read_text(&format!("first/{path}"));
+            workspace.write_file(&format!("known/{name}"), text);
+        }
+    }
     let output = workspace.run_command(&format!("{run} --known-failures known"), 0);
     assert_contains(&output.stdout, "known failures");
     assert!(!output.stdout.contains("PASS"), "{}", output.stdout);

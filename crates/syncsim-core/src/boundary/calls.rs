@@ -26,8 +26,10 @@ pub mod types {
         StorageResult,
     };
     pub use crate::engine::stream::{StreamId, StreamResult};
-    pub use crate::engine::{ConnectionId, DeviceSession, FileId, SyncId, SyncScope, TimerId};
-    pub use crate::id::{EditId, NodeId};
+    pub use crate::engine::{
+        ConnectionId, DeviceSession, FileId, SyncId, SyncScope, SyncStatus, TimerId,
+    };
+    pub use crate::id::{ClientId, EditId, NodeId, NotebookId};
 }
 
 /// Invokes the macro `$generator` with `$input`, followed by the sections of declarations.
@@ -54,6 +56,9 @@ macro_rules! with_declared_calls {
                 /// Counts in the campaign's coverage how often `condition` held. An assertion that never held is listed
                 /// if the contract declares it.
                 fn assert_sometimes(&mut self, name: &str, condition: bool);
+                /// Reports the status that a client's process shows from now on. It must not be `synced` while an edit of
+                /// that process is unconfirmed, and must not stay `syncing` after settlement. A backend's is ignored.
+                fn report_sync_status(&mut self, status: SyncStatus);
             }
             effects {
                 /// Tells the oracles that the engine has tried to use something that its real platform has and the
@@ -77,6 +82,9 @@ macro_rules! with_declared_calls {
                 /// No real device has such a counter. It stands in for a random ID that is too short to be unique in
                 /// every execution of a campaign.
                 fn allocate_serial_number(&mut self) -> u64;
+                /// Returns each client with each notebook that it may only read, ascending. It is the same on every node and
+                /// in the whole execution, and empty unless the contract declares the fault `read_only_member`.
+                fn list_read_only_members(&self) -> Vec<(ClientId, NotebookId)>;
                 /// Returns which processes of the device are running, and since which crash of all of them.
                 fn get_device_session(&self) -> DeviceSession;
                 /// The files of all directories, ascending by path.

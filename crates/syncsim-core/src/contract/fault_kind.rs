@@ -88,6 +88,8 @@ define_fault_kinds! {
         StaleResponse,
         /// A captive portal answers each request with status 200 and its own page.
         AlteredResponse,
+        /// A member of a notebook may only read it.
+        ReadOnlyMember,
     }
 }
 

@@ -193,6 +193,8 @@ pub enum Check {
     Isolation,
     /// Concurrent runs of text do not interleave, if the contract says so.
     InterleavedText,
+    /// A status that a client reports is true.
+    SyncStatus,
 }
 
 impl Check {
@@ -208,6 +210,7 @@ impl Check {
         Self::ResumedAcknowledgement,
         Self::Isolation,
         Self::InterleavedText,
+        Self::SyncStatus,
     ];
 }
 

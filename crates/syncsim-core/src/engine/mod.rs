@@ -14,6 +14,7 @@ pub mod invariant;
 mod read;
 mod storage;
 pub mod stream;
+pub(crate) mod sync_status;
 
 use std::collections::BTreeMap;
 
@@ -29,6 +30,7 @@ pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
 pub use self::storage::{FileId, SyncScope};
 use self::stream::StreamEvent;
+pub use self::sync_status::SyncStatus;
 pub use crate::boundary::Context;
 use crate::contract::Contract;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};

@@ -44,6 +44,8 @@ struct Progress<'a, E: Engine> {
     settled: ClientStates<E::Model>,
     /// It is found before a restart can remove the item, and reported with the history.
     revoked_item: Option<Box<Violation>>,
+    /// The same for a wrong sync status.
+    wrong_status: Option<Box<Violation>>,
 }
 
 impl<'a, E: Engine> Execution<'a, E> {
@@ -64,6 +66,7 @@ impl<'a, E: Engine> Execution<'a, E> {
             invariants: engine.list_invariants(),
             settled: ClientStates::new(),
             revoked_item: None,
+            wrong_status: None,
         };
         Self {
             progress: Some(progress),
@@ -125,6 +128,9 @@ impl<E: Engine> Progress<'_, E> {
             Stage::Settlement => self.settled = simulation.settle()?,
             Stage::FinalState => {
                 simulation.check_final_state(&self.settled, &self.invariants)?;
+                self.wrong_status = (simulation.checkers)
+                    .check_sync_statuses(&self.settled, simulation.world.now)
+                    .err();
                 self.revoked_item = simulation.find_revoked_item()?;
             }
             Stage::Recovery => simulation.check_recovery(&self.settled)?,
@@ -136,6 +142,7 @@ impl<E: Engine> Progress<'_, E> {
                     simulation.world.now,
                 )?;
                 self.revoked_item.take().map_or(Ok(()), Err)?;
+                self.wrong_status.take().map_or(Ok(()), Err)?;
             }
             Stage::Probes => {
                 simulation.check_persistent_timers()?;

@@ -142,6 +142,10 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         "resurrected_item" => "{item} is absent",
         "resurrected_value" => "{item} lacks the deleted content",
         "storage_leak" => "storage stops growing without edits",
+        "synced_with_unconfirmed_edit" => {
+            "the status is `syncing` until {edit} is acknowledged `backend` or rejected"
+        }
+        "syncing_after_settlement" => "the status is `synced` once all clients have converged",
         "timer_leak" => "the number of periodic timers stays bounded",
         "unacknowledged_edit" => "{edit} is acknowledged or rejected before the settlement timeout",
         "unknown_item" => "{item} is absent",

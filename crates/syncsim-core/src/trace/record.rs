@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::contract::{AcknowledgementLevel, EditKind};
+use crate::engine::sync_status::SyncStatus;
 use crate::engine::{CloseReason, ConnectionId, ErrorStatus};
 use crate::id::{ClientId, EditId, ItemId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -179,6 +180,9 @@ pub enum TraceEvent<'a> {
     /// A captive portal's page arrived.
     AlteredResponse {
         connection: ConnectionId,
+    },
+    SyncStatusReported {
+        status: SyncStatus,
     },
 }
 

@@ -17,6 +17,7 @@ mod tracer;
 use self::faults::AmbientFaults;
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use self::counters::Counters;
@@ -33,7 +34,7 @@ use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
 use self::tracer::Tracer;
 use crate::contract::Contract;
 use crate::engine::EngineError;
-use crate::id::NodeId;
+use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::observation::{EngineFailure, Observation, ObservationRecord};
 use crate::plan::Plan;
@@ -66,6 +67,7 @@ pub(crate) struct World {
     pub(crate) proxy: Proxy,
     backend_backups: BackendBackups,
     pub(crate) faults: AmbientFaults,
+    pub(crate) read_only_members: BTreeSet<(ClientId, NotebookId)>,
     pub(crate) contract: Contract,
     pub(crate) counters: Counters,
     /// Those that the checkers have not received yet, the oldest first.
@@ -97,6 +99,7 @@ impl World {
             proxy: Proxy::default(),
             backend_backups: BackendBackups::default(),
             faults: AmbientFaults::new(contract),
+            read_only_members: BTreeSet::new(),
             contract: contract.clone(),
             counters: Counters::new(contract),
             observations: Vec::new(),

@@ -20,5 +20,6 @@ mod scripted_engine;
 mod settlement;
 mod storage_faults;
 mod streams;
+mod sync_status;
 mod tabs;
 mod topology;

@@ -169,6 +169,8 @@ define_section! {
         /// The fraction of revocations that end after `revocation_duration`.
         regrant_probability: Rate = Constant(Probability::from_percent(50)) => NoRange,
         revocation_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
+        /// The number of members that may only read their notebook.
+        read_only_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
     }
 }
 

@@ -25,6 +25,7 @@ struct Notebook {
     id: NotebookId,
     /// Ascending.
     members: Vec<ClientId>,
+    read_only_members: Vec<ClientId>,
     log: NotebookLog,
 }
 
@@ -91,13 +92,19 @@ impl ReferenceBackend {
             encoder: Encoder::default(),
             defects,
         };
+        let read_only_members = context.list_read_only_members();
         for (&id, members) in &config.members {
             let log = NotebookLog::load(context, id, defects)?;
             for &member in members {
                 backend.get_session(member).head_sum += log.get_head();
             }
-            let members = members.clone();
-            backend.notebooks.push(Notebook { id, members, log });
+            let restrictions = read_only_members.iter().filter(|entry| entry.1 == id);
+            backend.notebooks.push(Notebook {
+                id,
+                members: members.clone(),
+                read_only_members: restrictions.map(|entry| entry.0).collect(),
+                log,
+            });
         }
         context.listen(head_resource::PORT)?;
         Ok(backend)
@@ -151,6 +158,11 @@ impl ReferenceBackend {
         if !self.notebooks[notebook_index].has_member(client) {
             return Ok(());
         }
+        let is_read_only = (self.notebooks[notebook_index].read_only_members).contains(&client);
+        context.assert_always(
+            "a read-only member pushes nothing",
+            !is_read_only || request.operations.is_empty(),
+        );
         // The client must first upload again what it has uploaded in earlier epochs.
         if request.epoch != self.epoch {
             (request.cursor, request.operations) = (0, &[]);

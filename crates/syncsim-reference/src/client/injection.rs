@@ -23,9 +23,10 @@ use crate::protocol::{
 use crate::versions::Version;
 
 /// The bugs that inspect every page, which slows the client down.
-const PAGE_BUGS: [Bug; 6] = [
+const PAGE_BUGS: [Bug; 7] = [
     Bug::ArrivalOrderTiebreak,
     Bug::EchoResurrectsNote,
+    Bug::ReadOnlyDropsDownloads,
     Bug::RetryLoop,
     Bug::SkippedBatchItem,
     Bug::TimestampCursor,
@@ -193,11 +194,7 @@ impl InjectingClient {
         update: Update<'_>,
         page: Page<'_>,
     ) -> EngineResult<()> {
-        let Update {
-            notebook,
-            request_id,
-            ..
-        } = update;
+        let notebook = update.notebook;
         let index = self.client.find_index(notebook)?;
         let subscription = &mut self.client.subscriptions[index];
         if self.defects.has_bug(Bug::RetryLoop)
@@ -211,8 +208,7 @@ impl InjectingClient {
         if self.defects.has_bug(Bug::EchoResurrectsNote) && page.start <= replica.get_cursor() {
             resurrected_notes = find_deleted_echoes(context, replica, page)?;
         }
-        let operations =
-            &rewrite_operations(context, replica, self.defects, page, request_id.is_some())?;
+        let operations = &rewrite_operations(context, replica, self.defects, update, page)?;
         let content = Content::Page(Page { operations, ..page });
         let message = postcard::to_stdvec(&BackendMessage::Update(Update { content, ..update }))?;
         self.client.handle_message(context, &message)?;
@@ -463,9 +459,14 @@ fn rewrite_operations(
     context: &Context<'_>,
     replica: &mut Replica,
     defects: Defects,
+    update: Update<'_>,
     page: Page<'_>,
-    is_response: bool,
 ) -> EngineResult<Vec<u8>> {
+    let is_response = update.request_id.is_some();
+    let is_forbidden = defects.has_bug(Bug::ReadOnlyDropsDownloads)
+        && (context.list_read_only_members().into_iter()).any(|(client, notebook)| {
+            context.get_node_id() == client.into() && notebook == update.notebook
+        });
     let cursor = replica.get_cursor();
     let known_timestamp = replica.read_document(context)?.get_timestamp();
     let version = Version::from_context(context);
@@ -477,7 +478,8 @@ fn rewrite_operations(
         let is_old = is_response && operation.id.timestamp < known_timestamp;
         let follows_overlap = position == cursor && page.start < cursor;
         let is_unknown = matches!(operation.change, Change::Increment(_)) && !version.has_counter;
-        if (is_unknown && defects.has_bug(Bug::UpgradeSkipsBackfill))
+        if is_forbidden
+            || (is_unknown && defects.has_bug(Bug::UpgradeSkipsBackfill))
             || (is_old && defects.has_bug(Bug::TimestampCursor))
             || (follows_overlap && defects.has_bug(Bug::SkippedBatchItem))
         {

@@ -6,6 +6,7 @@ mod head_poll;
 mod injection;
 mod missing_notes;
 mod replica;
+mod status;
 mod subscription;
 mod tombstone_cache;
 
@@ -15,7 +16,7 @@ use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::stream::StreamEvent;
 use syncsim::{
     AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineError,
-    EngineResult, Event, ItemId, Node, NotebookId, SyncId,
+    EngineResult, Event, ItemId, Node, NotebookId, SyncId, SyncStatus,
 };
 
 use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
@@ -36,8 +37,11 @@ struct ReferenceClient {
     subscriptions: Vec<Subscription>,
     /// The edits to acknowledge as `Local` when their sync completes, oldest first.
     unsynced_edits: VecDeque<(SyncId, EditId)>,
-    /// `None` unless the fault point `poll_head` has fired at the start.
+    /// `None` until the fault point `poll_head` has fired.
     poller: Option<HeadPoller>,
+    status: SyncStatus,
+    /// Whether an outbox had an entry at the latest update of `status`.
+    is_uploading: bool,
     defects: Defects,
 }
 
@@ -54,12 +58,15 @@ impl ReferenceClient {
             .collect::<EngineResult<_>>()?;
         let mut connection = Connection::new(seed, defects);
         connection.connect(context);
+        context.report_sync_status(SyncStatus::Syncing);
         Ok(Self {
             author: AuthorId(seed.to_le_bytes()),
             connection,
             subscriptions,
             unsynced_edits: VecDeque::new(),
-            poller: (context.should_inject_fault(fault_point::POLL_HEAD)).then(HeadPoller::default),
+            status: SyncStatus::Syncing,
+            is_uploading: false,
+            poller: None,
             defects,
         })
     }
@@ -89,6 +96,7 @@ impl ReferenceClient {
         for subscription in &mut self.subscriptions {
             subscription.finish_request(context);
         }
+        self.update_status(context);
     }
 
     #[inline(always)]
@@ -231,6 +239,10 @@ impl Node for ReferenceClient {
             Event::SyncCompleted { sync } => self.acknowledge_synced_edits(context, sync),
             Event::ConnectivityChanged { .. } => self.connection.connect(context),
         }
+        // Only an edit or the end of the connection ends the status `synced`.
+        if self.status == SyncStatus::Syncing && self.connection.is_open() {
+            self.update_status(context);
+        }
         Ok(())
     }
 }
@@ -257,10 +269,15 @@ impl Client<NotebookModel> for ReferenceClient {
         }
         let sync = subscription.replica.apply_local(context, id, &operation)?;
         self.unsynced_edits.push_back((sync, id));
+        if self.poller.is_none() && context.should_inject_fault(fault_point::POLL_HEAD) {
+            self.poller = Some(HeadPoller::default());
+        }
         if self.poller.is_some() && matches!(edit, NoteEdit::CreateNote { .. }) {
             context.set_timer(POLL_TIMER, notebook.0.into(), POLL_DELAY);
         }
-        subscription.start_request(context, &mut self.connection)
+        subscription.start_request(context, &mut self.connection)?;
+        self.update_status(context);
+        Ok(())
     }
 
     fn list_items(

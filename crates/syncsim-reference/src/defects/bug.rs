@@ -74,6 +74,12 @@ pub enum Bug {
     /// A client takes a captive portal's page for proof that the backend is reachable, and reconnects
     /// without a backoff.
     PortalPageSkipsBackoff,
+    /// A read-only member applies the permission check of local edits to the operations that it downloads.
+    ReadOnlyDropsDownloads,
+    /// A client reports `synced` only when an upload ends, so not after it connects with an empty outbox.
+    StatusStaysSyncing,
+    /// A client reports `synced` once it has sent its outbox, without waiting for the confirmation.
+    SyncedBeforeConfirmation,
 }
 
 impl Bug {

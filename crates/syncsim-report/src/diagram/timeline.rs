@@ -94,6 +94,8 @@ pub struct Timeline {
     numbered_steps: NumberedSteps,
     latest_digests: BTreeMap<(Option<LaneIndex>, NotebookId), TraceHash>,
     witness_edit: Option<EditId>,
+    /// Sync statuses are drawn only for a violation of their check.
+    shows_sync_statuses: bool,
     current_chains: BTreeMap<NodeId, usize>,
     message_chains: BTreeMap<MessageKey, usize>,
     connection_chains: BTreeMap<ConnectionId, usize>,
@@ -116,6 +118,8 @@ impl Timeline {
             finding: format!("FAIL {}: {}", violation.oracle, violation.kind),
             latest_digests: BTreeMap::new(),
             witness_edit: witness.edit,
+            shows_sync_statuses: ["synced_with_unconfirmed_edit", "syncing_after_settlement"]
+                .contains(&violation.kind.as_str()),
             current_chains: BTreeMap::new(),
             message_chains: BTreeMap::new(),
             connection_chains: BTreeMap::new(),
@@ -364,6 +368,10 @@ impl Timeline {
                     format!("connection {}", describe_close_reason(*reason)),
                 )
             }
+            TraceEvent::SyncStatusReported { .. } if self.shows_sync_statuses => {
+                note("state", EventText(&record.event).to_string())
+            }
+            TraceEvent::SyncStatusReported { .. } => None,
             TraceEvent::NotificationDelivered { .. } => note("detail", "notified".to_owned()),
             TraceEvent::TimerFired { .. } => note("detail", EventText(&record.event).to_string()),
             TraceEvent::SyncCompleted => note("detail", "storage synced".to_owned()),

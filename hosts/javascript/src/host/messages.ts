@@ -93,6 +93,7 @@ export type Effect =
   | { type: "report_loading"; is_loading: boolean }
   | { type: "assert_always"; name: string; condition: boolean }
   | { type: "assert_sometimes"; name: string; condition: boolean }
+  | { type: "report_sync_status"; status: Core.SyncStatus }
   | { type: "report_missing_api"; message: string }
   | { type: "complete_operation" }
   | { type: "close_listener"; port: number }
@@ -127,6 +128,7 @@ export type Call =
   | { type: "resume_stream"; stream: number }
   | { type: "count_unsent_bytes"; stream: number }
   | { type: "allocate_serial_number" }
+  | { type: "list_read_only_members" }
   | { type: "get_device_session" }
   | { type: "list_files" }
   | { type: "create_directory"; path: string }

@@ -22,10 +22,14 @@ pub enum Notification<'a> {
         client: ClientId,
         notebooks: &'a [NotebookId],
         is_online: bool,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        read_only_members: Vec<(ClientId, NotebookId)>,
     },
     StartBackend {
         members: &'a BTreeMap<NotebookId, Vec<ClientId>>,
         restore_count: u32,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        read_only_members: Vec<(ClientId, NotebookId)>,
     },
     ConnectivityChanged {
         is_online: bool,

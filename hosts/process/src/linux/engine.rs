@@ -118,6 +118,7 @@ impl<M: Model> Engine for ProcessEngine<M> {
         let notification = Notification::StartClient {
             client: config.client,
             notebooks: &config.notebooks,
+            read_only_members: context.list_read_only_members(),
             is_online: context.is_online(),
         };
         self.start_node(
@@ -135,6 +136,7 @@ impl<M: Model> Engine for ProcessEngine<M> {
         let notification = Notification::StartBackend {
             members: &config.members,
             restore_count: context.get_restore_count(),
+            read_only_members: context.list_read_only_members(),
         };
         self.start_node(
             context,

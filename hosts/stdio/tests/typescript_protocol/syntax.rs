@@ -76,6 +76,7 @@ pub fn format_type(rust_type: &Type) -> String {
         | "CloseReason"
         | "ConflictScope"
         | "FaultKind"
+        | "SyncStatus"
         | "TransportMode"
         | "UpgradeOrder" => format!("Core.{name}"),
         "DeletionPolicy" | "RegisterPolicy" | "RestorePolicy" => format!("Core.{name}"),

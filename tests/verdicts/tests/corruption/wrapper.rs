@@ -168,6 +168,14 @@ impl<E: Engine<Model: ConvertibleModel>> Engine for CorruptingEngine<E> {
 }
 
 impl<C: Node> Node for CorruptingClient<C> {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: syncsim::stream::StreamEvent,
+    ) -> EngineResult<()> {
+        self.0.handle_stream_event(context, event)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.0.handle_event(context, event)
     }

@@ -16,7 +16,7 @@ use syncsim_reference::ReferenceEngine;
 
 pub const OWNER: ClientId = ClientId(0);
 pub const GUEST: ClientId = ClientId(1);
-const NOTEBOOK: NotebookId = NotebookId(0);
+pub const NOTEBOOK: NotebookId = NotebookId(0);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Defect {
@@ -78,6 +78,14 @@ impl<E: Engine> Engine for DefectiveEngine<E> {
 }
 
 impl<B: Node> Node for DefectiveBackend<B> {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: syncsim::stream::StreamEvent,
+    ) -> EngineResult<()> {
+        self.0.handle_stream_event(context, event)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         let is_ignored = |change: &&AccessChange| {
             self.1 == Defect::AuthorizesNoWrite
@@ -150,7 +158,7 @@ pub fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
     }
 }
 
-fn create_edit(client: ClientId, kind: EditKind, target: Option<ItemId>) -> Action {
+pub fn create_edit(client: ClientId, kind: EditKind, target: Option<ItemId>) -> Action {
     Action::Edit(EditIntent {
         client,
         notebook: NOTEBOOK,

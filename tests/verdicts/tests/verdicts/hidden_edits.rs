@@ -117,6 +117,14 @@ impl<E: Engine<Model = NotebookModel>> Engine for HidingEngine<E> {
 }
 
 impl<C: Node> Node for HidingClient<C> {
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: syncsim::stream::StreamEvent,
+    ) -> EngineResult<()> {
+        self.client.handle_stream_event(context, event)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.client.handle_event(context, event)
     }

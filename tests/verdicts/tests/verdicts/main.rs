@@ -22,6 +22,8 @@ mod tab_conflicts;
 
 mod hidden_edits;
 
+mod public_reports;
+
 mod values;
 
 mod view;

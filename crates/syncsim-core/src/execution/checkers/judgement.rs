@@ -6,7 +6,7 @@ use super::oracle::classification::{self, FaultHistory};
 use super::oracle::digest::ClientStates;
 use super::oracle::view::{self, Evidence};
 use super::oracle::{acknowledgement, convergence};
-use crate::contract::FaultKind;
+use crate::contract::{Check, FaultKind};
 use crate::ledger::Requirement;
 use crate::model::Model;
 use crate::result::{Coverage, Violation};
@@ -40,6 +40,27 @@ impl Checkers {
     /// Checks that each edit has reached the levels that the contract declares.
     pub(in crate::execution) fn check_acknowledged_edits(&self) -> Result<(), Box<Violation>> {
         acknowledgement::check_edits(self.get_evidence())
+    }
+
+    /// Judges the sync statuses up to `now`, which is the end of settlement.
+    pub(in crate::execution) fn check_sync_statuses<M: Model>(
+        &mut self,
+        settled: &ClientStates<M>,
+        now: VirtualTime,
+    ) -> Result<(), Box<Violation>> {
+        let report_count = self.sync_statuses.count_reports();
+        if report_count == 0 || !self.contract.is_check_enabled(Check::SyncStatus) {
+            return Ok(());
+        }
+        (self.coverage).count_check(&self.contract, Check::SyncStatus, report_count);
+        let evidence = self.get_evidence();
+        self.sync_statuses.check_unconfirmed_edits(evidence, now)?;
+        // A client without any notebook has nothing to sync, and the backend may refuse it.
+        let is_member = |client| {
+            (settled.list_variants()).any(|(_, variant)| variant.clients.contains(&client))
+        };
+        self.sync_statuses
+            .check_settled_statuses(evidence, is_member, now)
     }
 
     /// Judges the acknowledgements, reads and deliveries up to `now`.

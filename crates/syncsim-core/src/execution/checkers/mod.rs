@@ -20,6 +20,7 @@ use self::membership::Memberships;
 use self::meters::Meters;
 use self::oracle::classification::BackendRestore;
 use self::oracle::engine_error;
+use self::oracle::sync_status::SyncStatusLog;
 use crate::contract::Contract;
 use crate::id::{ClientId, NodeId};
 use crate::index::ProcessIndex;
@@ -39,6 +40,7 @@ pub(super) struct Checkers {
     ledger: Ledger,
     activity: ActivityLog,
     memberships: Memberships,
+    sync_statuses: SyncStatusLog,
     /// In their order.
     restores: Vec<BackendRestore>,
     /// `None` unless the contract asks for the `isolation` oracle.
@@ -64,6 +66,7 @@ impl Checkers {
             ledger: Ledger::default(),
             activity: ActivityLog::new(table.clone()),
             memberships: Memberships::default(),
+            sync_statuses: SyncStatusLog::new(&table),
             restores: Vec::new(),
             delivery_search: DeliverySearch::new(plan, &contract),
             violation: None,
@@ -89,7 +92,14 @@ impl Checkers {
         match *observation {
             Observation::Started => activity.record_start(process, time),
             Observation::LogicallyStarted => activity.record_logical_start(process, time),
-            Observation::Stopped => activity.record_stop(process, time),
+            Observation::Stopped => {
+                activity.record_stop(process, time);
+                self.sync_statuses.record_status(process, None, time);
+            }
+            Observation::SyncStatusReported(status) => {
+                self.sync_statuses
+                    .record_status(process, Some(status), time)
+            }
             Observation::LoadingChanged { is_loading } => {
                 activity.record_loading(process, is_loading, time)
             }

@@ -95,8 +95,10 @@ impl<E: Engine> Simulation<'_, E> {
         let intent = substitute.as_ref().unwrap_or(planned_intent);
         let id = EditId(step.id.0);
         let notebook = intent.notebook;
-        // No user can edit a notebook that the app does not show.
-        if !self.access.is_accessible(process, notebook) {
+        // No user can edit a notebook that the app does not show, or shows read-only.
+        if !self.access.is_accessible(process, notebook)
+            || (self.world.read_only_members).contains(&(intent.client, notebook))
+        {
             self.executed_edit_count += 1;
             return Ok(());
         }

@@ -199,6 +199,11 @@ impl Environment for StepEnvironment<'_> {
         self.change_access(notebook, true, false)
     }
 
+    fn withhold_write_access(&mut self, notebook: NotebookId) {
+        let client = self.world.get_client_id(self.get_process());
+        self.world.read_only_members.insert((client, notebook));
+    }
+
     fn enable_proxy(&mut self) {
         self.world.proxy.is_enabled = true;
     }

@@ -85,6 +85,9 @@ pub trait Environment {
     /// Ends one exclusion. Returns true after the last one, when the client becomes a member.
     fn grant_access(&mut self, notebook: NotebookId) -> bool;
 
+    /// Makes the client a read-only member of `notebook`. Call it before the execution starts.
+    fn withhold_write_access(&mut self, notebook: NotebookId);
+
     /// Makes the proxy follow all connections, which it must do from their first byte.
     fn enable_proxy(&mut self);
 

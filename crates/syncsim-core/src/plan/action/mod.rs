@@ -24,6 +24,7 @@ mod network;
 mod offline;
 mod permanent_error;
 mod read;
+mod read_only_member;
 mod restore;
 mod revoke;
 mod service_crash;
@@ -115,6 +116,7 @@ define_actions! {
     RefuseRequest(permanent_error::RefuseRequest),
     RepeatResponses(stale_response::RepeatResponses),
     AlterResponses(altered_response::AlterResponses),
+    ReadOnlyMember(read_only_member::ReadOnlyMember),
 }
 
 impl Action {

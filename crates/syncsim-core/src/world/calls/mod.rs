@@ -16,8 +16,8 @@ use super::process::handler::Choice;
 use super::process::timers::Timer;
 use super::scheduler::pending::{Effect, Input};
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId, TimerId};
-use crate::id::{EditId, NodeId};
+use crate::engine::{CloseReason, ConnectionId, SyncStatus, TimerId};
+use crate::id::{ClientId, EditId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::ProcessPlan;
@@ -35,6 +35,10 @@ impl WorldContext<'_> {
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
         self.world.get_node_id(self.world.handler.process)
+    }
+
+    pub fn list_read_only_members(&self) -> Vec<(ClientId, NotebookId)> {
+        self.world.read_only_members.iter().copied().collect()
     }
 
     pub fn get_process_plan(&self) -> &ProcessPlan {
@@ -212,6 +216,14 @@ impl WorldContext<'_> {
         let process = self.world.handler.process;
         self.world
             .observe(process, Observation::LoadingChanged { is_loading });
+    }
+
+    pub fn report_sync_status(&mut self, status: SyncStatus) {
+        let process = self.world.handler.process;
+        if self.get_node_id() != NodeId::Backend {
+            (self.world).record_trace(process, || TraceEvent::SyncStatusReported { status });
+            (self.world).observe(process, Observation::SyncStatusReported(status));
+        }
     }
 
     pub fn report_queued_edit(&mut self, edit: EditId) {

@@ -1,7 +1,7 @@
 //! The items of the event queue, and the effects that a process may have pending.
 
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId, ErrorStatus, FileId, SyncScope, TimerId};
+use crate::engine::{CloseReason, ConnectionId, FileId, SyncScope, TimerId};
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::random::RandomKey;

@@ -1,7 +1,7 @@
-//! Grants and revocations.
+//! Grants, revocations and read-only members.
 //!
 //! The author of a notebook's first edit is its owner and always a member. It also makes the edits
-//! that another client would make while it knows that it is none, so that no edit is skipped.
+//! that another client would make while it knows that it may not, so that no edit is skipped.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -26,6 +26,12 @@ pub(super) const GRANT: FaultGenerator = FaultGenerator {
 pub(super) const REVOKE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.access.revoke_count.is_zero(),
     add_initial_steps: Some(|generator| generator.add_revocations()),
+    add_aimed_steps: None,
+};
+
+pub(super) const READ_ONLY_MEMBER: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.access.read_only_count.is_zero(),
+    add_initial_steps: Some(|generator| generator.add_read_only_members()),
     add_aimed_steps: None,
 };
 
@@ -63,6 +69,28 @@ impl Generator<'_> {
             self.add_step(at, action::Grant { client, notebook }.into());
             self.targeting.record_return(at, client);
             exclusions.insert((client, notebook), vec![VirtualTime::default()..=at]);
+        }
+        if let Some(owners) = owners {
+            self.reassign_edits(&owners, &exclusions);
+        }
+    }
+
+    fn add_read_only_members(&mut self) {
+        let count = &self.scenario.access.read_only_count;
+        let mut owners = None;
+        let mut exclusions = Exclusions::new();
+        for key in self.draw_fault_keys("read_only_members", FaultKind::ReadOnlyMember, count) {
+            let owners = owners.get_or_insert_with(|| self.find_owners());
+            // Every member is as likely as an active author, whose conflicts other faults need.
+            let notebook = self.targeting.draw_edit(key).notebook;
+            let owner = owners[&notebook];
+            let client = self.targeting.draw_peer(owner, notebook, key);
+            let start = VirtualTime::default();
+            if client != owner
+                && (exclusions.insert((client, notebook), vec![start..=self.end])).is_none()
+            {
+                self.add_step(start, action::ReadOnlyMember { client, notebook }.into());
+            }
         }
         if let Some(owners) = owners {
             self.reassign_edits(&owners, &exclusions);

@@ -59,6 +59,7 @@ register_faults! {
     LateJoin => late_join::LATE_JOIN,
     Grant => access::GRANT,
     Revoke => access::REVOKE,
+    ReadOnlyMember => access::READ_ONLY_MEMBER,
     BackendRestore => backend_restore::BACKEND_RESTORE,
     Offline => offline::OFFLINE,
     Suspension => suspension::SUSPENSION,

@@ -1,13 +1,13 @@
 /**
- * An engine under access changes, restores of the backend and error responses. Rows are only inserted,
- * and each request and response has all rows of one notebook.
+ * An engine under access changes, restores of the backend and the responses of a proxy. Rows are only
+ * inserted, and each request and response has all rows of one notebook.
  */
 
 import { type BackendNode, type ClientNode, defineEngine, type Row, type RowClient } from "syncsim";
 
 import { WebSocket, WebSocketServer } from "ws";
 
-type Options = "transport" | "defect";
+type Options = "transport" | "method" | "defect";
 type Rows = [number, Row][];
 
 interface SyncRequest {
@@ -31,9 +31,10 @@ function startBackend(node: BackendNode<Options>): void {
     return merged;
   };
   if (node.options.transport === "http") {
-    node.serveHttp(
-      async (request) => new Response(mergeRows((await request.json()) as SyncRequest)),
-    );
+    node.serveHttp(async (request) => {
+      const body = new URL(request.url).searchParams.get("body") ?? (await request.text());
+      return new Response(mergeRows(JSON.parse(body) as SyncRequest));
+    });
   } else if (node.options.transport === "websocket") {
     new WebSocketServer({ port: 80 }).on("connection", (socket) => {
       socket.on("error", () => socket.terminate());
@@ -52,8 +53,12 @@ function startBackend(node: BackendNode<Options>): void {
 /** Resolves to the backend's rows, or to the status of an error response. */
 async function sendRequest(node: ClientNode<Options>, body: string): Promise<Rows | number> {
   if (node.options.transport === "http") {
-    const response = await fetch("https://backend/sync", { method: "POST", body });
-    return response.ok ? ((await response.json()) as Rows) : response.status;
+    const response = await (node.options.method === "GET"
+      ? fetch(`https://backend/sync?body=${encodeURIComponent(body)}`)
+      : fetch("https://backend/sync", { method: "POST", body }));
+    if (response.headers.has("age")) node.assertSometimes("cached", true);
+    const isPage = response.headers.get("content-type") === "text/html";
+    return response.ok && !isPage ? ((await response.json()) as Rows) : response.status;
   }
   if (node.options.transport === "websocket") {
     return new Promise((resolve, reject) => {
@@ -76,7 +81,8 @@ async function sendRequest(node: ClientNode<Options>, body: string): Promise<Row
     connection.onErrorResponse = resolve;
     connection.onClose = (reason) => reject(new Error(reason));
     connection.onMessage = (payload) => {
-      resolve(decodeJson(payload) as Rows);
+      const isPage = new TextDecoder().decode(payload).startsWith("<html>");
+      resolve(isPage ? 200 : (decodeJson(payload) as Rows));
       connection.close();
     };
   });
@@ -84,12 +90,16 @@ async function sendRequest(node: ClientNode<Options>, body: string): Promise<Row
 
 function startClient(node: ClientNode<Options>): RowClient {
   const notebooks = new Map(node.notebooks.map((id) => [id, new Map<number, Row>()]));
+  const restrictions = node.listReadOnlyMembers().filter(([client]) => client === node.id);
+  if (restrictions.length > 0) node.assertSometimes("read-only", true);
+  node.reportSyncStatus("syncing");
 
   async function syncNotebook(notebook: number, rows: Map<number, Row>): Promise<void> {
     const body = JSON.stringify({ client: node.id, notebook, rows: [...rows] });
     const response = await sendRequest(node, body).catch((): Rows => []);
     if (typeof response === "number") node.assertSometimes(`status ${response}`, true);
     else for (const [id, row] of response) rows.set(id, row);
+    if (node.options.defect !== "stays_syncing") node.reportSyncStatus("synced");
   }
 
   setInterval(() => {
@@ -98,6 +108,8 @@ function startClient(node: ClientNode<Options>): RowClient {
 
   return {
     applyEdit(notebook, edit) {
+      const isReadOnly = restrictions.some((restriction) => restriction[1] === notebook);
+      node.assertAlways("a read-only member makes no edit", !isReadOnly);
       if (edit.kind === "insert_row")
         notebooks.get(notebook)?.set(edit.row, { columns: edit.columns });
     },
@@ -116,12 +128,22 @@ export default defineEngine({
   contract: {
     editKinds: ["insert_row"],
     acknowledgementLevels: [],
-    survivedFaults: ["offline", "grant", "revoke", "backend_restore", "error_response"],
+    survivedFaults: [
+      "offline",
+      "grant",
+      "revoke",
+      "backend_restore",
+      "error_response",
+      "permanent_error",
+      "stale_response",
+      "altered_response",
+      "read_only_member",
+    ],
     restorePolicy: "reupload",
     isolatesNotebooks: true,
     maxConvergenceTime: "2m",
   },
-  options: { transport: "http", defect: "" },
+  options: { transport: "http", method: "POST", defect: "" },
   startClient,
   startBackend,
 });

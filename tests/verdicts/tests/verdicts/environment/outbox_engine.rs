@@ -32,6 +32,9 @@ pub enum OutboxDefect {
     SilentReset,
     /// The failed write of an edit is not repeated.
     WriteNotRetried,
+    /// After a permanent error, the first edit is sent last. The backend's update of a note that it
+    /// lacks changes nothing.
+    RefusedEditOvertaken,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +71,7 @@ fn load_operations(context: &Context<'_>, prefix: &[u8]) -> BTreeMap<EditId, Ope
 }
 
 pub struct OutboxBackend {
+    ignores_unknown_notes: bool,
     members: BTreeMap<NotebookId, Vec<ClientId>>,
     operations: BTreeMap<EditId, Operation>,
     connections: BTreeMap<ConnectionId, ClientId>,
@@ -109,7 +113,14 @@ impl Node for OutboxBackend {
             } => {
                 let mut operations: Vec<Operation> = serde_json::from_slice(payload)?;
                 operations.retain(|operation| self.members[&operation.notebook].contains(&client));
-                for operation in &operations {
+                for operation in &mut operations {
+                    let creation = EditId(operation.note.0);
+                    if self.ignores_unknown_notes
+                        && operation.id != creation
+                        && !self.operations.contains_key(&creation)
+                    {
+                        operation.clock = 0;
+                    }
                     let key = create_key(OPERATION_PREFIX, operation.id);
                     context.put_value(&key, &encode_json(operation));
                     self.operations.insert(operation.id, operation.clone());
@@ -145,6 +156,7 @@ pub struct OutboxClient {
     operations: BTreeMap<EditId, Operation>,
     outbox: BTreeMap<EditId, Operation>,
     waits_for_network: bool,
+    sends_first_edit_last: bool,
     /// The edits whose write has failed, and that no revocation has followed.
     failed_edits: BTreeSet<EditId>,
     /// It is set once the backend has sent its first update.
@@ -168,10 +180,9 @@ impl OutboxClient {
 
     fn send_outbox(&self, context: &mut Context<'_>) {
         if let Some(connection) = self.connection.filter(|_| !self.outbox.is_empty()) {
-            context.send(
-                connection,
-                &encode_json(&Vec::from_iter(self.outbox.values())),
-            );
+            let mut operations = Vec::from_iter(self.outbox.values());
+            operations.rotate_left(self.sends_first_edit_last.into());
+            context.send(connection, &encode_json(&operations));
         }
     }
 
@@ -262,6 +273,16 @@ impl OutboxClient {
 }
 
 impl Node for OutboxClient {
+    fn handle_error_response(
+        &mut self,
+        _: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        self.sends_first_edit_last = response.status.is_permanent()
+            && self.defect == Some(OutboxDefect::RefusedEditOvertaken);
+        Ok(())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
             Event::ConnectionClosed { .. } => {
@@ -417,6 +438,7 @@ impl Engine for OutboxEngine {
             operations: load_operations(context, OPERATION_PREFIX),
             outbox: BTreeMap::new(),
             waits_for_network: false,
+            sends_first_edit_last: false,
             failed_edits: BTreeSet::new(),
             connection: None,
         };
@@ -432,6 +454,7 @@ impl Engine for OutboxEngine {
     ) -> EngineResult<OutboxBackend> {
         context.sync_blocking(SyncScope::All);
         Ok(OutboxBackend {
+            ignores_unknown_notes: self.optional_faults.contains(&FaultKind::PermanentError),
             members: config.members.clone(),
             operations: load_operations(context, OPERATION_PREFIX),
             connections: BTreeMap::new(),

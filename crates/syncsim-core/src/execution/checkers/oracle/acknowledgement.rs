@@ -230,7 +230,10 @@ pub(crate) fn check_backend_storage(evidence: Evidence<'_>) -> Result<(), Box<Vi
 }
 
 /// Returns the time at which `record` was rejected or reached `level`. `backend` implies `local`.
-fn find_answer_time(record: &EditRecord, level: AcknowledgementLevel) -> Option<VirtualTime> {
+pub(super) fn find_answer_time(
+    record: &EditRecord,
+    level: AcknowledgementLevel,
+) -> Option<VirtualTime> {
     let local_time = record
         .acknowledged_local_at
         .filter(|_| level == AcknowledgementLevel::Local);
@@ -301,7 +304,7 @@ fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> b
         && (is_kept_insertion || cells.any(is_last_write))
 }
 
-fn create_violation(kind: &str, message: String, record: &EditRecord) -> Box<Violation> {
+pub(super) fn create_violation(kind: &str, message: String, record: &EditRecord) -> Box<Violation> {
     let mut violation = Violation::new(Oracle::Acknowledgement, kind, message);
     violation.witness = Witness {
         edit: Some(record.id),

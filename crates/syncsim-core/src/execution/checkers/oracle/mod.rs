@@ -10,4 +10,5 @@ pub(crate) mod engine_error;
 pub(crate) mod isolation;
 pub(crate) mod recovery;
 pub(crate) mod settlement;
+pub(super) mod sync_status;
 pub(crate) mod view;

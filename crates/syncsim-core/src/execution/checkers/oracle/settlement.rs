@@ -178,8 +178,8 @@ pub(crate) fn report_retry_loop(
     min_pause: VirtualDuration,
 ) -> Box<Violation> {
     let message = format!(
-        "{node} retried {retry_count} responses of a proxy from {} to {} without a backoff; \
-         the contract's `idle_budget` requires a pause of {min_pause}",
+        "{node} retried {retry_count} error responses or portal pages from {} to {} without a \
+         backoff; the contract's `idle_budget` requires a pause of {min_pause}",
         period.start, period.end
     );
     create_node_violation(node, "reconnect_loop", message)
