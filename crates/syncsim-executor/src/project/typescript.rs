@@ -26,7 +26,7 @@ const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fork-server.node"
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
-const NODE_COMMAND: [&str; 7] = [
+const NODE_COMMAND: [&str; 6] = [
     "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
@@ -36,8 +36,6 @@ const NODE_COMMAND: [&str; 7] = [
     "--single-threaded",
     // Signaling several absent workers of a fork would block.
     "--v8-pool-size=1",
-    // Its timer expires in the fork server, and would start a full collection in every fork.
-    "--no-memory-reducer",
     "host.cjs",
 ];
 
