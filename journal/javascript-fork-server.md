@@ -68,6 +68,7 @@ Not built:
 - **One context for all nodes.** They would share built-ins, and the classes of each evaluation would make every inline cache megamorphic.
 - **A binary protocol in shared memory.** The transport is now about 30% of Hocuspocus and the template. JSON is 4 to 8 points of that and Node's `readSync` and
   `writeSync` about 5, but the process switches would remain. Only a simulator inside the Node process would remove them, and with them the runner's supervision.
+  [Binary messages](javascript-binary-messages.md) on the pipes came later, and that entry corrects the 30%.
 - **A code cache or a startup snapshot.** A fork has both gains, and Node 20 cannot put a `vm` context in a snapshot.
 
 ## Why the goal is missed

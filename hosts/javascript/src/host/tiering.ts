@@ -1,4 +1,4 @@
-/** Decides when V8 optimizes code. journal/javascript-fork-server.md has the measurements. */
+/** Decides when V8 optimizes code. journal/javascript-binary-messages.md has the measurements. */
 
 import { setFlagsFromString } from "node:v8";
 
