@@ -1,7 +1,7 @@
-//! Decodes HTTP/1.1 and WebSocket in the segments of byte streams, for traces and diagrams.
+//! Decodes HTTP/1.1, WebSocket and PostgreSQL in the segments of byte streams, for traces and diagrams.
 //!
 //! A segment may hold part of a message or several, so each direction is followed from its start. One
-//! that does not start as HTTP is left alone.
+//! that starts as neither HTTP nor PostgreSQL is left alone.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +10,14 @@ use syncsim_core::http::{MessageParser, Part};
 use syncsim_core::id::NodeId;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
+use crate::postgres_text::PostgresDecoder;
+
 /// A longer frame is not decoded, and neither is the rest of its direction.
 const MAX_BUFFER_BYTES: usize = 16 << 20;
 /// The bytes after which a direction without a start line is not HTTP.
 const MAX_START_LINE_BYTES: usize = 8 << 10;
+/// The bytes that suffice to recognize PostgreSQL's startup message.
+const STARTUP_HEADER_BYTES: usize = 8;
 
 /// What the next bytes of a direction are.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -29,6 +33,8 @@ enum Phase {
 struct Direction {
     phase: Phase,
     parser: MessageParser,
+    /// If it is set, the frames are its messages instead of WebSocket's.
+    postgres: Option<PostgresDecoder>,
     /// An incomplete first line or frame.
     buffer: Vec<u8>,
 }
@@ -43,7 +49,7 @@ pub struct StreamDecoder {
 }
 
 impl StreamDecoder {
-    /// Returns what to show in place of the payload of `record`, if that is HTTP or WebSocket.
+    /// Returns what to show in place of the payload of `record`, if its protocol is known.
     pub fn decode_record(&mut self, record: &TraceRecord<'_>) -> Option<Vec<u8>> {
         let create_key = |connection, is_sent| {
             let process = record.process.as_deref().map(String::from);
@@ -78,8 +84,16 @@ impl Direction {
             return None;
         }
         self.buffer.extend(segment);
-        let is_http = self.phase != Phase::StartLine || check_start_line(&self.buffer)?;
-        if !is_http || self.buffer.len() > MAX_BUFFER_BYTES {
+        if self.phase == Phase::StartLine {
+            self.postgres = PostgresDecoder::detect_protocol(&self.buffer);
+            if self.postgres.is_some() {
+                self.phase = Phase::Frames;
+            } else if self.buffer.starts_with(&[0]) && self.buffer.len() < STARTUP_HEADER_BYTES {
+                return None;
+            }
+        }
+        let is_known = self.phase != Phase::StartLine || check_start_line(&self.buffer)?;
+        if !is_known || self.buffer.len() > MAX_BUFFER_BYTES {
             self.phase = Phase::Unknown;
             self.buffer = Vec::new();
             return None;
@@ -103,7 +117,10 @@ impl Direction {
             });
         }
         if self.phase == Phase::Frames {
-            while let Some((text, length)) = decode_frame(bytes) {
+            while let Some((text, length)) = match &mut self.postgres {
+                Some(decoder) => decoder.decode_message(bytes),
+                None => decode_frame(bytes),
+            } {
                 parts.push(text);
                 bytes = &bytes[length..];
             }
@@ -230,6 +247,54 @@ mod tests {
             let mut texts: Vec<_> = texts.into_iter().flatten().collect();
             texts.retain(|text| !text.starts_with('('));
             assert_eq!(texts.join(" "), "[GET /a] [text] hi [ping] [close 1000] ok");
+        }
+    }
+
+    fn encode_message(kind: &str, body: &[u8]) -> Vec<u8> {
+        [
+            kind.as_bytes(),
+            &(body.len() as u32 + 4).to_be_bytes(),
+            body,
+        ]
+        .concat()
+    }
+
+    #[test]
+    fn postgres_messages_are_whole_wherever_they_are_cut() {
+        let requests = [
+            encode_message("", b"\x04\xd2\x16\x2f"),
+            encode_message("", b"\0\x03\0\0user\0notes\0\0"),
+            encode_message("p", b"secret\0"),
+            encode_message("P", b"s1\0SELECT $1, $2\0\0\0"),
+            encode_message("B", b"\0s1\0\0\0\0\x02\0\0\0\x02ab\xff\xff\xff\xff\0\0"),
+            encode_message("Q", b"without an end"),
+        ];
+        let responses = [
+            b"N".to_vec(),
+            encode_message("R", &[0; 4]),
+            encode_message("D", b"\0\x01\0\0\0\x02\0\x07"),
+            encode_message("N", b"SWARNING\0Mlate\0\0"),
+            encode_message("E", b"SERROR\0C40001\0Mconflict\0L12\0\0"),
+            encode_message("Z", b"E"),
+        ];
+        for (bytes, expected) in [
+            (
+                requests.concat(),
+                "[encryption request] [Startup] user=notes [Password] [Parse] SELECT $1, $2 \
+                 [Bind] SELECT $1, $2 with 'ab', NULL [message Q]",
+            ),
+            (
+                responses.concat(),
+                "[no encryption] [AuthenticationOk] [DataRow] 0x0007 [Notice] WARNING late \
+                 [Error] ERROR 40001 conflict [Ready in a failed transaction]",
+            ),
+        ] {
+            for index in 1..bytes.len() {
+                let texts = decode_segments(&[&bytes[..index], &bytes[index..]]);
+                let mut texts: Vec<_> = texts.into_iter().flatten().collect();
+                texts.retain(|text| !text.starts_with('('));
+                assert_eq!(texts.join(" "), expected, "cut at {index}");
+            }
         }
     }
 

@@ -3,14 +3,16 @@
 use std::fmt::{self, Display, Formatter};
 
 use syncsim_core::engine::CloseReason;
-use syncsim_core::id::TraceHash;
+use syncsim_core::id::{NodeId, TraceHash};
 use syncsim_core::result::{Fingerprint, Outcome};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_runner::Divergence;
 
 use crate::explanation::NumberedSteps;
+use crate::payload_text::PayloadPreview;
 use crate::text::get_level_name;
-use crate::text::{escape_control_characters, escape_lines, format_quantity, format_timestamp};
+use crate::text::{escape_control_characters, escape_lines, format_timestamp};
+use crate::trace_annotation::Annotation;
 
 /// The number of payload bytes that a line shows. JSON Lines output has all of them.
 pub const DEFAULT_MAX_PAYLOAD_BYTES: usize = 128;
@@ -22,18 +24,11 @@ pub struct TraceLine<'a> {
     /// The plan's steps, which describe a `Step` record.
     pub steps: &'a NumberedSteps,
     pub max_payload_bytes: usize,
-    /// What to show in place of a message's payload, from `StreamDecoder`.
-    pub decoded_payload: Option<&'a [u8]>,
+    pub annotation: &'a Annotation,
 }
 
 /// Displays an event without its time and node.
 pub struct EventText<'a>(pub &'a TraceEvent<'a>);
-
-struct PayloadPreview<'a> {
-    payload: &'a [u8],
-    decoded_payload: Option<&'a [u8]>,
-    max_size_bytes: usize,
-}
 
 impl Display for TraceLine<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -61,17 +56,13 @@ impl Display for TraceLine<'_> {
                 escape_control_characters(&self.steps.describe_step(step))
             );
         }
-        EventText(&record.event).write_event(
-            formatter,
-            self.max_payload_bytes,
-            self.decoded_payload,
-        )
+        EventText(&record.event).write_event(formatter, self.max_payload_bytes, self.annotation)
     }
 }
 
 impl Display for EventText<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        self.write_event(formatter, DEFAULT_MAX_PAYLOAD_BYTES, None)
+        self.write_event(formatter, DEFAULT_MAX_PAYLOAD_BYTES, &Annotation::default())
     }
 }
 
@@ -80,14 +71,16 @@ impl EventText<'_> {
         &self,
         formatter: &mut Formatter<'_>,
         max_payload_bytes: usize,
-        decoded_payload: Option<&[u8]>,
+        annotation: &Annotation,
     ) -> fmt::Result {
         let escape = escape_control_characters;
         let preview = |payload| PayloadPreview {
             payload,
-            decoded_payload,
+            decoded_payload: annotation.decoded_payload.as_deref(),
             max_size_bytes: max_payload_bytes,
         };
+        let describe_peer =
+            |node: &NodeId| describe_process(*node, annotation.peer_process.as_deref());
         match self.0 {
             TraceEvent::Step { step } => write!(formatter, "plan step with ID {} is due", step.0),
             TraceEvent::Started => formatter.write_str("started"),
@@ -166,7 +159,12 @@ impl EventText<'_> {
                 )
             }
             TraceEvent::Rejected { edit } => write!(formatter, "rejected {edit}"),
-            TraceEvent::Connecting { connection, peer } => {
+            TraceEvent::Connecting {
+                connection,
+                peer,
+                peer_process,
+            } => {
+                let peer = describe_process(*peer, peer_process.as_deref());
                 write!(
                     formatter,
                     "connecting to {peer} (connection {})",
@@ -174,6 +172,7 @@ impl EventText<'_> {
                 )
             }
             TraceEvent::ConnectionOpened { connection, peer } => {
+                let peer = describe_peer(peer);
                 write!(formatter, "connection {} with {peer} opened", connection.0)
             }
             TraceEvent::ConnectionClosed {
@@ -181,6 +180,7 @@ impl EventText<'_> {
                 peer,
                 reason,
             } => {
+                let peer = describe_peer(peer);
                 let reason = describe_close_reason(*reason);
                 write!(
                     formatter,
@@ -192,19 +192,27 @@ impl EventText<'_> {
                 message,
                 to,
                 payload,
-                ..
+                connection,
             } => {
-                write!(formatter, "sent {message} to {to}, {}", preview(payload))
+                let to = describe_peer(to);
+                write!(
+                    formatter,
+                    "sent {message} to {to} on connection {}, {}",
+                    connection.0,
+                    preview(payload)
+                )
             }
             TraceEvent::MessageDelivered {
                 message,
                 from,
                 payload,
-                ..
+                connection,
             } => {
+                let from = describe_peer(from);
                 write!(
                     formatter,
-                    "received {message} from {from}, {}",
+                    "received {message} from {from} on connection {}, {}",
+                    connection.0,
                     preview(payload)
                 )
             }
@@ -234,11 +242,23 @@ impl EventText<'_> {
                 escape(operation),
                 escape(file)
             ),
-            TraceEvent::SyncStarted { is_blocking: true } => {
-                formatter.write_str("sync started (blocking)")
+            TraceEvent::SyncStarted {
+                is_blocking, file, ..
+            } => {
+                let suffix = if *is_blocking { " (blocking)" } else { "" };
+                write!(
+                    formatter,
+                    "{} started{suffix}",
+                    describe_sync(file.as_deref())
+                )
             }
-            TraceEvent::SyncStarted { is_blocking: false } => formatter.write_str("sync started"),
-            TraceEvent::SyncCompleted => formatter.write_str("sync completed"),
+            TraceEvent::SyncCompleted => {
+                write!(
+                    formatter,
+                    "{} completed",
+                    describe_sync(annotation.synced_file.as_deref())
+                )
+            }
             TraceEvent::FaultPoint { name } => {
                 write!(formatter, "fault point {} fired", escape(name))
             }
@@ -258,44 +278,18 @@ impl EventText<'_> {
     }
 }
 
-impl Display for PayloadPreview<'_> {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self {
-            payload,
-            decoded_payload,
-            max_size_bytes,
-        } = *self;
-        write!(
-            formatter,
-            "{}: ",
-            format_quantity(payload.len() as u64, "byte")
-        )?;
-        let payload = decoded_payload.unwrap_or(payload);
-        match decode_text_payload(payload, max_size_bytes) {
-            Some(text) => formatter.write_str(&escape_control_characters(text))?,
-            None => payload[..payload.len().min(max_size_bytes)]
-                .escape_ascii()
-                .fmt(formatter)?,
-        }
-        if payload.len() > max_size_bytes {
-            formatter.write_str("…")?;
-        }
-        Ok(())
+fn describe_process(node: NodeId, process: Option<&str>) -> String {
+    match process {
+        Some(name) => format!("{node} [{}]", escape_control_characters(name)),
+        None => node.to_string(),
     }
 }
 
-/// Returns the first `max_size_bytes` of `payload`, if those are text. Line breaks and tabs are
-/// its only control characters.
-pub(crate) fn decode_text_payload(payload: &[u8], max_size_bytes: usize) -> Option<&str> {
-    let prefix = &payload[..payload.len().min(max_size_bytes)];
-    let text = prefix.utf8_chunks().next()?.valid();
-    let max_cut_bytes = if prefix.len() < payload.len() {
-        char::MAX_LEN_UTF8 - 1
-    } else {
-        0
-    };
-    let is_binary = |character: char| character.is_control() && !"\t\n\r".contains(character);
-    (prefix.len() - text.len() <= max_cut_bytes && !text.contains(is_binary)).then_some(text)
+fn describe_sync(file: Option<&str>) -> String {
+    match file {
+        Some(name) => format!("sync of {}", escape_control_characters(name)),
+        None => "sync".into(),
+    }
 }
 
 /// Returns the outcome with its oracle or reason, and the trace hash.
@@ -371,7 +365,7 @@ pub(crate) fn describe_drop(cause: DropCause) -> &'static str {
 #[cfg(test)]
 mod tests {
     use syncsim_core::contract::Contract;
-    use syncsim_core::id::{NodeId, Seed};
+    use syncsim_core::id::Seed;
     use syncsim_core::time::VirtualTime;
     use syncsim_generator::generate_plan;
     use syncsim_generator::scenario::Scenario;
@@ -383,7 +377,7 @@ mod tests {
         let plan = generate_plan(&Scenario::default(), &Contract::default(), Seed(0)).unwrap();
         let message = "Outbox {\r\n  length: 2\x1b\n}\n".into();
         let line = TraceLine {
-            decoded_payload: None,
+            annotation: &Annotation::default(),
             record: &TraceRecord {
                 process: None,
                 event_index: 7,

@@ -100,22 +100,50 @@ pub fn shorten_path(path: &str) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SourceFrame {
     pub function: String,
-    /// `file:line`, if the runner has line tables.
+    /// `file:line`, if the runner has line tables, or `file:line:column` in minified code.
     pub location: Option<String>,
     /// False for frames of the standard library and of dependencies from a registry.
     pub is_engine_code: bool,
+}
+
+/// Parses `FILE:LINE` or `FILE:LINE:COLUMN`. The column is kept only if the line is minified code.
+pub fn split_location(location: &str) -> Option<(&str, u32, Option<u32>)> {
+    /// The TypeScript host has the same limit.
+    const MAX_FORMATTED_COLUMN: u32 = 200;
+    let (head, number) = split_number(location)?;
+    Some(match split_number(head) {
+        Some((file, line)) => (
+            file,
+            line,
+            (number > MAX_FORMATTED_COLUMN).then_some(number),
+        ),
+        None => (head, number, None),
+    })
+}
+
+fn split_number(text: &str) -> Option<(&str, u32)> {
+    let (head, number) = text.rsplit_once(':')?;
+    Some((head, number.parse().ok()?))
+}
+
+/// The inverse of [`split_location`].
+pub fn join_location(file: &str, line: u32, column: Option<u32>) -> String {
+    match column {
+        Some(column) => format!("{file}:{line}:{column}"),
+        None => format!("{file}:{line}"),
+    }
 }
 
 impl SourceFrame {
     /// Returns the location without its line number.
     pub fn get_file(&self) -> Option<&str> {
         let location = self.location.as_deref()?;
-        Some(location.rsplit_once(':').map_or(location, |(file, _)| file))
+        Some(split_location(location).map_or(location, |(file, ..)| file))
     }
 
     /// Returns the location's line number.
     pub fn get_line(&self) -> Option<u32> {
-        self.location.as_deref()?.rsplit_once(':')?.1.parse().ok()
+        Some(split_location(self.location.as_deref()?)?.1)
     }
 
     pub fn is_same_function(&self, other: &Self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::source_path::SourceFrame;
+use crate::source_path::{SourceFrame, join_location, split_location};
 
 /// Parts of the paths of runtimes, SDKs and installed packages.
 const LIBRARY_PATHS: [&str; 5] = ["node_modules/", ".syncsim/", "node:", "site-packages/", "<"];
@@ -17,11 +17,11 @@ pub fn parse_stack(dump: &str, directory: &Path) -> Vec<SourceFrame> {
     let previous_lines = std::iter::once("").chain(lines.clone());
     let parse_frame = |(line, previous_line)| {
         let go_frame = parse_go_frame(line, previous_line);
-        let (function, file, line_number) =
+        let (function, (file, line_number, column)) =
             (parse_python_frame(line).or_else(|| parse_javascript_frame(line))).or(go_frame)?;
         let file = Path::new(file.trim_start_matches("file://"));
         let file = file.strip_prefix(directory).unwrap_or(file);
-        let location = format!("{}:{line_number}", file.display());
+        let location = join_location(&file.to_string_lossy(), line_number, column);
         let is_engine_code = match go_frame {
             // Go records the paths of the machine that compiled it.
             Some(_) => function.starts_with("main."),
@@ -41,8 +41,8 @@ pub fn parse_stack(dump: &str, directory: &Path) -> Vec<SourceFrame> {
     lines.zip(previous_lines).filter_map(parse_frame).collect()
 }
 
-/// A function, a file and a line number.
-type FrameParts<'a> = (&'a str, &'a str, u32);
+/// A function, and the result of [`split_location`].
+type FrameParts<'a> = (&'a str, (&'a str, u32, Option<u32>));
 
 /// Parses `File "FILE", line LINE in FUNCTION`, which in a traceback has a comma after the line.
 fn parse_python_frame(line: &str) -> Option<FrameParts<'_>> {
@@ -50,8 +50,7 @@ fn parse_python_frame(line: &str) -> Option<FrameParts<'_>> {
     let (line_number, function) = rest.split_once(" in ")?;
     Some((
         function,
-        file,
-        line_number.trim_end_matches(',').parse().ok()?,
+        (file, line_number.trim_end_matches(',').parse().ok()?, None),
     ))
 }
 
@@ -62,22 +61,14 @@ fn parse_javascript_frame(line: &str) -> Option<FrameParts<'_>> {
         .strip_suffix(')')
         .and_then(|rest| rest.split_once(" ("));
     let (function, location) = named.unwrap_or(("anonymous function", text));
-    let (file, line_number) = split_number(location)?;
-    let (file, line_number) = split_number(file).unwrap_or((file, line_number));
-    Some((function, file, line_number))
+    Some((function, split_location(location)?))
 }
 
 /// Parses `FILE.go:LINE +OFFSET`, which follows `FUNCTION(ARGUMENTS)`.
 fn parse_go_frame<'a>(line: &'a str, previous_line: &'a str) -> Option<FrameParts<'a>> {
-    let (file, line_number) = split_number(line.split(' ').next()?)?;
+    let location @ (file, ..) = split_location(line.split(' ').next()?)?;
     let (function, _) = previous_line.rsplit_once('(')?;
-    file.ends_with(".go")
-        .then_some((function, file, line_number))
-}
-
-fn split_number(text: &str) -> Option<(&str, u32)> {
-    let (head, number) = text.rsplit_once(':')?;
-    Some((head, number.parse().ok()?))
+    file.ends_with(".go").then_some((function, location))
 }
 
 #[cfg(test)]
@@ -114,6 +105,16 @@ Current thread 0x02 (most recent call first):
             ("anonymous function at src/a.ts:7".into(), true),
         ];
         assert_eq!(list_frames(dump), expected);
+    }
+
+    #[test]
+    fn minified_code_keeps_its_column() {
+        let frames = parse_stack("at e (dist/a.js:2:4711)", "/".as_ref());
+        assert_eq!(frames[0].to_string(), "e at dist/a.js:2:4711");
+        assert_eq!(
+            (frames[0].get_file(), frames[0].get_line()),
+            (Some("dist/a.js"), Some(2))
+        );
     }
 
     #[test]

@@ -35,7 +35,7 @@ const GLOB_LOOKUP_PATTERN = /(?<=^var __glob = .*\n {2}var \w+ = )(\w+)\[(\w+)\]
 const GLOB_LOOKUP = '["", ".js", ".json", "/index.js"].map((end) => $1[$2 + end]).find(Boolean)';
 
 /**
- * Returns the index of the source and the line in it at which each line of `code` starts.
+ * Returns the index of the source, and the line and the column in it, at which each line of `code` starts.
  * @param {string} code @param {import("node:module").SourceMapPayload} payload
  */
 function createLineTable(code, payload) {
@@ -43,8 +43,9 @@ function createLineTable(code, payload) {
   const sourceIndexes = new Map(payload.sources.map((source, index) => [source, index]));
   const entries = code.split("\n").flatMap((text, line) => {
     const entry = sourceMap.findEntry(line, Math.max(text.search(/\S/), 0));
-    if (!("originalSource" in entry)) return [payload.sources.length, line + 1];
-    return [sourceIndexes.get(entry.originalSource) ?? 0, entry.originalLine + 1];
+    if (!("originalSource" in entry)) return [payload.sources.length, line + 1, 1];
+    const sourceIndex = sourceIndexes.get(entry.originalSource) ?? 0;
+    return [sourceIndex, entry.originalLine + 1, entry.originalColumn + 1];
   });
   return new Uint32Array(entries);
 }

@@ -74,11 +74,11 @@ export function writeCoverageMap(outputDirectory, bundles) {
     const lineTable = new Uint32Array(new Uint8Array(readFileSync(`${file}.lines`)).buffer);
     const bundlePoints = (points[fileName] ??= []);
     for (const line of listCodeLines(readFileSync(file, "utf8"))) {
-      const source = sources[lineTable[2 * line.index] ?? sources.length];
+      const source = sources[lineTable[3 * line.index] ?? sources.length];
       if (source === undefined || EXCLUDED_SOURCE_PATTERN.test(source)) continue;
       const isEngineCode = !DEPENDENCY_PATTERN.test(source);
       if (!isEngineCode && !line.startsFunction) continue;
-      const location = `${source}:${String(lineTable[2 * line.index + 1])}`;
+      const location = `${source}:${String(lineTable[3 * line.index + 1])}`;
       if (!lineIndexes.has(location)) {
         lineIndexes.set(location, lines.length);
         lines.push({ function: line.functionName, location, is_engine_code: isEngineCode });

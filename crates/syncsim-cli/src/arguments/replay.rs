@@ -99,6 +99,9 @@ pub struct TraceArguments {
     /// Print JSON Lines
     #[arg(long)]
     pub json: bool,
+    /// Print each timer that fires without effect, instead of one line for consecutive ones
+    #[arg(long, conflicts_with = "json")]
+    pub all_timers: bool,
     /// Cut the payload of each message after this many bytes
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_PAYLOAD_BYTES, conflicts_with = "json")]
     pub max_payload_bytes: usize,

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use syncsim_core::result::Outcome;
 use syncsim_report::explanation::NumberedSteps;
-use syncsim_report::stream_text::StreamDecoder;
+use syncsim_report::idle_timers::IdleTimerWriter;
 use syncsim_report::summary::describe_reduced_checks;
+use syncsim_report::trace_annotation::TraceAnnotator;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
 
@@ -31,23 +32,24 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
     let steps = NumberedSteps::new(&subject.engine.resolve_plan(source)?);
     let mut filter = TraceFilter::new(&arguments.filters);
     let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-    let mut decoder = StreamDecoder::default();
+    let mut annotator = TraceAnnotator::default();
+    let mut idle_timers = IdleTimerWriter::default();
     let mut write_result = Ok(());
     let attempt = (subject.engine).trace_plan(source, subject.limits, &mut |record| {
-        let decoded_payload = decoder.decode_record(&record);
+        let annotation = annotator.annotate_record(&record);
         if filter.select_record(&record) {
-            write_result = match arguments.json {
-                true => write_trace_json(&record, &steps, &mut writer),
-                false => writeln!(
-                    writer,
-                    "{}",
-                    TraceLine {
-                        record: &record,
-                        steps: &steps,
-                        max_payload_bytes: arguments.max_payload_bytes,
-                        decoded_payload: decoded_payload.as_deref(),
-                    }
-                ),
+            let line = TraceLine {
+                record: &record,
+                steps: &steps,
+                max_payload_bytes: arguments.max_payload_bytes,
+                annotation: &annotation,
+            };
+            write_result = if arguments.json {
+                write_trace_json(&record, &steps, &mut writer)
+            } else if arguments.all_timers {
+                writeln!(writer, "{line}")
+            } else {
+                idle_timers.write_line(&record, line, &mut writer)
             };
         }
         if write_result.is_err() || filter.is_exhausted(&record) {
@@ -56,6 +58,7 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
             ControlFlow::Continue(())
         }
     })?;
+    write_result = write_result.and_then(|()| idle_timers.flush_lines(&mut writer));
     let replay = attempt.map(|attempt| Replay::from_attempt(&subject, attempt));
     if let Some(replay) = &replay {
         write_result =

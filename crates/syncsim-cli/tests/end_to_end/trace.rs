@@ -32,7 +32,7 @@ fn run_replay_and_trace_give_one_hash() {
     );
     assert_eq!(&lines.last().unwrap()["trace_hash"], trace_hash);
     let text = workspace
-        .run_command(&format!("trace {path} --original"), 0)
+        .run_command(&format!("trace {path} --original --all-timers"), 0)
         .stdout;
     assert_eq!(text.lines().count(), lines.len());
     assert_contains(text.lines().last().unwrap(), trace_hash.as_str().unwrap());

@@ -58,6 +58,9 @@ pub enum TraceEvent<'a> {
     Connecting {
         connection: ConnectionId,
         peer: NodeId,
+        /// The name of the peer's process, if its node has several.
+        #[serde(default)]
+        peer_process: Option<Cow<'a, str>>,
     },
     ConnectionOpened {
         connection: ConnectionId,
@@ -110,6 +113,12 @@ pub enum TraceEvent<'a> {
     },
     SyncStarted {
         is_blocking: bool,
+        /// `None` unless the sync is that of one file or directory.
+        #[serde(default)]
+        file: Option<Cow<'a, str>>,
+        /// The time until it completes.
+        #[serde(default)]
+        duration: VirtualDuration,
     },
     SyncCompleted,
     FaultPoint {

@@ -18,6 +18,7 @@ use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::EffectKind;
+use crate::time::VirtualTime;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
@@ -260,13 +261,35 @@ impl World {
         self.tracer
             .hasher
             .update(Tag::Sync, is_blocking.into(), end_sequence);
-        self.record_trace(process, || TraceEvent::SyncStarted { is_blocking });
+        if self.tracer.get_interest().trace {
+            self.record_sync_start(process, scope, is_blocking, completion_time);
+        }
         self.schedule_internal(
             completion_time - self.now,
             process,
             cause,
             Internal::CompleteSync { start_count },
         );
+    }
+
+    #[cold]
+    fn record_sync_start(
+        &mut self,
+        process: ProcessIndex,
+        scope: SyncScope,
+        is_blocking: bool,
+        end: VirtualTime,
+    ) {
+        let disk = &self.devices[self.processes[process].get_device()].disk;
+        let event = TraceEvent::SyncStarted {
+            is_blocking,
+            file: match scope {
+                SyncScope::File(file) => Some(disk.get_name(file).to_owned().into()),
+                _ => None,
+            },
+            duration: end - self.now,
+        };
+        self.record_trace(process, || event);
     }
 
     /// Records an acknowledgement, or for `None` a rejection.

@@ -15,10 +15,11 @@ use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use super::lanes::{LaneIndex, Lanes};
 use crate::explanation::NumberedSteps;
+use crate::payload_text::decode_text_payload;
 use crate::stream_text::StreamDecoder;
 use crate::text::get_level_name;
 use crate::text::{format_quantity, truncate_text};
-use crate::trace_text::{EventText, decode_text_payload, describe_close_reason, describe_drop};
+use crate::trace_text::{EventText, describe_close_reason, describe_drop};
 
 /// Bounds memory for an engine that never stops sending.
 const MAX_ENTRY_COUNT: usize = 200_000;

@@ -13,8 +13,14 @@ type BundleIndex = Record<string, { platform: Platform; sources: string[] }>;
 export const ENGINE_BUNDLE = "engine.js";
 /** The server's own entry point, if the project has one. */
 export const BACKEND_BUNDLE = "backend.js";
-/** A bundle's line table has the index of the source and the line in it, for each of its lines. */
-const LINE_ENTRY_BYTES = 8;
+/** A bundle's line table has the index of a source, a line and a column for each of its lines. */
+const LINE_ENTRY_BYTES = 12;
+/** A position beyond this column is in minified code, where a line alone locates nothing. */
+const MAX_FORMATTED_COLUMN = 200;
+
+function formatLocation(source: string, line: number, column: number): string {
+  return column > MAX_FORMATTED_COLUMN ? `${source}:${line}:${column}` : `${source}:${line}`;
+}
 
 export class Bundle {
   readonly #sources: string[];
@@ -62,7 +68,7 @@ export class Bundle {
     const entry = this.#sourceMap.findEntry(line - 1, column - 1);
     if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:"))
       return undefined;
-    return `${entry.originalSource}:${entry.originalLine + 1}`;
+    return formatLocation(entry.originalSource, entry.originalLine + 1, entry.originalColumn + 1);
   }
 
   /** Returns the `file:line` at which `line` starts, without the cost of parsing the source map. */
@@ -70,7 +76,8 @@ export class Bundle {
     this.#lineTable ??= readFileSync(`${this.fileName}.lines`);
     const offset = (line - 1) * LINE_ENTRY_BYTES;
     const source = this.#sources[this.#lineTable.readUInt32LE(offset)] ?? this.fileName;
-    return `${source}:${this.#lineTable.readUInt32LE(offset + 4)}`;
+    const sourceLine = this.#lineTable.readUInt32LE(offset + 4);
+    return formatLocation(source, sourceLine, this.#lineTable.readUInt32LE(offset + 8));
   }
 
   #getCode(): string {

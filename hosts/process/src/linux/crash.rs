@@ -2,7 +2,7 @@
 
 use syncsim_core::engine::EngineError;
 
-use syncsim_runner::source_path::shorten_path;
+use syncsim_runner::source_path::{join_location, shorten_path, split_location};
 
 use crate::linux::kernel::state::Ending;
 use crate::manifest::PROJECT_DIRECTORY;
@@ -61,11 +61,15 @@ fn find_printed_location(output: &str) -> Option<String> {
     .or_else(|| lines.windows(2).find_map(parse_go))
 }
 
-/// Returns the prefix `FILE:LINE` of `text`.
+/// Returns the prefix `FILE:LINE` of `text`, with the column of minified code.
 fn take_location(text: &str) -> Option<String> {
     let (file, rest) = text.split_once(':')?;
-    let digit_count = rest.bytes().take_while(u8::is_ascii_digit).count();
-    (digit_count > 0).then(|| format!("{file}:{}", &rest[..digit_count]))
+    let numbers = rest
+        .split(|character: char| !character.is_ascii_digit() && character != ':')
+        .next()?;
+    let location = format!("{file}:{}", numbers.trim_end_matches(':'));
+    let (file, line, column) = split_location(&location)?;
+    Some(join_location(file, line, column))
 }
 
 #[cfg(test)]
@@ -90,6 +94,10 @@ mod tests {
             (
                 "goroutine 1 [running]:\nmain.push(0x1)\n\t/work/notes/main.go:41 +0x1d",
                 Some("notes/main.go:41"),
+            ),
+            (
+                "    at e (/app/dist/server.js:1:4711)",
+                Some("dist/server.js:1:4711"),
             ),
             ("listening at :8080", None),
         ] {

@@ -52,9 +52,12 @@ impl World {
             self.processes[peer].get_number(),
         );
         let peer_node = self.get_node_id(peer);
+        let peer_process = (self.tracer.get_interest().trace)
+            .then(|| Some(self.table.find_process_name(peer)?.to_owned().into()));
         self.record_trace(process, || TraceEvent::Connecting {
             connection,
             peer: peer_node,
+            peer_process: peer_process.flatten(),
         });
         if self.proxy.is_enabled {
             self.observe(process, Observation::ConnectionAttempted);

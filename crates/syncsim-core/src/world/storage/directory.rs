@@ -282,7 +282,28 @@ impl Disk {
             let inode = &mut self.inodes[file.0 as usize];
             inode.parent = Some(entry.directory);
             inode.name = name;
+            if !suffix.is_empty() {
+                self.rename_descendants(file);
+            }
         }
         replaced_file
+    }
+
+    /// Updates the names that traces show for all that is beneath `root`.
+    #[cold]
+    fn rename_descendants(&mut self, root: FileId) {
+        let mut directories = vec![root];
+        // While a power loss undoes renames, directories may contain each other.
+        let mut visited = BTreeSet::from([root]);
+        while let Some(directory) = directories.pop() {
+            for (name, file) in self.get_entries(directory).cloned().unwrap_or_default() {
+                let suffix = if self.is_directory(file) { "/" } else { "" };
+                if visited.insert(file) {
+                    self.inodes[file.0 as usize].name =
+                        [self.get_name(directory), &name, suffix].concat();
+                    directories.push(file);
+                }
+            }
+        }
     }
 }

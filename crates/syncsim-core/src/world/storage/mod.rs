@@ -145,7 +145,8 @@ impl Disk {
     }
 
     pub(crate) fn get_name(&self, file: FileId) -> &str {
-        &self.inodes[file.0 as usize].name
+        // The root has no inode.
+        (self.inodes.get(file.0 as usize)).map_or("/", |inode| &inode.name)
     }
 
     #[inline]
