@@ -16,6 +16,8 @@ export const LOCATION_MARKERS = {
 };
 /** Matches the end of a string literal that may be a relative path, unless that is code. */
 const FILE_NAME_PATTERN = /[\w@./-]*\w\.(?![cm]?[jt]sx?\b)\w+(?=["'`])/g;
+/** Matches the string literals of a call such as `join(__dirname, "..", "a.json")`. */
+const PATH_ARGUMENTS_PATTERN = /(?:,\s*"[\w@./-]+"){2,8}(?=\s*\))/g;
 /** Matches the relative path of the script in the form that bundlers recognize. */
 const WORKER_PATTERN =
   /(?<=Worker\(\s*(?:\/\*.*\*\/\s*)?new URL\(\s*(?:\/\*.*\*\/\s*)?")[^"]+(?=",\s*syncsimLocation\.url)/g;
@@ -82,7 +84,8 @@ export class Assets {
   /** @param {string} code @param {string} directory */
   #addNamedFiles(code, directory) {
     this.#addDirectory(path.posix.resolve("/", directory));
-    for (const name of new Set(code.match(FILE_NAME_PATTERN))) {
+    const joinedPaths = (code.match(PATH_ARGUMENTS_PATTERN) ?? []).join("\n;").replace(/",\s*"/g, "/");
+    for (const name of new Set(`${code}\n${joinedPaths}`.match(FILE_NAME_PATTERN))) {
       const relativePath = path.join(directory, name);
       if (isFile(path.resolve(this.#projectDirectory, relativePath))) this.addPath(relativePath);
     }

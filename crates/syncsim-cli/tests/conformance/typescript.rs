@@ -333,7 +333,18 @@ fn other_node_version_is_an_incompatible_host() {
 fn invalid_project_is_invalid_input() {
     let directory = tempfile::tempdir().unwrap();
     create_project(directory.path());
+    let minified = format!(
+        "{}throw new Error('late');export default {{}};",
+        "void 0;".repeat(100)
+    );
     for (source, expected) in [
+        (
+            "import fs from 'node:fs';\nimport path from 'node:path';\n\
+             const file = path.join(import.meta.dirname, '..', 'tsconfig.json');\n\
+             throw new Error(`collected: ${fs.existsSync(file)}`);\nexport default {};",
+            "collected: true",
+        ),
+        (minified.as_str(), "src/engine.ts:1:707: late"),
         ("import 'absent-package';", "failed"),
         ("export default {};", "export default defineEngine"),
         (

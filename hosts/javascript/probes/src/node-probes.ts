@@ -5,6 +5,7 @@ import { FETCH_CLASS_PROBES } from "./fetch-classes.js";
 import { FILE_PROBES } from "./files.js";
 import { FRAMEWORK_PROBES } from "./frameworks.js";
 import { HTTP_PROBES } from "./http.js";
+import { MACHINE_PROBES } from "./machine.js";
 import { NET_PROBES } from "./net.js";
 import { TASK_PROBES } from "./tasks.js";
 import { VALUE_PROBES } from "./values.js";
@@ -23,6 +24,7 @@ export const NODE_PROBES = {
   ...NET_PROBES,
   ...HTTP_PROBES,
   ...FILE_PROBES,
+  ...MACHINE_PROBES,
   ...ZLIB_PROBES,
   ...FRAMEWORK_PROBES,
 };

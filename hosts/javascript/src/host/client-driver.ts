@@ -103,7 +103,10 @@ export class ClientDriver {
   async #listItems(notebook: NotebookId): Promise<number[]> {
     if (!this.#client) return [];
     this.#lastMethod = "listItems";
-    return this.#isCustom ? [STATE_ITEM] : [...(await this.#client.listItems(notebook))];
+    if (this.#isCustom) return [STATE_ITEM];
+    const ids = [...(await this.#client.listItems(notebook))];
+    if (ids.includes(NaN)) throw new TypeError("`listItems` returned NaN, which is not an item ID");
+    return ids;
   }
 
   async #readItem(notebook: NotebookId, id: number): Promise<unknown> {

@@ -6,6 +6,7 @@
 import { isBuiltin } from "node:module";
 import { dirname, resolve } from "node:path/posix";
 import { fileURLToPath } from "node:url";
+import { styleText } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
@@ -57,19 +58,32 @@ const ADVICE: [modules: RegExp, advice: string][] = [
   [/^async_hooks/, "use `AsyncLocalStorage`"],
 ];
 
+const MEMORY_BYTES = 4 * 2 ** 30;
 /** Every node is the same machine, with one core. */
 const OS_FUNCTIONS = {
   arch: () => "x64",
   availableParallelism: () => 1,
   cpus: () => [],
   endianness: () => "LE",
+  freemem: () => MEMORY_BYTES / 2,
   homedir: () => "/",
   hostname: () => "syncsim",
+  loadavg: () => [0, 0, 0],
+  machine: () => "x86_64",
   networkInterfaces: () => ({ lo: [{ address: "127.0.0.1", family: "IPv4", internal: true }] }),
   platform: () => "linux",
   release: () => "6.1.0",
   tmpdir: () => "/tmp",
+  totalmem: () => MEMORY_BYTES,
   type: () => "Linux",
+  userInfo: () => ({ uid: 0, gid: 0, username: "root", homedir: "/", shell: "/bin/sh" }),
+  version: () => "#1 SMP",
+};
+
+/** No stream of a node is a terminal, whatever the real process has. */
+const styleTextForLog: typeof styleText = (format, text, options) => {
+  const styledText = styleText(format, text, { validateStream: false });
+  return options?.validateStream === false ? styledText : text;
 };
 
 /** The exports that the simulation provides in place of Node's. */
@@ -82,12 +96,13 @@ const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object
   https: () => loadHttp().createHttpExports("https"),
   module: (realm) => ({ createRequire: (origin: unknown) => createRequire(realm, origin) }),
   net: () => loadNet().NET_EXPORTS,
-  os: () => OS_FUNCTIONS,
+  os: ({ runtime }) => ({ ...OS_FUNCTIONS, uptime: () => runtime.monotonicMicros / 1e6 + 1 }),
   perf_hooks: (realm) => ({ performance: realm.global.performance }),
   "stream/web": loadCompressionStreams,
   timers: ({ timers }) => ({ ...timers.functions, promises: timers.promises }),
   tls: () => loadNet().TLS_EXPORTS,
   tty: () => ({ isatty: () => false }),
+  util: () => ({ styleText: styleTextForLog }),
   zlib: () => loadZlib().ZLIB_EXPORTS,
 };
 

@@ -36,6 +36,14 @@ export function createConsole(runtime: Runtime): object {
 /** The oldest version that a build runs on. The installed one must not reach a trace. */
 const NODE_VERSION = "20.18.0";
 const MAX_PROCESS_ID = 4_194_301;
+/** The real figures depend on the garbage collector. */
+const MEMORY_USAGE = {
+  rss: 64 << 20,
+  heapTotal: 32 << 20,
+  heapUsed: 16 << 20,
+  external: 0,
+  arrayBuffers: 0,
+};
 
 /** In a bundle for the browser, libraries must not take the process for Node's. */
 function describePlatform(platform: Platform, getBuiltinModule: unknown): object {
@@ -43,11 +51,13 @@ function describePlatform(platform: Platform, getBuiltinModule: unknown): object
   return {
     arch: "x64",
     argv: ["/usr/bin/node", "/index.js"],
+    cpuUsage: () => ({ user: 0, system: 0 }),
     execArgv: [],
     execPath: "/usr/bin/node",
     getBuiltinModule,
     getgid: () => 0,
     getuid: () => 0,
+    memoryUsage: Object.assign(() => ({ ...MEMORY_USAGE }), { rss: () => MEMORY_USAGE.rss }),
     release: { name: "node" },
     title: "node",
     umask: () => 0o22,
