@@ -37,11 +37,26 @@ The last is a heuristic: a short stripped function between two tables stays unpa
 
 ## Left as it is
 
-`sendfile` and `splice` fail with `ENOSYS`, although a program need not fall back. A child that spins until its parent kills it
-is a hang, because computing takes no virtual time.
+A child that computes until its parent kills it is a hang, because computing takes no virtual time.
 
 ## Further runtimes
 
 The JVM, Erlang and Bun needed only their files, the socket options, and memory reservations that do not count. MariaDB reserves 8 TiB, so a
 guest now has 16 TiB of addresses instead of 4. It then lost an acknowledged commit, and the fault was ours: all files had one device
 number, and MariaDB maps a log on the device of `/dev/shm` and never syncs it. A fixed answer is harmless only if no program branches on it.
+
+nginx, FastAPI on PostgreSQL and the JDK's HTTP server needed only their files. ASP.NET, and servers that an independent attempt connected
+from the manual, needed more than that and [loops without a system call](spinning-threads.md):
+
+| Symptom | Cause | Decision |
+| --- | --- | --- |
+| One seed of nginx ran for over 15 minutes. | Its access log grew with each poll, and the leak check went on for days. | The default logs are links to the output, as in its container image. |
+| ASP.NET watches its configuration. | No `inotify`. | Real events. A descriptor that is never ready would have sufficed here, but would stall an engine that waits for a file. |
+| .NET found no ICU. | We first suspected the build. In fact .NET had reserved the rest of the area for libraries. | Further libraries go to the general area, where their call sites are not patched. |
+| etcd, built with Go 1.13, logged the real time. | Syscall user dispatch does not see the `vsyscall` page. | A seccomp filter in each guest's process. A vDSO would not help executables with fixed addresses. |
+| MongoDB aborted. | TCMalloc needs addresses with bit 44, and guests had 16 TiB. | 32 TiB. An unlimited stack puts the runner's libraries there, so the executor lowers that limit. |
+| MongoDB then exited. | It has no fallback for `getifaddrs`, although we had assumed that callers of netlink have one. | The two dumps of `NETLINK_ROUTE`. |
+| Apache refused its torn PID file. | `/run` survived a power loss. | The directories that Linux keeps in memory are emptied at a start. |
+
+Each run used to reveal one refused call. A refused call now fails as on an older kernel, and the execution goes on, although it can only
+end as `unsupported`.

@@ -47,13 +47,20 @@ test_taskchampion() {
     --engine "$directory/taskchampion.build"
 }
 
-test_postgres() {
+require_postgres() {
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || scripts/require-program initdb postgresql
+}
+
+test_postgres() {
+  require_postgres
   build_project postgres examples/postgres
   expect_campaign 0 "^PASS" postgres 3 postgres-synced
   expect_output 0 "^PASS" replay --engine "$directory/postgres.build" --scenario examples/postgres/power_loss.toml --seed 0
   expect_output 1 "^FAIL" replay --engine "$directory/postgres.build" --scenario "$scenario" --seed 0 \
     --engine-option database:fsync=off
+  local trace=(trace --engine "$directory/postgres.build" --scenario examples/postgres/power_loss.toml --seed 0)
+  expect_output 0 'to backend \[database\] on connection [0-9]+, .*\[Bind\] SELECT' "${trace[@]}"
+  expect_output 0 'sync of data/postgres/pg_wal/[0-9A-F]+ completed' "${trace[@]}"
 }
 
 test_debian_servers() {
@@ -66,7 +73,16 @@ test_debian_servers() {
   expect_output 0 "log: [+]PONG" "${trace[@]}"
 }
 
-test_runtimes() {
+# Usage: test_runtime NAME [SERVICE_WITH_DEFECT]
+test_runtime() {
+  build_project "$1" "tests/conformance/process/runtimes/$1"
+  local replay=(replay --engine "$directory/$1.build" --scenario "$scenario" --seed 0)
+  expect_output 0 "^PASS" "${replay[@]}"
+  expect_output 1 "^FAIL (acknowledgement|convergence|durability|recovery)" "${replay[@]}" --engine-option "${2:-$1}:defect=no_sync"
+  rm "$directory/$1.build"
+}
+
+test_tcp_runtimes() {
   export PATH="$PATH:/usr/sbin"
   scripts/require-program javac default-jdk-headless
   scripts/require-program erlc erlang-base
@@ -75,15 +91,36 @@ test_runtimes() {
   scripts/require-program my_print_defaults mariadb-client-core
   [[ -d /usr/lib/python3/dist-packages/pymysql ]] || scripts/require-program python3-pymysql python3-pymysql
   for runtime in java erlang redis mariadb; do
-    build_project "$runtime" "tests/conformance/process/runtimes/$runtime"
-    local replay=(replay --engine "$directory/$runtime.build" --scenario "$scenario" --seed 0)
-    expect_output 0 "^PASS" "${replay[@]}"
-    expect_output 1 "^FAIL" "${replay[@]}" --engine-option "$runtime:defect=no_sync"
+    test_runtime "$runtime"
   done
 }
 
+test_http_runtimes() {
+  local scenario=tests/conformance/process/runtimes/power_loss.toml
+  export PATH="$PATH:/usr/sbin"
+  scripts/require-program nginx nginx
+  scripts/require-program javac default-jdk-headless
+  [[ -f /usr/share/java/gson.jar ]] || scripts/require-program gson.jar libgoogle-gson-java
+  require_postgres
+  PATH="$(printf '%s\n' /usr/lib/postgresql/*/bin | sort --version-sort | tail -1):$PATH"
+  test_runtime nginx api
+  test_runtime java-http
+  test_runtime fastapi database
+}
+
+test_conda_runtimes() {
+  local scenario=tests/conformance/process/runtimes/power_loss.toml prefix="$PWD/target/process-host/conda"
+  # The two need different versions of ICU.
+  [[ -x $prefix/bun/bin/bun ]] || micromamba create --quiet --yes --prefix "$prefix/bun" --channel conda-forge bun=1.3
+  [[ -x $prefix/dotnet/lib/dotnet/dotnet ]] ||
+    micromamba create --quiet --yes --prefix "$prefix/dotnet" --channel conda-forge dotnet-sdk=10.0 dotnet-aspnetcore=10.0
+  export PATH="$prefix/dotnet/lib/dotnet:$PATH:$prefix/bun/bin" DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_NOLOGO=1
+  test_runtime bun
+  test_runtime dotnet
+}
+
 process_ids=()
-for name in template taskchampion postgres debian_servers runtimes; do
+for name in template taskchampion postgres debian_servers {tcp,http,conda}_runtimes; do
   "test_$name" &
   process_ids+=($!)
 done

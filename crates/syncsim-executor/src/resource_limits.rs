@@ -85,6 +85,10 @@ pub fn check_runner_limits(
         limit.raise_soft_limit(UNLIMITED);
     }
     Limit::Stack.require_value(STACK_BYTES)?;
+    // An unlimited stack moves a runner's libraries to addresses that the process host gives to its guests.
+    let Rlimit { current, maximum } = getrlimit(Resource::Stack);
+    let current = current.or(Some(STACK_BYTES));
+    let _ = setrlimit(Resource::Stack, Rlimit { current, maximum });
     if !has_child_processes {
         return Limit::FileSize.require_value(largest_file_bytes);
     }

@@ -84,7 +84,9 @@ export class Assets {
   /** @param {string} code @param {string} directory */
   #addNamedFiles(code, directory) {
     this.#addDirectory(path.posix.resolve("/", directory));
-    const joinedPaths = (code.match(PATH_ARGUMENTS_PATTERN) ?? []).join("\n;").replace(/",\s*"/g, "/");
+    const joinedPaths = (code.match(PATH_ARGUMENTS_PATTERN) ?? [])
+      .join("\n;")
+      .replace(/",\s*"/g, "/");
     for (const name of new Set(`${code}\n${joinedPaths}`.match(FILE_NAME_PATTERN))) {
       const relativePath = path.join(directory, name);
       if (isFile(path.resolve(this.#projectDirectory, relativePath))) this.addPath(relativePath);

@@ -58,7 +58,7 @@ pub struct Program {
     pub initial_files: BTreeMap<String, String>,
 }
 
-/// An instruction whose result would differ between machines or executions. `syncsim build` replaces
+/// An instruction whose result or duration would differ between machines or executions. `syncsim build` replaces
 /// it by a software interrupt, which the host emulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrappedInstruction {
@@ -70,6 +70,8 @@ pub enum TrappedInstruction {
     Rdtscp,
     /// `xgetbv`.
     Xgetbv,
+    /// `pause`, at which a thread waits for another.
+    Pause,
 }
 
 /// Returns true if `metadata` is that of a build of this host.
@@ -91,7 +93,13 @@ impl Manifest {
 
 impl TrappedInstruction {
     /// Every such instruction.
-    pub const ALL: [Self; 4] = [Self::Cpuid, Self::Rdtsc, Self::Rdtscp, Self::Xgetbv];
+    pub const ALL: [Self; 5] = [
+        Self::Cpuid,
+        Self::Rdtsc,
+        Self::Rdtscp,
+        Self::Xgetbv,
+        Self::Pause,
+    ];
 
     /// Returns the bytes of the instruction.
     pub fn get_encoding(self) -> &'static [u8] {
@@ -100,6 +108,7 @@ impl TrappedInstruction {
             Self::Rdtsc => &[0x0f, 0x31],
             Self::Rdtscp => &[0x0f, 0x01, 0xf9],
             Self::Xgetbv => &[0x0f, 0x01, 0xd0],
+            Self::Pause => &[0xf3, 0x90],
         }
     }
 
@@ -110,6 +119,7 @@ impl TrappedInstruction {
             Self::Rdtsc => &[0xcd, 0xc2],
             Self::Rdtscp => &[0xcd, 0xc3, 0x90],
             Self::Xgetbv => &[0xcd, 0xc4, 0x90],
+            Self::Pause => &[0xcd, 0xc5],
         }
     }
 }

@@ -46,13 +46,15 @@ def run_in_simulation(module: str) -> dict[str, str | None]:
         command += [f"--engine-option=first_index={first_index}"]
         trace = subprocess.run(command, capture_output=True, timeout=MODULE_TIMEOUT_SECONDS)
         output = (trace.stdout + trace.stderr).decode(errors="replace")
+        refusal = re.search(r"does not simulate (.*?)( \(in the |$)", output, re.M)
+        # After a refused call the program goes on, but its results no longer count.
+        output = output[: refusal.start()] if refusal else output
         results = parse_results(output)
         outcomes.update(results)
         if "log: FINISHED" in output:
             return outcomes
         if not results:
             raise RuntimeError(f"{module} does not start at index {first_index}:\n{output}")
-        refusal = re.search(r"does not simulate (.*?)( \(in the |$)", output, re.M)
         outcomes[results[-1][0]] = (
             f"unsupported: {refusal[1]}" if refusal else "fail: the execution hung or crashed"
         )

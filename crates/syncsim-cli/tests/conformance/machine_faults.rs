@@ -100,7 +100,7 @@ fn timeout_while_another_thread_is_ready_is_a_failed_attempt() {
         handler_timeout_millis: 2_000,
         ..ExecutionLimits::default()
     };
-    let executor = PROGRAM.start_executor(&[("action", "spin_for_thread")]);
+    let executor = PROGRAM.start_executor(&[("action", "count_while_spinning")]);
     let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
     let Ok(Attempt::Failed(attempt)) = executor.unwrap().execute(source, limits) else {
         panic!("the timeout was not a failed attempt");

@@ -63,6 +63,15 @@ fn process_crash_keeps_every_store_and_a_power_loss_only_the_synced_ranges() {
 }
 
 #[test]
+fn directories_in_memory_are_empty_after_a_restart() {
+    let faults = [(10_000, create_crash(UnsyncedWrites::Lose))];
+    assert_eq!(
+        observe_faults(&mut start_probe("directories", ""), 0, faults),
+        "/data /tmp"
+    );
+}
+
+#[test]
 fn connection_ends_as_on_linux() {
     let half_open = || {
         Action::from(action::HalfOpenConnections {

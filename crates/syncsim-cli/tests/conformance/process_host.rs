@@ -189,14 +189,63 @@ fn unknown_call_or_flag_is_unsupported_with_its_source_line() {
 }
 
 #[test]
-fn hang_is_located_and_a_spin_for_another_thread_is_unsupported() {
+fn one_execution_lists_all_refused_calls() {
+    let message = describe_attempt("two_refusals", ExecutionLimits::default());
+    assert_contains(&message, "`chroot`, nor the system call `eventfd2`");
+}
+
+#[test]
+fn thread_that_spins_lets_the_others_run_repeatably() {
+    let mut executor = start_action("spin_for_thread");
+    for seed in 0..4 {
+        let [first, second] = [(); 2].map(|()| observe_seed(&mut executor, seed));
+        assert_contains(&first, "seconds=3 ");
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
+fn pause_takes_time_and_lets_other_threads_run() {
+    let mut executor = start_action("pause");
+    for seed in 0..4 {
+        assert_eq!(observe_seed(&mut executor, seed), "micros=10");
+    }
+}
+
+#[test]
+fn vsyscall_page_never_shows_the_real_clock() {
+    let observation = observe_seed(&mut start_action("vsyscall"), 0);
+    match std::fs::read_to_string("/proc/self/maps")
+        .unwrap()
+        .contains("[vsyscall]")
+    {
+        true => assert_eq!(observation, "{0}"),
+        false => assert_contains(&observation, "died of signal 11"),
+    }
+}
+
+#[test]
+fn check_for_a_spin_is_invisible_to_a_computation() {
+    assert_eq!(
+        observe_seed(&mut start_action("collect_flags"), 0),
+        "trap_flag=0"
+    );
+}
+
+#[test]
+fn hang_is_located_and_a_spin_that_counts_is_unsupported() {
     let limits = ExecutionLimits {
         handler_timeout_millis: 2_000,
         ..ExecutionLimits::default()
     };
-    assert_contains(&describe_attempt("hang", limits), &find_line("\"hang\""));
+    for action in ["hang", "hang_in_thread"] {
+        assert_contains(
+            &describe_attempt(action, limits),
+            &find_line(&format!("{action:?}")),
+        );
+    }
     assert_contains(
-        &describe_attempt("spin_for_thread", limits),
+        &describe_attempt("count_while_spinning", limits),
         "makes no system call",
     );
 }

@@ -93,7 +93,7 @@ mod tests {
             ),
             (
                 "goroutine 1 [running]:\nmain.push(0x1)\n\t/work/notes/main.go:41 +0x1d",
-                Some("notes/main.go:41"),
+                Some("main.go:41"),
             ),
             (
                 "    at e (/app/dist/server.js:1:4711)",

@@ -1,14 +1,16 @@
 //! The `Engine` whose nodes are the programs of a manifest.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::{
     BackendConfig, ClientConfig, Context, Engine, EngineError, EngineOptions, EngineResult,
 };
 use syncsim_core::id::NodeId;
+use syncsim_core::index::DeviceIndex;
 use syncsim_core::model::Model;
 
 use crate::linux::driver::Notification;
@@ -29,6 +31,7 @@ pub struct ProcessEngine<M> {
     image: Rc<Image>,
     mapped_files: Rc<MappedFiles>,
     lock_waits: Rc<LockWaits>,
+    device_tokens: RefCell<BTreeMap<DeviceIndex, Weak<()>>>,
     model: PhantomData<M>,
 }
 
@@ -41,6 +44,7 @@ impl<M: Model> ProcessEngine<M> {
             image: Rc::new(Image::new(part.root_directory)),
             mapped_files: Rc::default(),
             lock_waits: Rc::default(),
+            device_tokens: RefCell::default(),
             model: PhantomData,
         }
     }
@@ -73,6 +77,7 @@ impl<M: Model> ProcessEngine<M> {
             mapped_files: self.mapped_files.clone(),
             lock_waits: self.lock_waits.clone(),
             device: plan.device,
+            device_token: self.acquire_device_token(plan.device),
             host_name,
             address,
             service_names,
@@ -83,6 +88,13 @@ impl<M: Model> ProcessEngine<M> {
             },
         };
         ProcessNode::start(context, settings, program, &variables, notification)
+    }
+
+    fn acquire_device_token(&self, device: DeviceIndex) -> Rc<()> {
+        let mut tokens = self.device_tokens.borrow_mut();
+        let token = (tokens.get(&device).and_then(Weak::upgrade)).unwrap_or_default();
+        tokens.insert(device, Rc::downgrade(&token));
+        token
     }
 
     fn require_program<'a>(&self, program: Option<&'a Program>, key: &str) -> &'a Program {

@@ -1,6 +1,7 @@
 //! Starts the main process of a node: its initial files, its environment and its descriptors.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use syncsim_core::engine::file_system::{Access, OpenMode};
 use syncsim_core::engine::{Context, SyncScope};
@@ -8,7 +9,7 @@ use syncsim_core::engine::{Context, SyncScope};
 use crate::linux::image::ImageEntry;
 use crate::linux::kernel::description::{Channel, DescriptionId, Device, Object, Peer, Socket};
 use crate::linux::kernel::error::CallResult;
-use crate::linux::kernel::file_tree::{create_durable_directory, get_parent};
+use crate::linux::kernel::file_tree::{VOLATILE_DIRECTORIES, create_durable_directory, get_parent};
 use crate::linux::kernel::loader::Invocation;
 use crate::linux::kernel::process::{Descriptor, Process};
 use crate::linux::kernel::state::Kernel;
@@ -48,7 +49,31 @@ fn expand_variables(text: &str, variables: &BTreeMap<String, String>) -> String 
     result
 }
 
+/// Removes all that is beneath `directory`. After a storage error, the rest stays.
+fn remove_entries(context: &mut Context<'_>, directory: &str) -> CallResult<()> {
+    for name in context.list_directory(directory)? {
+        let path = format!("{directory}/{name}");
+        if context.get_path_metadata(&path)?.is_directory {
+            remove_entries(context, &path)?;
+            context.remove_directory(&path)?;
+        } else {
+            context.remove_file(&path)?;
+        }
+    }
+    Ok(())
+}
+
 impl Kernel {
+    /// Empties the directories that Linux keeps in memory, unless another node of the device is running.
+    pub fn clear_volatile_directories(&self, context: &mut Context<'_>) {
+        if Rc::strong_count(&self.settings.device_token) == 1 {
+            for directory in VOLATILE_DIRECTORIES {
+                // A disk lacks each of them until a program creates an entry there.
+                let _ = remove_entries(context, directory);
+            }
+        }
+    }
+
     /// Returns the socket that the process has as descriptor 3.
     pub fn launch_program(
         &mut self,

@@ -6,11 +6,13 @@ mod crash;
 mod driver;
 mod engine;
 mod image;
+mod instruction;
 mod kernel;
 mod launch;
 mod machine;
 mod node;
 mod output;
+mod refusal;
 mod scheduler;
 
 use std::path::Path;
@@ -24,6 +26,7 @@ use crate::linux::machine::cpu::find_missing_feature;
 use crate::linux::machine::process::probe_call_dispatch;
 use crate::linux::machine::run_on_machine;
 pub use crate::linux::node::ProcessNode;
+use crate::linux::refusal::report_refusals;
 use crate::part::ProcessPart;
 
 /// Runs `task` on the programs of its build.
@@ -55,7 +58,12 @@ pub fn run_with_guests<T>(
             "the syscall user dispatch of Linux 5.11 or later, which this machine refuses: {error}"
         ))
     })?;
-    run_on_machine(memory_limit_bytes, has_other_hosts, body)
+    let run_body = || {
+        let output = body();
+        report_refusals();
+        output
+    };
+    run_on_machine(memory_limit_bytes, has_other_hosts, run_body)
         .map_err(|error| RunnerError::Host(format!("cannot prepare the process host: {error}")))?
 }
 

@@ -22,7 +22,8 @@ use crate::linux::kernel::description::DescriptionId;
 use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
 use crate::linux::kernel::thread::WaitKey;
-use crate::linux::machine::process::end_handler;
+use crate::linux::machine::process::{end_handler, has_other_hosts};
+use crate::linux::refusal::report_refusals;
 use crate::linux::scheduler::run_threads;
 use crate::manifest::Program;
 
@@ -53,6 +54,7 @@ impl ProcessNode {
         let process_id = MAIN_PROCESS_IDS.start + context.generate_random_u64() % id_count;
         let mut kernel = Box::new(Kernel::new(settings, process_id as u32));
         kernel.begin_handler(context);
+        kernel.clear_volatile_directories(context);
         let result = kernel.install_initial_files(context, program);
         let driver_socket = (result.and_then(|()| kernel.launch_program(program, variables)))
             .unwrap_or_else(|error| {
@@ -87,6 +89,10 @@ impl ProcessNode {
         kernel.flush_mapped_files(context);
         kernel.end_handler(context);
         end_handler();
+        if has_other_hosts() {
+            // Another host could end the execution with a verdict that a refused call has caused.
+            report_refusals();
+        }
         let result = apply_messages(context, &mut kernel.driver_output)?;
         match &kernel.ending {
             Some(_) if context.may_exit_process() => {

@@ -1,13 +1,12 @@
 //! Runs a node's threads, in an order that the seed chooses, until all of them wait.
 
-use syncsim::runner::{
-    is_stack_requested, report_child_memory_limit, report_child_stack, report_unsupported_call,
-};
+use syncsim::runner::{is_stack_requested, report_child_memory_limit, report_child_stack};
 use syncsim_core::engine::Context;
 use syscalls::Sysno;
 
 use crate::linux::backtrace::capture_backtrace;
 use crate::linux::calls::call::Call;
+use crate::linux::instruction::PAUSE_NAME;
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallError, CallResult};
 use crate::linux::kernel::state::{Kernel, TimerOwner};
@@ -15,15 +14,19 @@ use crate::linux::kernel::thread::{PendingCall, Signal};
 use crate::linux::kernel::timer::get_simulator_time;
 use crate::linux::machine::call_site::CALL_BYTES;
 use crate::linux::machine::cpu::Exit;
-use crate::linux::machine::cpuid::{STATE_COMPONENTS, execute_cpuid};
 use crate::linux::machine::monitor::has_exceeded_memory_limit;
-use crate::manifest::TrappedInstruction;
+use crate::linux::refusal::{record_refusal, report_refusals};
 
 /// The virtual time that each system call takes. It ends loops that poll a clock.
 const CALL_NANOS: u64 = 100;
 const YIELD_NANOS: u64 = 2_000;
+/// Of a thread's consecutive reads of a clock, these take twice as long as the one before, up to 1.6 ms.
+/// That ends a loop which doubles its work until it can measure it, as one does at the start of .NET.
+const SLOW_CLOCK_READS: std::ops::Range<u32> = 16..31;
 /// A node whose clock leads the simulator's by this much pauses, so that the others can run.
 const MAX_LEAD_NANOS: u64 = 10_000_000;
+/// A thread that spins for this long no longer lets the others run, and is reported as a hang.
+const MAX_SPIN_NANOS: u64 = 10_000_000_000;
 /// After a call, another thread may run with a probability of one in one of these.
 const PREEMPTION_DIVISORS: [u64; 4] = [2, 8, 32, 128];
 
@@ -34,6 +37,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         .draw_random_key()
         .draw_below(PREEMPTION_DIVISORS.len() as u64);
     let mut current_thread = None;
+    kernel.wake_spinning_threads();
     loop {
         kernel.expire_timers();
         let thread_count = kernel.runnable_threads.len() as u64;
@@ -52,15 +56,11 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         });
         let mut call = Call::new(kernel, context, thread_id);
         if let Err(CallError::Unsupported(details)) = call.run_step() {
-            let name = call.name;
-            call.report_unsupported(format!("the system call `{name}` {details}").trim_end());
+            call.refuse_call(&details);
         }
-        current_thread = Some(thread_id).filter(|_| call.name != Sysno::sched_yield.name());
-        let duration = if current_thread.is_some() {
-            CALL_NANOS
-        } else {
-            YIELD_NANOS
-        };
+        let has_yielded = call.name == Sysno::sched_yield.name();
+        current_thread = Some(thread_id).filter(|_| !has_yielded && call.name != PAUSE_NAME);
+        let duration = if has_yielded { YIELD_NANOS } else { CALL_NANOS };
         kernel.now += duration;
         kernel.cpu_time += duration;
     }
@@ -70,9 +70,13 @@ impl Call<'_, '_> {
     /// Continues the thread's call, or runs the thread to its next one and executes that.
     fn run_step(&mut self) -> CallResult<()> {
         self.check_limits(false);
+        if self.get_thread().spin_deadline.is_none() {
+            self.kernel.wake_spinning_threads();
+        }
         if self.get_thread().call.is_none() {
             self.name = "kill";
             while let Some(signal) = self.take_deliverable_signal() {
+                self.kernel.wake_spinning_threads();
                 self.deliver_signal(signal)?;
             }
             match self.run_guest_code() {
@@ -83,11 +87,11 @@ impl Call<'_, '_> {
                     address,
                 } => return self.handle_fault(signal, code, address),
                 Exit::Interrupt => {
-                    self.check_limits(true);
+                    self.suspend_spinning_thread();
                     return Ok(());
                 }
             }
-            self.get_thread().call = Some(PendingCall::default());
+            self.begin_call();
         }
         let result = match self.get_pending_call().result {
             Some(0) => Ok(self.get_pending_call().transferred_bytes),
@@ -110,22 +114,78 @@ impl Call<'_, '_> {
         Ok(())
     }
 
-    /// Runs the thread until it stops for a reason that the guest could notice.
+    /// Runs the thread until it stops for a reason that the guest could notice. `Exit::Interrupt` means
+    /// that it spins.
     #[inline]
     fn run_guest_code(&mut self) -> Exit {
+        let spin_deadline = self.get_thread().spin_deadline;
+        let is_hung =
+            spin_deadline.is_some_and(|deadline| self.kernel.get_time_until(deadline) == 0);
+        let mut checks_spin = spin_deadline.is_some() && !is_hung;
         loop {
-            let state = &mut self.kernel.get_thread(self.thread_id).state;
-            match self.memory.run_thread(state) {
+            let thread = self.kernel.get_thread(self.thread_id);
+            let result = match checks_spin {
+                true => self.memory.confirm_spin(&mut thread.state),
+                false => Err(self.memory.run_thread(&mut thread.state)),
+            };
+            let Err(exit) = result else {
+                return Exit::Interrupt;
+            };
+            if thread.spin_deadline.take().is_some() {
+                self.kernel.cancel_timer(TimerOwner::Thread(self.thread_id));
+                self.kernel.wake_spinning_threads();
+            }
+            match exit {
                 Exit::Fault {
                     signal: libc::SIGSEGV,
                     address,
                     ..
-                } if self.memory.allow_store(address) => {}
+                } if self.memory.allow_store(address) => {
+                    if self.memory.has_too_many_stores() {
+                        self.kernel.flush_mapped_files(self.context);
+                    }
+                }
+                Exit::Interrupt => self.check_limits(true),
                 exit => return exit,
             }
-            if self.memory.has_too_many_stores() {
-                self.kernel.flush_mapped_files(self.context);
-            }
+            let is_alone = self.kernel.threads.len() == 1 && self.kernel.timers.is_empty();
+            checks_spin = exit == Exit::Interrupt && !(checks_spin || is_hung || is_alone);
+        }
+    }
+
+    fn suspend_spinning_thread(&mut self) {
+        let thread_id = self.thread_id;
+        let deadline = self
+            .kernel
+            .create_deadline(Clock::Monotonic, MAX_SPIN_NANOS, false);
+        let deadline = *self.get_thread().spin_deadline.get_or_insert(deadline);
+        self.kernel
+            .set_timer(TimerOwner::Thread(thread_id), "spin", deadline);
+        self.kernel
+            .runnable_threads
+            .retain(|&other| other != thread_id);
+        self.kernel.spinning_threads.push(thread_id);
+    }
+
+    #[inline]
+    fn begin_call(&mut self) {
+        let thread = self.get_thread();
+        thread.call = Some(PendingCall::default());
+        let number = thread.state.registers.rax as i32;
+        let is_clock_read = [Sysno::clock_gettime.id(), Sysno::gettimeofday.id()].contains(&number);
+        let read_count = if is_clock_read {
+            thread.clock_read_count.saturating_add(1)
+        } else {
+            0
+        };
+        thread.clock_read_count = read_count;
+        if std::mem::take(&mut thread.is_pausing) {
+            self.end_pauses(read_count > 1);
+        }
+        if SLOW_CLOCK_READS.contains(&read_count) {
+            let duration = CALL_NANOS << (read_count - SLOW_CLOCK_READS.start);
+            self.kernel.now += duration;
+            self.kernel.cpu_time += duration;
         }
     }
 
@@ -159,63 +219,59 @@ impl Call<'_, '_> {
     }
 
     fn handle_fault(&mut self, number: i32, code: i32, address: u64) -> CallResult<()> {
-        let now = self.kernel.read_clock(Clock::Monotonic);
-        let registers = &mut self.kernel.get_thread(self.thread_id).state.registers;
-        let instruction = TrappedInstruction::ALL.into_iter().find(|instruction| {
-            let bytes = instruction.get_replacement();
-            self.memory
-                .read_bytes(registers.rip, bytes.len() as u64)
-                .is_ok_and(|current| current == bytes)
-        });
-        let Some(instruction) = instruction.filter(|_| code == libc::SI_KERNEL) else {
-            let status = 0;
-            return self.deliver_signal(Signal {
-                number,
-                code,
-                source: address,
-                status,
-            });
-        };
-        registers.rip += instruction.get_replacement().len() as u64;
-        [registers.rax, registers.rbx, registers.rcx, registers.rdx] = match instruction {
-            TrappedInstruction::Cpuid => {
-                execute_cpuid(registers.rax as u32, registers.rcx as u32).map(u64::from)
-            }
-            TrappedInstruction::Rdtsc => {
-                [now & 0xffff_ffff, registers.rbx, registers.rcx, now >> 32]
-            }
-            TrappedInstruction::Rdtscp => [now & 0xffff_ffff, registers.rbx, 0, now >> 32],
-            TrappedInstruction::Xgetbv => {
-                [STATE_COMPONENTS.into(), registers.rbx, registers.rcx, 0]
-            }
-        };
-        Ok(())
+        if code == libc::SI_KERNEL && self.emulate_instruction() {
+            return Ok(());
+        }
+        self.deliver_signal(Signal {
+            number,
+            code,
+            source: address,
+            status: 0,
+        })
     }
 
     /// Ends the execution if a limit of real time or memory has been reached.
     #[inline]
     fn check_limits(&mut self, is_spinning: bool) {
+        if !has_exceeded_memory_limit() && !is_stack_requested() {
+            return;
+        }
+        report_refusals();
         if has_exceeded_memory_limit() {
             report_child_memory_limit(
                 "the engine's processes together use more memory than the limit",
             );
-        } else if !is_stack_requested() {
-            return;
         } else if is_spinning && self.kernel.runnable_threads.len() > 1 {
-            self.report_unsupported(
+            self.record_refusal(
                 "a loop that makes no system call while another thread is ready to run",
             );
+            report_refusals();
         }
         let registers = self.get_thread().state.registers;
         report_child_stack(&capture_backtrace(&self.memory, &registers))
     }
 
-    fn report_unsupported(&mut self, operation: &str) -> ! {
-        let mut text = format!("the process host does not simulate {operation}");
-        let registers = self.get_thread().state.registers;
-        for frame in capture_backtrace(&self.memory, &registers) {
-            text += &format!("\n{:.200}", frame.to_string());
+    /// Fails the thread's call as an older kernel would, so that the program shows what else it needs.
+    fn refuse_call(&mut self, details: &str) {
+        let operation = format!("the system call `{}` {details}", self.name);
+        let operation = operation.trim_end();
+        (self.context).log(format_args!("syncsim does not simulate {operation}"));
+        self.record_refusal(operation);
+        if self.get_thread().call.is_none() {
+            report_refusals();
         }
-        report_unsupported_call(&text)
+        let errno = if details.is_empty() {
+            libc::ENOSYS
+        } else {
+            libc::EINVAL
+        };
+        self.finish_call(-i64::from(errno) as u64);
+    }
+
+    fn record_refusal(&mut self, operation: &str) {
+        let registers = self.get_thread().state.registers;
+        record_refusal(operation.into(), || {
+            capture_backtrace(&self.memory, &registers)
+        });
     }
 }

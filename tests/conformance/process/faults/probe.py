@@ -36,6 +36,19 @@ def observe_files(_: str) -> str | None:
     return None
 
 
+def observe_directories(_: str) -> str | None:
+    """Syncs a file in each directory. The next start returns the directories that have it."""
+    paths = [Path(name, "service/pid") for name in ["/data", "/dev/shm", "/run", "/tmp"]]
+    if paths[0].exists():
+        return " ".join(str(path.parents[1]) for path in paths if path.parent.exists())
+    for path in paths:
+        path.parent.mkdir()
+        path.touch()
+    os.sync()
+    signal.pause()
+    return None
+
+
 def hold_connection(_: str) -> None:
     with socket.create_server(("", PORT)) as server, server.accept()[0]:
         signal.pause()
@@ -64,6 +77,7 @@ def observe_connection(options: str) -> str:
 
 FUNCTIONS = {
     ("backend", "files"): observe_files,
+    ("backend", "directories"): observe_directories,
     ("backend", "connection"): hold_connection,
     ("client", "connection"): observe_connection,
     ("backend", "sqlite"): database.commit_forever,

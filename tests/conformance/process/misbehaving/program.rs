@@ -143,14 +143,76 @@ fn run_pipeline() -> String {
     )
 }
 
-fn spin_for_thread() {
+/// Three threads take turns through a spin lock, and sleep while they hold it.
+fn spin_for_thread() -> String {
+    static IS_LOCKED: AtomicBool = AtomicBool::new(false);
+    let start = Instant::now();
+    let threads = [(); 3].map(|()| {
+        std::thread::spawn(move || {
+            while IS_LOCKED.swap(true, SeqCst) {}
+            std::thread::sleep(Duration::from_secs(1));
+            IS_LOCKED.store(false, SeqCst);
+            start.elapsed()
+        })
+    });
+    let times = threads.map(|thread| thread.join().unwrap());
+    format!("seconds={} {times:?}", start.elapsed().as_secs())
+}
+
+/// The registers of the loop repeat, but its counter in memory would depend on real time.
+fn count_while_spinning() {
     static IS_SET: AtomicBool = AtomicBool::new(false);
     for _ in 0..2 {
         // Whichever thread runs first keeps the other from running.
-        std::thread::spawn(|| while !IS_SET.load(SeqCst) {});
+        std::thread::spawn(|| {
+            let count = AtomicI32::new(0);
+            while !IS_SET.load(SeqCst) {
+                unsafe { std::arch::asm!("inc dword ptr [{}]", in(reg) count.as_ptr()) };
+            }
+        });
     }
     std::thread::sleep(Duration::from_secs(1));
     IS_SET.store(true, SeqCst);
+}
+
+/// Computes for several ticks of the host's check for spins, and returns all flags that it has seen.
+fn collect_flags() -> String {
+    std::thread::spawn(std::thread::park);
+    let mut all_flags = 0_u64;
+    unsafe {
+        std::arch::asm!(
+            "2: pushfq; or {flags}, [rsp]; add rsp, 8; dec {count}; jnz 2b",
+            flags = inout(reg) all_flags,
+            count = inout(reg) 200_000_000_u64 => _,
+        );
+    }
+    format!("trap_flag={}", all_flags >> 8 & 1)
+}
+
+/// Returns the duration of 100 `pause` instructions, and then waits for a thread in a loop that counts.
+fn measure_and_spin_with_pause() -> String {
+    static IS_SET: AtomicBool = AtomicBool::new(false);
+    let start = Instant::now();
+    (0..black_box(100)).for_each(|_| std::hint::spin_loop());
+    let duration = start.elapsed();
+    std::thread::spawn(|| IS_SET.store(true, SeqCst));
+    let count = AtomicI32::new(0);
+    while !IS_SET.load(SeqCst) {
+        black_box(&count).fetch_add(1, SeqCst);
+        std::hint::spin_loop();
+    }
+    format!("micros={}", duration.as_micros())
+}
+
+/// Returns by how many seconds `time` in the `vsyscall` page differs from the wall clock.
+fn read_vsyscall_clock() -> String {
+    let read_time: extern "C" fn(usize) -> u64 =
+        unsafe { std::mem::transmute(0xffff_ffff_ff60_0400_usize) };
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    // The real clock would not follow this.
+    std::thread::sleep(Duration::from_secs(5));
+    let times = HashSet::<u64>::from_iter((0..100).map(|_| read_time(0).abs_diff(seconds + 5)));
+    format!("{times:?}")
 }
 
 fn main() {
@@ -162,7 +224,12 @@ fn main() {
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),
         "pipeline" => observation = run_pipeline(),
-        "spin_for_thread" => spin_for_thread(),
+        "spin_for_thread" => observation = spin_for_thread(),
+        "count_while_spinning" => count_while_spinning(),
+        "pause" => observation = measure_and_spin_with_pause(),
+        "vsyscall" => observation = read_vsyscall_clock(),
+        "collect_flags" => observation = collect_flags(),
+        "hang_in_thread" => _ = std::thread::spawn(|| while black_box(true) {}).join(),
         "poll_clock" => {
             let start = Instant::now();
             while start.elapsed() < Duration::from_millis(30) {}
@@ -172,6 +239,11 @@ fn main() {
         "exit" => std::process::exit(3),
         "unknown_call" => _ = unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) },
         "unknown_flag" => _ = unsafe { syscall(SYS_EVENTFD2, 0, 0x40) },
+        "two_refusals" => unsafe {
+            syscall(SYS_CHROOT, c"/".as_ptr());
+            std::thread::sleep(Duration::from_secs(1));
+            syscall(SYS_EVENTFD2, 0, 0x40);
+        },
         "hang" => while black_box(true) {},
         "reserve" => {
             for (length, access) in [(8 << 30, READ_WRITE), (8 << 40, 0)] {

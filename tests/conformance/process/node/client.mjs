@@ -36,10 +36,13 @@ function readRows(notebook) {
 async function postUntilAnswered(path, body, timeout) {
   for (;;) {
     try {
-      const options = { method: "POST", signal: AbortSignal.timeout(timeout) };
+      const headers = { "content-type": "application/json" };
+      const options = { method: "POST", headers, signal: AbortSignal.timeout(timeout) };
       const request = createRequest(`http://backend:8080${path}`, options).on("error", () => {});
       const [response] = await once(request.end(JSON.stringify(body)), "response");
-      return await json(response);
+      const result = await json(response);
+      if (response.statusCode !== 200) throw new Error(`${path} has the status ${response.statusCode}`);
+      return result;
     } catch {
       await sleep(30_000);
     }

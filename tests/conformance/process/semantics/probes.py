@@ -11,6 +11,7 @@ import socket
 import stat
 import struct
 import tempfile
+import termios
 import time
 from collections.abc import Callable
 from functools import partial
@@ -332,3 +333,88 @@ def probe_shared_memory_device() -> object:
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         statuses = [os.stat(file.name), os.fstat(file.fileno()), os.stat("/var")]
         return [status.st_dev == os.stat("/dev/shm").st_dev for status in statuses]
+
+
+def read_watch_events(queue: int) -> list[tuple[int, str, bool, bytes]]:
+    events = []
+    content = os.read(queue, 4096) if select.select([queue], [], [], 0)[0] else b""
+    while content:
+        watch, mask, cookie, length = struct.unpack_from("iIII", content)
+        events.append((watch, hex(mask), cookie != 0, content[16 : 16 + length].rstrip(b"\0")))
+        content = content[16 + length :]
+    return events
+
+
+def probe_inotify_events() -> object:
+    def write_file(path: str) -> None:
+        with open(path, "a") as file:
+            file.write("text")
+
+    all_events, only_directory, one_shot = 0xFFF, 1 << 24, 1 << 31
+    queue = libc.inotify_init1(os.O_NONBLOCK)
+    add_watch = partial(libc.inotify_add_watch, queue)
+    operations: list[Operation] = [
+        partial(add_watch, b".", all_events),
+        partial(add_watch, b"absent", all_events),
+        partial(write_file, "a"),
+        partial(add_watch, b"a", all_events | only_directory),
+        partial(add_watch, b"a", all_events),
+        partial(os.rename, "a", "b"),
+        partial(write_file, "b"),
+        partial(os.chmod, "b", 0o600),
+        partial(os.truncate, "b", 1),
+        partial(os.unlink, "b"),
+        partial(os.mkdir, "c"),
+        partial(add_watch, b"c", all_events | one_shot),
+        partial(os.symlink, "b", "c/d"),
+        partial(os.unlink, "c/d"),
+        partial(add_watch, b"c", all_events),
+        partial(os.rmdir, "c"),
+        partial(libc.inotify_rm_watch, queue, 1),
+        partial(libc.inotify_rm_watch, queue, 1),
+        partial(os.read, queue, 4096),
+    ]
+    return [(capture_outcome(operation), read_watch_events(queue)) for operation in operations]
+
+
+def probe_inotify_wakes_its_reader() -> object:
+    creation = 0x100
+    queue = libc.inotify_init()
+    libc.inotify_add_watch(queue, b".", creation)
+    wait_for_reader = start_child(partial(os.read, queue, 16))
+    os.mkdir("directory")
+    return wait_for_reader(), fcntl.ioctl(queue, termios.FIONREAD, b"    "), os.read(queue, 32)
+
+
+def probe_automatic_socket_name() -> object:
+    sockets = [socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2)]
+    for unnamed in sockets:
+        unnamed.bind("")
+    return [(name[0], len(name)) for name in {named.getsockname() for named in sockets}]
+
+
+def probe_descriptor_links() -> object:
+    descriptor = create_file("old")
+    os.rename("old", "new")
+    reader, writer = os.pipe()
+    os.write(os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"text")
+    return [
+        os.path.relpath(os.readlink(f"/proc/self/fd/{descriptor}")),
+        str(descriptor) in os.listdir("/proc/self/fd"),
+        os.read(reader, 4),
+        capture_outcome(partial(os.readlink, "/proc/self/fd/999")),
+    ]
+
+
+def probe_getifaddrs() -> object:
+    def read_words(address: int) -> tuple[int, ...]:
+        return struct.unpack("5Q", ctypes.string_at(address, 40))
+
+    first_entry = ctypes.c_uint64()
+    results: list[object] = [libc.getifaddrs(ctypes.byref(first_entry)), socket.if_nameindex()[0]]
+    entry = first_entry.value
+    while entry:
+        entry, name, flags, address, mask = read_words(entry)
+        if ctypes.string_at(name) == b"lo" and ctypes.string_at(address, 1)[0] == socket.AF_INET:
+            results += [flags & 0xFFFF, ctypes.string_at(address, 8), ctypes.string_at(mask, 8)]
+    return results

@@ -87,13 +87,35 @@ impl FileSet {
                 .read_dir()
                 .is_ok_and(|mut entries| entries.next().is_none())
             {
-                self.files.insert(
-                    self.get_guest_path(&path.join(DIRECTORY_MARKER)),
-                    Vec::new().into(),
-                );
+                self.add_directory(path);
             }
         }
         self.add_files(file_paths)
+    }
+
+    /// Like `add_tree`, but it does nothing if `root` does not exist.
+    pub fn add_optional_tree(
+        &mut self,
+        root: &Path,
+        is_included: impl Fn(&str) -> bool,
+    ) -> Result<(), ExecutorError> {
+        match root.exists() {
+            true => self.add_tree(root, is_included),
+            false => Ok(()),
+        }
+    }
+
+    /// Adds a directory without its entries.
+    pub fn add_directory(&mut self, path: &Path) {
+        let marker_path = self.get_guest_path(&path.join(DIRECTORY_MARKER));
+        self.files.insert(marker_path, Vec::new().into());
+    }
+
+    /// Adds a shared library that a program loads by its file name.
+    pub fn add_library(&mut self, path: &Path) -> Result<(), ExecutorError> {
+        let guest_path = self.get_guest_path(path);
+        (self.library_directories).insert(normalize_path(&guest_path, ".."));
+        self.add_files([(guest_path, path.to_owned())].into())
     }
 
     /// Adds one file. Returns its content as it is in the build.

@@ -1,4 +1,4 @@
-//! Replaces `cpuid`, `rdtsc` and `xgetbv` in the build's native code by instructions that trap.
+//! Replaces `cpuid`, `rdtsc`, `xgetbv` and `pause` in the build's native code by instructions that trap.
 //!
 //! Only some processors can trap `cpuid`, and trapping either costs time at each process switch.
 
@@ -117,7 +117,7 @@ fn patch_code(code: &mut [u8], may_have_data: bool) {
             instructions.find(|trapped| code[offset..].starts_with(trapped.get_encoding()))?;
         Some((offset, trapped.get_replacement()))
     };
-    if !memchr::memchr_iter(0x0f, code).any(|offset| find_instruction(offset).is_some()) {
+    if !memchr::memchr2_iter(0x0f, 0xf3, code).any(|offset| find_instruction(offset).is_some()) {
         return;
     }
     let instructions = Vec::from_iter(Decoder::new(64, code, DecoderOptions::NONE));

@@ -2,6 +2,7 @@
 
 mod file_set;
 mod instruction_patch;
+mod program;
 mod runtime;
 mod variables;
 
@@ -37,6 +38,8 @@ struct ProjectManifest {
     files: Vec<PathBuf>,
     #[serde(default)]
     system_files: Vec<PathBuf>,
+    #[serde(default)]
+    programs: Vec<String>,
     model: Option<ModelName>,
     #[serde(default)]
     contract: serde_json::Map<String, serde_json::Value>,
@@ -111,7 +114,7 @@ pub fn build_process_project(
         .into_iter()
         .flatten()
     {
-        runtime::add_program(&mut files, program, &cargo_executables)?;
+        program::add_programs(&mut files, program, &project.programs, &cargo_executables)?;
         for source in program.initial_files.values() {
             files.add_project_tree(source.as_ref())?;
         }
@@ -193,6 +196,10 @@ mod tests {
             (
                 "[client]\ncommand = ['absent-program']",
                 "\"absent-program\"",
+            ),
+            (
+                "programs = ['absent-child']\n[client]\ncommand = ['true']",
+                "\"absent-child\"",
             ),
             (
                 "[client]\ncommand = ['./notes.txt']",

@@ -1,11 +1,12 @@
-//! Finds the program of a command, and the files of its language's runtime.
+//! The files that a runtime or a server loads by name, which its executable does not list.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use syncsim_process::manifest::{PROJECT_DIRECTORY, Program};
+use syncsim_process::manifest::Program;
 
-use super::file_set::{FileSet, is_native_code};
+use super::file_set::FileSet;
 use crate::ExecutorError::{self, InvalidInput};
 
 /// Prints the interpreter, its standard library, and the packages of a virtual environment.
@@ -33,43 +34,22 @@ const UNUSED_JAVA_NAMES: [&str; 5] = [
     "src.zip",
 ];
 
-/// Adds the program of `program.command`, and replaces its name by the path that a guest sees.
-pub fn add_program(
-    files: &mut FileSet,
-    program: &mut Program,
-    cargo_executables: &[PathBuf],
-) -> Result<(), ExecutorError> {
-    let name = program.command[0].clone();
-    let mut link_path = None;
-    let (path, guest_path) = match cargo_executables
-        .iter()
-        .find(|path| path.file_name() == Some(name.as_ref()))
-    {
-        Some(path) => (path.clone(), format!("{PROJECT_DIRECTORY}/bin/{name}")),
-        None => {
-            let path = find_program(&files.project_directory, &name)?;
-            let path = add_runtime(files, program, path)?;
-            // A program such as redis-server or busybox chooses its behavior by `argv[0]`.
-            link_path = path.is_symlink().then(|| files.get_guest_path(&path));
-            let path = path.canonicalize().unwrap_or(path);
-            let guest_path = files.get_guest_path(&path);
-            (path, guest_path)
-        }
-    };
-    if let Some(link_path) = &link_path {
-        files.add_link(link_path, &guest_path);
-    }
-    let bytes = files.add_file(&path, guest_path.clone())?;
-    if !is_native_code(&bytes) {
-        return Err(InvalidInput(format!(
-            "the program {name:?} ({}) is not an executable for x86_64 Linux; begin the command of a \
-             script with its interpreter, and list the script in `files`",
-            path.display()
-        )));
-    }
-    program.command[0] = link_path.unwrap_or(guest_path);
-    Ok(())
-}
+/// The parts of .NET that only debuggers and tracers need.
+const UNUSED_DOTNET_NAMES: [&str; 4] = [
+    "createdump",
+    "libcoreclrtraceptprovider.so",
+    "libmscordaccore.so",
+    "libmscordbi.so",
+];
+/// .NET loads these by name.
+const DOTNET_LIBRARY_NAMES: [&str; 3] = ["libicui18n", "libicuuc", "libssl"];
+const SYSTEM_LIBRARY_DIRECTORIES: [&str; 3] =
+    ["/usr/lib/x86_64-linux-gnu", "/usr/lib64", "/usr/lib"];
+
+/// The files of nginx's package that a configuration includes, besides `*_params`.
+const NGINX_CONFIGURATION_NAMES: [&str; 2] = ["fastcgi.conf", "mime.types"];
+/// The default configuration of a cluster names a time zone and a locale.
+const POSTGRES_SYSTEM_DIRECTORIES: [&str; 2] = ["/usr/share/zoneinfo", "/usr/lib/locale"];
 
 /// Appends `directories` to a variable that lists some, such as `PYTHONPATH`.
 pub fn append_search_path<'a>(
@@ -84,22 +64,8 @@ pub fn append_search_path<'a>(
     }
 }
 
-fn find_program(project_directory: &Path, name: &str) -> Result<PathBuf, ExecutorError> {
-    let directories = match name.contains('/') {
-        true => vec![project_directory.to_owned()],
-        false => std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()).collect(),
-    };
-    let mut paths = directories.iter().map(|directory| directory.join(name));
-    paths.find(|path| path.is_file()).ok_or_else(|| {
-        InvalidInput(format!(
-            "cannot find the program {name:?}; expected a binary of the project's Cargo.toml, a path \
-             such as ./server, or a program on the PATH"
-        ))
-    })
-}
-
 /// Returns the real interpreter, for which `path` may be the script of a version manager.
-fn add_runtime(
+pub fn add_runtime(
     files: &mut FileSet,
     program: &mut Program,
     path: PathBuf,
@@ -110,18 +76,13 @@ fn add_runtime(
         "node" => ["-p", "process.execPath"],
         "java" => return add_java_runtime(files, &path),
         "erl" => return add_erlang_runtime(files, program, &path),
+        "dotnet" => return add_dotnet_runtime(files, program, &path),
+        "nginx" => return add_nginx_files(files, &path).map(|()| path),
+        "postgres" => return add_postgres_files(files, &path).map(|()| path),
         _ if is_python => ["-c", PYTHON_QUERY],
         _ => return Ok(path),
     };
-    let mut command = Command::new(&path);
-    let output = command
-        .args(query)
-        .current_dir(&files.project_directory)
-        .stdin(Stdio::null())
-        .output();
-    let text = output
-        .map(|it| String::from_utf8_lossy(&it.stdout).into_owned())
-        .unwrap_or_default();
+    let [text, _] = run_query(files, &path, &query);
     let mut paths = text.lines().map(Path::new);
     let interpreter = (paths.next()).ok_or_else(|| {
         InvalidInput(format!(
@@ -149,10 +110,25 @@ fn add_runtime(
     Ok((interpreter.canonicalize()).unwrap_or_else(|_| interpreter.to_owned()))
 }
 
+fn resolve_links(path: &Path) -> Result<PathBuf, ExecutorError> {
+    (path.canonicalize())
+        .map_err(|error| InvalidInput(format!("cannot resolve {}: {error}", path.display())))
+}
+
+/// Returns the stdout and the stderr of the program `path`, which are empty if it does not start.
+fn run_query(files: &FileSet, path: &Path, arguments: &[&str]) -> [String; 2] {
+    let mut command = Command::new(path);
+    command
+        .args(arguments)
+        .current_dir(&files.project_directory);
+    let streams =
+        (command.stdin(Stdio::null()).output()).map(|output| [output.stdout, output.stderr]);
+    (streams.unwrap_or_default()).map(|bytes| String::from_utf8_lossy(&bytes).into_owned())
+}
+
 /// Returns the directory that has `launcher`, or the target of that link, in its `bin`.
 fn find_installation(launcher: &Path) -> Result<PathBuf, ExecutorError> {
-    let mut path = (launcher.canonicalize())
-        .map_err(|error| InvalidInput(format!("cannot resolve {}: {error}", launcher.display())))?;
+    let mut path = resolve_links(launcher)?;
     path.pop();
     if !path.ends_with("bin") {
         return Err(InvalidInput(format!(
@@ -205,4 +181,94 @@ fn add_erlang_runtime(
         program.environment.entry(variable.into()).or_insert(value);
     }
     Ok(binaries.join("erlexec"))
+}
+
+fn add_dotnet_runtime(
+    files: &mut FileSet,
+    program: &mut Program,
+    launcher: &Path,
+) -> Result<PathBuf, ExecutorError> {
+    let launcher = resolve_links(launcher)?;
+    let installation = launcher.with_file_name("");
+    for name in ["host", "shared"] {
+        files.add_tree(&installation.join(name), |name| {
+            !UNUSED_DOTNET_NAMES.contains(&name)
+        })?;
+    }
+    // conda installs the libraries beside the installation.
+    let directories = Vec::from_iter(
+        (installation.parent().into_iter()).chain(SYSTEM_LIBRARY_DIRECTORIES.map(Path::new)),
+    );
+    for name in DOTNET_LIBRARY_NAMES {
+        if let Some(path) = directories
+            .iter()
+            .find_map(|directory| find_newest_library(directory, name))
+        {
+            files.add_library(&path)?;
+        }
+    }
+    (program.environment.entry("DOTNET_ROOT".into()))
+        .or_insert(files.get_guest_path(&installation));
+    Ok(launcher)
+}
+
+/// Returns the file `NAME.so.VERSION` of `directory` whose version is the highest integer.
+fn find_newest_library(directory: &Path, name: &str) -> Option<PathBuf> {
+    let versions = directory.read_dir().ok()?.flatten().filter_map(|entry| {
+        let file_name = entry.file_name().into_string().ok()?;
+        file_name
+            .strip_prefix(name)?
+            .strip_prefix(".so.")?
+            .parse::<u32>()
+            .ok()
+    });
+    Some(directory.join(format!("{name}.so.{}", versions.max()?)))
+}
+
+/// Adds the configuration and the modules of nginx, and the directories in which it creates files.
+fn add_nginx_files(files: &mut FileSet, executable: &Path) -> Result<(), ExecutorError> {
+    let [_, text] = run_query(files, executable, &["-V"]);
+    let settings = BTreeMap::from_iter(
+        (text.split_whitespace()).filter_map(|word| word.strip_prefix("--")?.split_once('=')),
+    );
+    let prefix = Path::new(settings.get("prefix").unwrap_or(&"/usr/local/nginx"));
+    let get_path = |name, default| prefix.join(settings.get(name).unwrap_or(&default));
+    let configuration = get_path("conf-path", "conf/nginx.conf").with_file_name("");
+    // The sites and the keys of the machine that builds must not get into a build.
+    files.add_optional_tree(&configuration, |name| {
+        name.ends_with("_params") || NGINX_CONFIGURATION_NAMES.contains(&name)
+    })?;
+    files.add_optional_tree(&get_path("modules-path", "modules"), |_| true)?;
+    files.add_directory(&prefix.join("logs"));
+    // As in nginx's container image. Nothing rotates the logs, so as files they would be a leak of storage.
+    let access_log = get_path("http-log-path", "logs/access.log");
+    for (path, target) in [
+        (access_log.with_file_name("error.log"), "/dev/stderr"),
+        (access_log, "/dev/stdout"),
+    ] {
+        files.add_link(&files.get_guest_path(&path), target);
+    }
+    for (name, value) in &settings {
+        if ["log-path", "temp-path", "pid-path"]
+            .iter()
+            .any(|suffix| name.ends_with(suffix))
+        {
+            files.add_directory(&prefix.join(value).with_file_name(""));
+        }
+    }
+    Ok(())
+}
+
+/// Adds the extensions, the shared data and the time zones of PostgreSQL.
+fn add_postgres_files(files: &mut FileSet, executable: &Path) -> Result<(), ExecutorError> {
+    let query_program = resolve_links(executable)?.with_file_name("pg_config");
+    let [text, _] = run_query(files, &query_program, &["--pkglibdir", "--sharedir"]);
+    for directory in text.lines().chain(POSTGRES_SYSTEM_DIRECTORIES) {
+        // Without its JIT compiler, whose libraries have 130 MiB, PostgreSQL interprets each query.
+        files.add_optional_tree(directory.as_ref(), |name| {
+            !["bitcode", "man", "pgxs", "posix", "right"].contains(&name)
+                && !name.starts_with("llvmjit")
+        })?;
+    }
+    Ok(())
 }

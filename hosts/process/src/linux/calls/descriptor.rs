@@ -132,12 +132,19 @@ impl Call<'_, '_> {
             }
             libc::FIOCLEX => *self.get_exec_flag(number) = true,
             libc::FIONCLEX => *self.get_exec_flag(number) = false,
-            libc::FIONREAD => match description.object.get_channel_mut() {
-                Some(channel) => self
-                    .memory
-                    .write_value(argument, channel.received.len() as i32)?,
-                None => return Err(CallError::Unsupported("with `FIONREAD` for a file".into())),
-            },
+            libc::FIONREAD => {
+                let offset = description.offset;
+                let byte_count = match &description.object {
+                    Object::Pipe(channel) => channel.received.len(),
+                    Object::Socket(socket) => socket.channel.received.len(),
+                    Object::WatchQueue(queue) => queue.count_queued_bytes(),
+                    Object::DiskFile(_) | Object::ImageFile(_) | Object::SyntheticFile(_) => {
+                        self.describe_description(id)?.length.wrapping_sub(offset) as usize
+                    }
+                    _ => return fail_with(ENOTTY),
+                };
+                self.memory.write_value(argument, byte_count as i32)?;
+            }
             request if is_socket && is_socket_request(request) => {
                 return self.control_socket(id, request, argument);
             }

@@ -161,7 +161,10 @@ impl Call<'_, '_> {
         let mut names = std::mem::take(&mut directory.names);
         if start_index == 0 {
             names = vec![".".into(), "..".into()];
-            names.extend(self.kernel.list_names(self.context, &path)?);
+            names.extend(
+                self.kernel
+                    .list_names(self.context, self.process_id, &path)?,
+            );
             // As on ext4, the order is that of a salted hash. The salt differs between starts.
             let salt = RandomKey(self.kernel.main_process_id.into());
             names[2..].sort_by_cached_key(|name| salt.derive_named(name).0);
@@ -204,6 +207,11 @@ impl Call<'_, '_> {
     fn record_modification(&mut self, opened: DiskFile) -> CallResult<()> {
         let metadata = self.context.get_handle_metadata(opened.handle)?;
         self.kernel.record_modification(self.context, metadata);
+        if !self.kernel.watch_queues.is_empty()
+            && let Some(path) = self.kernel.file_paths.get(&opened.file).cloned()
+        {
+            self.kernel.report_path_event(&path, libc::IN_MODIFY, 0);
+        }
         Ok(())
     }
 

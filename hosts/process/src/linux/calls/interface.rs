@@ -1,6 +1,6 @@
 //! The `ioctl` requests of socket(7), tcp(7) and netdevice(7). A node has the interfaces `lo` and `eth0`.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use libc::{IFF_BROADCAST, IFF_LOOPBACK, IFF_MULTICAST, IFF_RUNNING, IFF_UP, IFNAMSIZ};
 
@@ -35,9 +35,9 @@ const PRIVILEGED_REQUESTS: [u64; 15] = [
 ];
 
 #[derive(Clone, Copy)]
-struct Interface {
-    index: i32,
-    name: &'static str,
+pub struct Interface {
+    pub index: i32,
+    pub name: &'static str,
     address: Ipv4Addr,
 }
 
@@ -57,32 +57,59 @@ fn encode_address(address: Ipv4Addr) -> Vec<u8> {
 }
 
 impl Interface {
+    pub fn get_flags(&self) -> i32 {
+        match self.address.is_loopback() {
+            true => IFF_UP | IFF_RUNNING | IFF_LOOPBACK,
+            false => IFF_UP | IFF_RUNNING | IFF_BROADCAST | IFF_MULTICAST,
+        }
+    }
+
+    pub fn get_mtu(&self) -> i32 {
+        if self.address.is_loopback() {
+            65_536
+        } else {
+            1_500
+        }
+    }
+
+    /// Returns the type of the hardware, and its address.
+    pub fn get_hardware_address(&self) -> (u16, Vec<u8>) {
+        match self.address.is_loopback() {
+            true => (libc::ARPHRD_LOOPBACK, vec![0; 6]),
+            // As Docker does, derive a locally administered address from the IP address.
+            false => (
+                libc::ARPHRD_ETHER,
+                [&[2, 0x42][..], &self.address.octets()].concat(),
+            ),
+        }
+    }
+
+    pub fn list_addresses(&self) -> [IpAddr; 2] {
+        let link_address = match self.address.is_loopback() {
+            true => Ipv6Addr::LOCALHOST,
+            false => Ipv6Addr::from_bits(0xfe80 << 112 | u128::from(self.address.to_bits())),
+        };
+        [self.address.into(), link_address.into()]
+    }
+
     /// Returns the `ifreq` that answers `request`.
     fn create_answer(&self, request: u64) -> CallResult<Vec<u8>> {
         let is_loopback = self.address.is_loopback();
         let encode_integer = |value: i32| value.to_le_bytes().to_vec();
         let value = match request {
             libc::SIOCGIFNAME | libc::SIOCGIFINDEX => encode_integer(self.index),
-            libc::SIOCGIFFLAGS if is_loopback => {
-                encode_integer(IFF_UP | IFF_RUNNING | IFF_LOOPBACK)
-            }
-            libc::SIOCGIFFLAGS => {
-                encode_integer(IFF_UP | IFF_RUNNING | IFF_BROADCAST | IFF_MULTICAST)
-            }
+            libc::SIOCGIFFLAGS => encode_integer(self.get_flags()),
             libc::SIOCGIFADDR | libc::SIOCGIFDSTADDR => encode_address(self.address),
             libc::SIOCGIFBRDADDR if is_loopback => encode_address(Ipv4Addr::UNSPECIFIED),
             libc::SIOCGIFBRDADDR => encode_address(self.address | !NETWORK_MASK),
             libc::SIOCGIFNETMASK => encode_address(NETWORK_MASK),
-            libc::SIOCGIFMTU => encode_integer(if is_loopback { 65_536 } else { 1_500 }),
+            libc::SIOCGIFMTU => encode_integer(self.get_mtu()),
             libc::SIOCGIFTXQLEN => encode_integer(1_000),
             libc::SIOCGIFMETRIC | libc::SIOCGIFMAP => Vec::new(),
-            libc::SIOCGIFHWADDR if is_loopback => libc::ARPHRD_LOOPBACK.to_le_bytes().to_vec(),
-            // As Docker does, derive a locally administered address from the IP address.
-            libc::SIOCGIFHWADDR => [
-                [libc::ARPHRD_ETHER as u8, 0, 2, 0x42],
-                self.address.octets(),
-            ]
-            .concat(),
+            libc::SIOCGIFHWADDR => {
+                let (hardware_type, address) = self.get_hardware_address();
+                [&hardware_type.to_le_bytes()[..], &address].concat()
+            }
             libc::SIOCETHTOOL => return fail_with(libc::EOPNOTSUPP),
             _ => return reject_value("request", request),
         };
@@ -149,7 +176,7 @@ impl Call<'_, '_> {
         Ok(self.memory.write_value(argument, bytes.len() as u32)?)
     }
 
-    fn list_interfaces(&self) -> [Interface; 2] {
+    pub fn list_interfaces(&self) -> [Interface; 2] {
         let IpAddr::V4(address) = self.kernel.settings.address else {
             unreachable!("a node has an IPv4 address");
         };

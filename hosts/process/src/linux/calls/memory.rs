@@ -299,13 +299,10 @@ impl Call<'_, '_> {
         if let Some(range) = requested.filter(is_usable) {
             return Ok(range);
         }
-        // Only the dynamic loader sets this flag.
-        let area = if flags & libc::MAP_DENYWRITE != 0 {
-            CODE_AREA
-        } else {
-            MAPPING_AREA
-        };
-        let address = regions.find_free_range(area, length);
+        // Only the dynamic loader sets this flag. .NET reserves what its first libraries leave of `CODE_AREA`.
+        let code_area = (flags & libc::MAP_DENYWRITE != 0).then_some(CODE_AREA);
+        let mut areas = code_area.into_iter().chain([MAPPING_AREA]);
+        let address = areas.find_map(|area| regions.find_free_range(area, length));
         find_pages(address.ok_or(CallError::Errno(ENOMEM))?, length)
     }
 

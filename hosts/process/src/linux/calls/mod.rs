@@ -8,6 +8,7 @@ mod interface;
 mod lifecycle;
 mod lock;
 mod memory;
+mod netlink;
 mod option_rule;
 mod path;
 mod poll;
@@ -20,6 +21,7 @@ mod status;
 mod system;
 mod time;
 mod transfer;
+mod watch;
 
 use libc::{
     AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW, CLOCK_MONOTONIC, O_CREAT, O_TRUNC, O_WRONLY,
@@ -181,6 +183,17 @@ impl Call<'_, '_> {
     fn execute_socket_call(&mut self, call: S, arguments: Arguments) -> CallResult {
         let Arguments(word, int) = arguments;
         match call {
+            S::bind
+            | S::connect
+            | S::getsockname
+            | S::sendto
+            | S::recvfrom
+            | S::sendmsg
+            | S::recvmsg
+                if self.is_netlink_socket(int[0]) =>
+            {
+                self.execute_netlink_call(call, arguments)
+            }
             S::socket => self.create_socket(int[0], int[1], int[2]),
             S::socketpair => self.create_socket_pair(int[0], int[1], word[3]),
             S::bind => self.bind_socket(int[0], word[1], int[2] as u32),
@@ -199,6 +212,27 @@ impl Call<'_, '_> {
             S::recvmsg => self.receive_message(int[0], word[1], int[2]),
             S::sendmmsg => self.send_first_message(int[0], word[1], int[2] as u32, int[3]),
             _ => self.execute_file_call(call, arguments),
+        }
+    }
+
+    fn execute_netlink_call(&mut self, call: S, arguments: Arguments) -> CallResult {
+        let Arguments(word, int) = arguments;
+        let buffer = [[word[1], word[2]]];
+        match call {
+            S::getsockname => self.write_netlink_address(self.process_id, word[1], word[2]),
+            S::sendto => self.send_netlink_request(int[0], &buffer),
+            S::recvfrom => self.receive_netlink_answer(int[0], &buffer, int[3], [word[4], word[5]]),
+            S::sendmsg | S::recvmsg => {
+                let [name, _, vectors, count] = self.memory.read_value::<[u64; 4]>(word[1])?;
+                let buffers = self.read_buffers(vectors, count)?;
+                if call == S::sendmsg {
+                    return self.send_netlink_request(int[0], &buffers);
+                }
+                self.write_rights(word[1], &[], 0)?;
+                self.receive_netlink_answer(int[0], &buffers, int[2], [name, word[1] + 8])
+            }
+            // No interface ever changes, so the groups of `bind` get no message.
+            _ => Ok(0),
         }
     }
 
@@ -239,6 +273,10 @@ impl Call<'_, '_> {
             S::readlinkat => self.read_link(int[0], word[1], word[2], word[3]),
             S::chdir => self.change_directory(AT_FDCWD, word[0]),
             S::fchdir => self.change_directory(int[0], 0),
+            S::inotify_init => self.create_watch_queue(0),
+            S::inotify_init1 => self.create_watch_queue(int[0]),
+            S::inotify_add_watch => self.add_watch(int[0], word[1], int[2] as u32),
+            S::inotify_rm_watch => self.remove_watch(int[0], int[1]),
             S::getcwd => self.get_working_directory(word[0], word[1]),
             _ => self.execute_status_call(call, arguments),
         }

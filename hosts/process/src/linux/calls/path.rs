@@ -9,6 +9,7 @@ use crate::linux::kernel::attributes::{create_attributes, get_attributes};
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
+use crate::linux::kernel::file_event::get_type_flag;
 use crate::linux::kernel::file_tree::{Entry, check_permission, get_parent, is_within};
 
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
@@ -116,6 +117,7 @@ impl Call<'_, '_> {
             return self.duplicate_descriptor(number, 0, flags & libc::O_CLOEXEC != 0);
         }
         let is_write = flags & (libc::O_WRONLY | libc::O_RDWR | O_TRUNC) != 0;
+        let mut event = libc::IN_OPEN;
         let object = match self.find_entry(&path) {
             Err(CallError::Errno(ENOENT)) if is_creation => {
                 self.create_entry(&path, libc::S_IFREG | mode & PERMISSION_BITS, None)?;
@@ -145,10 +147,13 @@ impl Call<'_, '_> {
                 let is_read = flags & (libc::O_WRONLY | libc::O_PATH) == 0;
                 let access = i32::from(is_read) * libc::R_OK + i32::from(is_write) * libc::W_OK;
                 check_permission(self.context, &path.text, access)?;
-                match (flags & O_TRUNC, metadata.length) {
-                    (0, _) => {}
-                    (_, 0) => self.kernel.record_modification(self.context, metadata),
-                    _ => _ = self.truncate_disk_file(&path.text, 0)?,
+                if flags & O_TRUNC != 0 {
+                    self.kernel.report_path_event(&path.text, libc::IN_OPEN, 0);
+                    event = libc::IN_MODIFY;
+                    match metadata.length {
+                        0 => self.kernel.record_modification(self.context, metadata),
+                        _ => _ = self.truncate_disk_file(&path.text, 0)?,
+                    }
                 }
                 Object::DiskFile(self.open_disk_file(&path.text, flags)?)
             }
@@ -157,7 +162,10 @@ impl Call<'_, '_> {
             Ok(Entry::ImageFile(file)) => Object::ImageFile(file),
             Ok(Entry::SyntheticFile(text)) => Object::SyntheticFile(text.into_bytes()),
         };
-        self.open_object(object, flags & !CREATION_FLAGS | O_LARGEFILE)
+        let number = self.open_object(object, flags & !CREATION_FLAGS | O_LARGEFILE)?;
+        let id = self.find_description_id(number as i32)?;
+        self.kernel.report_description_event(id, event);
+        Ok(number)
     }
 
     /// `truncate`.
@@ -224,6 +232,8 @@ impl Call<'_, '_> {
         attributes.link_target = link_target;
         let file = self.context.get_path_metadata(&path.text)?.file;
         self.context.set_file_attributes(file, attributes);
+        let mask = libc::IN_CREATE | get_type_flag(is_directory);
+        self.kernel.report_path_event(&path.text, mask, 0);
         self.kernel.record_entry_change(self.context, &path.text);
         Ok(0)
     }
@@ -238,6 +248,7 @@ impl Call<'_, '_> {
             0 => self.context.remove_file(&path.text)?,
             _ => self.context.remove_directory(&path.text)?,
         }
+        self.kernel.report_removal(&path.text, flags != 0);
         self.kernel.record_entry_change(self.context, &path.text);
         Ok(0)
     }
@@ -275,6 +286,7 @@ impl Call<'_, '_> {
         let metadata = self.context.get_path_metadata(&target.text)?;
         self.kernel
             .change_attributes(self.context, metadata, |_| {});
+        (self.kernel).report_rename(&source.text, &target.text, metadata.is_directory);
         if metadata.is_directory {
             self.move_open_directories(&source.text, &target.text);
         }
@@ -373,6 +385,7 @@ impl Call<'_, '_> {
         };
         let handle = self.context.open_path(path, access, OpenMode::Existing)?;
         let file = self.context.get_handle_metadata(handle)?.file;
+        self.kernel.file_paths.insert(file, path.to_owned());
         Ok(DiskFile {
             handle,
             file,

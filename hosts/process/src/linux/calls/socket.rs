@@ -22,7 +22,11 @@ const MAX_ADDRESS_BYTES: u32 = 128;
 impl Call<'_, '_> {
     pub fn create_socket(&mut self, family: i32, kind_and_flags: i32, protocol: i32) -> CallResult {
         let kind = kind_and_flags & !CREATION_FLAGS;
-        // Callers of netlink and of multipath TCP fall back when the kernel lacks them.
+        let flags = kind_and_flags & CREATION_FLAGS | libc::O_RDWR;
+        if family == libc::AF_NETLINK {
+            return self.create_netlink_socket(flags, protocol);
+        }
+        // Callers of other families and of multipath TCP fall back when the kernel lacks them.
         require(
             [AF_INET, AF_INET6, AF_UNIX].contains(&family),
             libc::EAFNOSUPPORT,
@@ -34,7 +38,6 @@ impl Call<'_, '_> {
             [0, libc::IPPROTO_TCP, libc::IPPROTO_UDP].contains(&protocol),
             libc::EPROTONOSUPPORT,
         )?;
-        let flags = kind_and_flags & CREATION_FLAGS | libc::O_RDWR;
         self.open_object(Object::Socket(Socket::new(family, kind)), flags)
     }
 
@@ -69,10 +72,11 @@ impl Call<'_, '_> {
 
     pub fn bind_socket(&mut self, number: i32, address: u64, length: u32) -> CallResult {
         let id = self.find_socket(number)?;
-        if self.kernel.get_socket(id).family == AF_UNIX && length == 2 {
-            return Err(CallError::Unsupported("to an automatic name".into()));
-        }
-        let address = self.read_socket_address(id, address, length)?;
+        let address = match (self.kernel.get_socket(id).family, length) {
+            // An address without a name asks for an abstract one of five hexadecimal digits.
+            (AF_UNIX, 2) => SocketAddress::Unix(format!("\0{:05x}", id.0 & 0xf_ffff).into()),
+            _ => self.read_socket_address(id, address, length)?,
+        };
         require(self.kernel.get_socket(id).local_address.is_none(), EINVAL)?;
         self.bind_address(id, address)
     }
@@ -359,7 +363,11 @@ impl Call<'_, '_> {
     }
 
     fn is_own_address(&self, ip: IpAddr) -> bool {
-        ip.is_loopback() || ip.is_unspecified() || ip == self.kernel.settings.address
+        let is_link_local = matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+        is_link_local
+            || ip.is_loopback()
+            || ip.is_unspecified()
+            || ip == self.kernel.settings.address
     }
 
     fn read_socket_address(

@@ -123,7 +123,12 @@ impl Call<'_, '_> {
     }
 
     /// Adds a descriptor for as many of `ids` as the ancillary data of the `msghdr` has room for.
-    fn write_rights(&mut self, header: u64, ids: &[DescriptionId], flags: i32) -> CallResult<()> {
+    pub fn write_rights(
+        &mut self,
+        header: u64,
+        ids: &[DescriptionId],
+        flags: i32,
+    ) -> CallResult<()> {
         let [.., control, capacity] = self.memory.read_value::<[u64; 6]>(header)?;
         let count = ids
             .len()

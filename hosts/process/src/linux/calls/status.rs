@@ -12,6 +12,7 @@ use crate::linux::kernel::attributes::{IMAGE_NANOS, create_attributes, get_attri
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{DescriptionId, Object};
 use crate::linux::kernel::error::{CallResult, check_flags};
+use crate::linux::kernel::file_event::get_type_flag;
 use crate::linux::kernel::file_tree::{Entry, create_durable_directory, is_on_disk};
 use crate::linux::kernel::process::USER_ID;
 use crate::linux::machine::platform::PAGE_BYTES;
@@ -221,6 +222,14 @@ impl Call<'_, '_> {
         };
         self.kernel
             .change_attributes(self.context, metadata, change);
+        let follows_link = flags & libc::AT_SYMLINK_NOFOLLOW == 0;
+        let name = self.memory.read_string(address).unwrap_or_default();
+        if let Ok(path) = self.walk_path(directory, &name, follows_link) {
+            let mask = libc::IN_ATTRIB | get_type_flag(metadata.is_directory);
+            self.kernel.report_path_event(&path.text, mask, 0);
+        } else if let Ok(id) = self.find_description_id(directory) {
+            self.kernel.report_description_event(id, libc::IN_ATTRIB);
+        }
         Ok(0)
     }
 
@@ -277,7 +286,8 @@ impl Call<'_, '_> {
             Object::EventCounter { .. }
             | Object::Epoll(_)
             | Object::Timer(_)
-            | Object::SignalQueue { .. } => (0o600, 0),
+            | Object::SignalQueue { .. }
+            | Object::WatchQueue(_) => (0o600, 0),
         };
         Ok(FileStatus::from_name(&id.0.to_string(), mode, length))
     }

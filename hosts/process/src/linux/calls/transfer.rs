@@ -22,14 +22,14 @@ const SIGNAL_RECORD_BYTES: usize = 128;
 /// The address and the length of each part of a guest's buffer.
 pub type Buffers<'a> = &'a [[u64; 2]];
 
-fn count_bytes(buffers: Buffers<'_>) -> u64 {
+pub fn count_bytes(buffers: Buffers<'_>) -> u64 {
     buffers
         .iter()
         .fold(0, |sum, [_, length]| sum.saturating_add(*length))
 }
 
 /// Writes `bytes` to `buffers`, after their first `skipped_bytes`. Returns the length of `bytes`.
-fn scatter_bytes(
+pub fn scatter_bytes(
     memory: &AddressSpace,
     buffers: Buffers<'_>,
     mut skipped_bytes: u64,
@@ -113,7 +113,10 @@ impl Call<'_, '_> {
                 return scatter_bytes(memory, buffers, 0, &bytes);
             }
             Object::Epoll(_) => return fail_with(EINVAL),
-            Object::EventCounter { .. } | Object::Timer(_) | Object::SignalQueue { .. } => {
+            Object::EventCounter { .. }
+            | Object::Timer(_)
+            | Object::SignalQueue { .. }
+            | Object::WatchQueue(_) => {
                 return match self.take_record(id, max_length)? {
                     Some(record) => scatter_bytes(&self.memory, buffers, 0, &record),
                     None => self.block_on_description(id, true),
@@ -122,6 +125,9 @@ impl Call<'_, '_> {
         };
         if offset.is_none() {
             self.kernel.get_description(id).offset += length;
+        }
+        if length > 0 {
+            self.kernel.report_description_event(id, libc::IN_ACCESS);
         }
         Ok(length)
     }
@@ -242,7 +248,7 @@ impl Call<'_, '_> {
         }
     }
 
-    /// Takes what one read of a counter, a timer or a signal queue returns, if it has anything.
+    /// Takes what one read of a counter, a timer or a queue returns, if it has anything.
     fn take_record(&mut self, id: DescriptionId, max_length: u64) -> CallResult<Option<Vec<u8>>> {
         require(max_length >= 8, EINVAL)?;
         let count = match self.kernel.get_description(id).object {
@@ -259,6 +265,7 @@ impl Call<'_, '_> {
                 count
             }
             Object::Timer(ref mut timer) => std::mem::take(&mut timer.expiration_count),
+            Object::WatchQueue(ref mut queue) => return queue.take_events(max_length as usize),
             Object::SignalQueue { mask, .. } => {
                 require(max_length >= SIGNAL_RECORD_BYTES as u64, EINVAL)?;
                 return Ok(self.kernel.take_signal(self.thread_id, mask).map(|signal| {

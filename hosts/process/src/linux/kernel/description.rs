@@ -9,6 +9,7 @@ use syncsim_core::engine::stream::StreamId;
 
 use super::address::SocketAddress;
 use super::clock::Clock;
+use super::watch_queue::WatchQueue;
 use crate::linux::image::ImageFile;
 
 /// IDs are never reused, so a stale one finds nothing.
@@ -51,6 +52,8 @@ pub enum Object {
         process_id: u32,
         mask: u64,
     },
+    /// An `inotify` instance.
+    WatchQueue(WatchQueue),
 }
 
 #[derive(Clone, Copy)]

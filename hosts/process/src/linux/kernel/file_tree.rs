@@ -8,7 +8,7 @@ use syncsim_core::engine::Context;
 use syncsim_core::engine::file_system::{Access, Metadata, OpenMode, StorageError};
 
 use super::attributes::get_attributes;
-use super::description::Device;
+use super::description::{DescriptionId, Device, Object};
 use super::error::{CallResult, fail_with, require};
 use super::state::Kernel;
 use super::synthetic_file::HOME_DIRECTORY;
@@ -25,14 +25,18 @@ pub const WRITABLE_DIRECTORIES: [&str; 7] = [
     "/tmp",
     "/var",
 ];
+/// Linux keeps these in memory.
+pub const VOLATILE_DIRECTORIES: [&str; 3] = ["/dev/shm", "/run", "/var/run"];
+const DESCRIPTOR_DIRECTORY: &str = "/proc/self/fd";
 /// The other directories that always exist.
-const STANDARD_DIRECTORIES: [&str; 12] = [
+const STANDARD_DIRECTORIES: [&str; 13] = [
     "/",
     "/dev",
     "/etc",
     HOME_DIRECTORY,
     "/proc",
     "/proc/self",
+    DESCRIPTOR_DIRECTORY,
     "/sys",
     "/var/cache",
     "/var/lib",
@@ -198,12 +202,37 @@ impl Kernel {
         match name {
             "exe" => Some(process.executable_path.clone()),
             "cwd" => Some(process.working_directory.clone()),
+            _ => {
+                let number = name.strip_prefix("fd/")?.parse().ok()?;
+                let path = self.find_description_path(process.find_descriptor(number)?.description);
+                Some(path.unwrap_or_else(|| format!("/dev/fd/{number}")))
+            }
+        }
+    }
+
+    /// Returns the path of the file or directory that a description has open, unless that was removed.
+    pub fn find_description_path(&self, id: DescriptionId) -> Option<String> {
+        match &self.descriptions[&id].object {
+            Object::DiskFile(opened) => self.file_paths.get(&opened.file).cloned(),
+            Object::ImageFile(file) => Some(file.path.clone()),
+            Object::Directory(directory) => Some(directory.path.clone()),
             _ => None,
         }
     }
 
-    /// Returns the names in a directory, ascending.
-    pub fn list_names(&self, context: &Context<'_>, path: &str) -> CallResult<Vec<String>> {
+    /// Returns the names in a directory.
+    pub fn list_names(
+        &self,
+        context: &Context<'_>,
+        process_id: u32,
+        path: &str,
+    ) -> CallResult<Vec<String>> {
+        if path == DESCRIPTOR_DIRECTORY {
+            let descriptors = self.processes[&process_id].descriptors.iter().enumerate();
+            return Ok(descriptors
+                .filter_map(|(number, descriptor)| descriptor.map(|_| number.to_string()))
+                .collect());
+        }
         let mut names = BTreeSet::from_iter(self.settings.image.list_names(path));
         let children = list_standard_directories()
             .filter(|&directory| directory != "/" && get_parent(directory) == path);

@@ -60,6 +60,7 @@ impl Kernel {
             }
             Object::Epoll(epoll) => select_events(self.has_ready_interest(epoll), READABLE),
             Object::Timer(timer) => select_events(timer.expiration_count > 0, EPOLLIN),
+            Object::WatchQueue(queue) => select_events(queue.count_queued_bytes() > 0, READABLE),
             Object::SignalQueue { process_id, mask } => {
                 let mut threads = self.threads.iter();
                 let has_signal = threads.any(|(&thread_id, thread)| {

@@ -78,6 +78,12 @@ impl Kernel {
             let _ = context.close_handle(handle);
             self.wake_waiters(WaitKey::Lock, None);
         }
+        self.watch_queues.retain(|&other| other != id);
+        let mask = match self.get_description(id).is_writable() {
+            true => libc::IN_CLOSE_WRITE,
+            false => libc::IN_CLOSE_NOWRITE,
+        };
+        self.report_description_event(id, mask);
         let description = self.descriptions.remove(&id).expect("it is released once");
         match description.object {
             Object::DiskFile(opened) => {

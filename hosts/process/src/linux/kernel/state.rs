@@ -35,6 +35,8 @@ pub struct NodeSettings {
     pub mapped_files: Rc<MappedFiles>,
     pub lock_waits: Rc<LockWaits>,
     pub device: DeviceIndex,
+    /// Each running node of the device has a reference to it.
+    pub device_token: Rc<()>,
     pub host_name: String,
     pub address: IpAddr,
     /// The names of the backend's services in the plan. An only service may have none.
@@ -81,6 +83,8 @@ pub struct Kernel {
     pub zombies: BTreeMap<u32, Zombie>,
     pub threads: BTreeMap<u32, Thread>,
     pub runnable_threads: Vec<u32>,
+    /// The threads that spin on memory which has not changed since they last ran.
+    pub spinning_threads: Vec<u32>,
     /// How often a thread has been woken.
     pub wake_count: u64,
     /// The `wait_keys` of all threads, each with its thread.
@@ -93,6 +97,12 @@ pub struct Kernel {
     pub flock_handles: BTreeMap<DescriptionId, FileHandle>,
     /// The handle through which the shared mappings of a file are written back.
     pub mapping_handles: BTreeMap<FileId, FileHandle>,
+    /// The `inotify` instances.
+    pub watch_queues: Vec<DescriptionId>,
+    /// The path of each linked file of the disk that the node has opened.
+    pub file_paths: BTreeMap<FileId, String>,
+    /// It is the cookie that joins the two `inotify` events of the latest rename.
+    pub rename_count: u32,
     /// The System V segments by ID, each with its key and length.
     pub segments: BTreeMap<u64, (i32, u64, Rc<SharedObject>)>,
     pub timers: BTreeMap<TimerOwner, Timer>,
@@ -128,6 +138,7 @@ impl Kernel {
             zombies: BTreeMap::new(),
             threads: BTreeMap::new(),
             runnable_threads: Vec::new(),
+            spinning_threads: Vec::new(),
             wake_count: 0,
             waiters: BTreeSet::new(),
             descriptions: BTreeMap::new(),
@@ -135,6 +146,9 @@ impl Kernel {
             bound_sockets: Vec::new(),
             flock_handles: BTreeMap::new(),
             mapping_handles: BTreeMap::new(),
+            watch_queues: Vec::new(),
+            file_paths: BTreeMap::new(),
+            rename_count: 0,
             segments: BTreeMap::new(),
             timers: BTreeMap::new(),
             canceled_timers: Vec::new(),
@@ -224,6 +238,17 @@ impl Kernel {
             self.set_wait_keys(thread_id, []);
             self.runnable_threads.push(thread_id);
             self.wake_count += 1;
+        }
+    }
+
+    /// Call it when memory may have changed.
+    #[inline]
+    pub fn wake_spinning_threads(&mut self) {
+        while let Some(thread_id) = self.spinning_threads.pop() {
+            if (self.threads.get(&thread_id)).is_some_and(|thread| thread.spin_deadline.is_some()) {
+                self.runnable_threads.push(thread_id);
+                self.wake_count += 1;
+            }
         }
     }
 

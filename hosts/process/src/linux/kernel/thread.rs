@@ -63,6 +63,14 @@ pub struct Thread {
     pub state: Box<ThreadState>,
     pub call: Option<PendingCall>,
     pub is_blocked: bool,
+    /// Set while the thread spins. From this time on, its loop counts as a hang.
+    pub spin_deadline: Option<Deadline>,
+    /// How many of its latest calls in sequence have read a clock.
+    pub clock_read_count: u32,
+    /// Whether a `pause` has trapped since its latest call.
+    pub is_pausing: bool,
+    /// By address, how many of those found no other thread that could make progress.
+    pub lone_pause_counts: BTreeMap<u64, u32>,
     /// Only `Kernel::set_wait_keys` changes them.
     pub wait_keys: Vec<WaitKey>,
     /// Is cleared and woken when the thread ends.
@@ -89,6 +97,10 @@ impl Thread {
             state,
             call: None,
             is_blocked: false,
+            spin_deadline: None,
+            clock_read_count: 0,
+            is_pausing: false,
+            lone_pause_counts: BTreeMap::new(),
             wait_keys: Vec::new(),
             clear_address: 0,
             robust_list_address: 0,

@@ -22,8 +22,8 @@ pub const STUB_AREA: Range<u64> = 0x3fff_0000..0x4000_0000;
 pub const BREAK_AREA: Range<u64> = 0x80_0000_0000..0x90_0000_0000;
 /// The stack of the main thread.
 pub const STACK_AREA: Range<u64> = 0xa0_0000_0000 - (8 << 20)..0xa0_0000_0000;
-/// All other mappings.
-pub const MAPPING_AREA: Range<u64> = 0x100_0000_0000..GUEST_ADDRESS_LIMIT;
+/// All other mappings, unless a guest chooses their address. MariaDB reserves half of these 15 TiB.
+pub const MAPPING_AREA: Range<u64> = 0x100_0000_0000..0x1000_0000_0000;
 /// The addresses at which a guest may ask for a mapping.
 pub const GUEST_AREA: Range<u64> = 0x1_0000..GUEST_ADDRESS_LIMIT;
 
@@ -39,6 +39,8 @@ pub struct AddressSpace {
     pub(super) stub_bytes: Cell<u64>,
     /// The sites of system calls that have trapped, by the address after them.
     pub(super) call_sites: RefCell<BTreeMap<u64, CallSite>>,
+    /// By the address of a `pause` that still traps.
+    pub(super) useless_pause_counts: RefCell<BTreeMap<u64, u32>>,
     pub(super) stores: StoreTracker,
 }
 
@@ -71,6 +73,7 @@ impl AddressSpace {
             program_break: Cell::new(BREAK_AREA.start),
             stub_bytes: Cell::new(0),
             call_sites: RefCell::default(),
+            useless_pause_counts: RefCell::default(),
             stores: StoreTracker::default(),
         }
     }
@@ -83,6 +86,7 @@ impl AddressSpace {
             program_break: self.program_break.clone(),
             stub_bytes: self.stub_bytes.clone(),
             call_sites: self.call_sites.clone(),
+            useless_pause_counts: self.useless_pause_counts.clone(),
             stores: self.stores.clone(),
         }
     }

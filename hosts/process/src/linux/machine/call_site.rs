@@ -33,6 +33,15 @@ impl AddressSpace {
     /// Runs a thread of this address space until it stops.
     #[inline]
     pub fn run_thread(&self, state: &mut ThreadState) -> Exit {
+        self.run_thread_with(state, ThreadState::run)
+    }
+
+    #[inline]
+    pub(super) fn run_thread_with(
+        &self,
+        state: &mut ThreadState,
+        run: impl FnOnce(&mut ThreadState) -> Exit,
+    ) -> Exit {
         if state.is_trapped() {
             // A jump may have overwritten the instruction at which the thread would continue.
             let site = self.call_sites.borrow().get(&state.registers.rip).copied();
@@ -42,7 +51,7 @@ impl AddressSpace {
         stop_if_requested(self, state.registers.rip);
         self.activate();
         self.stores.is_stale.set(true);
-        let exit = state.run();
+        let exit = run(state);
         if state.is_trapped() {
             let mut sites = self.call_sites.borrow_mut();
             let site = sites.entry(state.registers.rip).or_default();
@@ -105,6 +114,8 @@ impl AddressSpace {
     /// Recognizes `mov eax, number` or `mov rax, number` before the call, or `cmp rax` after it.
     fn find_replaceable_code(&self, return_address: u64, number: u32) -> Option<Range<u64>> {
         let call_address = return_address - CALL_BYTES;
+        // A call of the `vsyscall` page traps too, but after a `call` instruction.
+        (self.read_value::<[u8; 2]>(call_address).ok()? == [0x0f, 0x05]).then_some(())?;
         let before: [u8; 7] = self.read_value(call_address - 7).ok()?;
         let after: [u8; 2] = self.read_value(return_address).ok()?;
         let has_number = before[3..] == number.to_le_bytes();

@@ -31,6 +31,12 @@ const HWCAP2_FSGSBASE: u64 = 2;
 /// The interrupt flag, and the bit that is always set.
 pub const INITIAL_FLAGS: u64 = 0x202;
 
+/// Makes the processor trap after each instruction.
+const TRAP_FLAG: u64 = 0x100;
+/// The processor sets it in the saved flags of some interruptions. No instruction can read it.
+const RESUME_FLAG: u64 = 0x1_0000;
+const PUSH_FLAGS_OPCODE: u8 = 0x9c;
+
 /// The general registers, in the order of Linux's `sigcontext`.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -108,8 +114,14 @@ pub enum Exit {
     Interrupt,
 }
 
+type StepObserver<'a> = &'a mut dyn FnMut(&Registers) -> bool;
+
 /// The state of the thread that is running, or null while the simulator is.
 static RUNNING_THREAD: AtomicPtr<ThreadState> = AtomicPtr::new(std::ptr::null_mut());
+/// The observer of `run_steps`, or null outside of it.
+static STEP_OBSERVER: AtomicPtr<StepObserver<'static>> = AtomicPtr::new(std::ptr::null_mut());
+/// The monitor's ticks since a guest last stopped by itself.
+pub(super) static BUSY_TICK_COUNT: AtomicU64 = AtomicU64::new(0);
 static HOST_STACK_POINTER: AtomicU64 = AtomicU64::new(0);
 static HOST_FS_BASE: AtomicU64 = AtomicU64::new(0);
 static RESUME_ADDRESS: AtomicU64 = AtomicU64::new(0);
@@ -147,6 +159,36 @@ impl ThreadState {
         self.exit[0] == libc::SIGSYS as u64
     }
 
+    pub(super) fn has_equal_vectors(&self, other: &Self) -> bool {
+        self.vector_state.0 == other.vector_state.0
+    }
+
+    /// Like `run`, but it returns `Exit::Interrupt` after the first instruction for which `should_continue`
+    /// is false. That runs in a signal handler, so it must not allocate or use thread-local storage.
+    pub(super) fn run_steps(
+        &mut self,
+        mut should_continue: impl FnMut(&Registers) -> bool,
+    ) -> Exit {
+        let mut previous_registers = None;
+        let mut observer: StepObserver<'_> = &mut |registers| {
+            // The first trap follows the jump to the guest.
+            let Some(previous) = previous_registers.replace(*registers) else {
+                return true;
+            };
+            hide_trap_flag(&previous, registers);
+            should_continue(registers)
+        };
+        STEP_OBSERVER.store((&raw mut observer).cast(), Relaxed);
+        self.registers.flags |= TRAP_FLAG;
+        let exit = self.run();
+        STEP_OBSERVER.store(std::ptr::null_mut(), Relaxed);
+        self.registers.flags &= !TRAP_FLAG;
+        if exit == Exit::SystemCall {
+            self.registers.r11 &= !TRAP_FLAG;
+        }
+        exit
+    }
+
     /// Runs the thread in the active process, which must be that of its address space.
     #[inline]
     pub(super) fn run(&mut self) -> Exit {
@@ -155,6 +197,9 @@ impl ThreadState {
         // all that the C ABI requires. Its addresses are far from the simulator's.
         unsafe { enter_guest(self) };
         let [signal, code, address] = self.exit;
+        if signal as i32 != INTERRUPT_SIGNAL {
+            BUSY_TICK_COUNT.store(0, Relaxed);
+        }
         match signal as i32 {
             0 | libc::SIGSYS => Exit::SystemCall,
             INTERRUPT_SIGNAL => Exit::Interrupt,
@@ -203,15 +248,46 @@ pub(super) fn install_guest_handlers() -> io::Result<()> {
     Ok(())
 }
 
+/// Clears `TRAP_FLAG` on the guest's stack, if the instruction between the two states was `pushf`.
+fn hide_trap_flag(previous: &Registers, current: &Registers) {
+    let opcode = std::ptr::with_exposed_provenance::<u8>(previous.rip as usize);
+    let flags = std::ptr::with_exposed_provenance_mut::<u64>(current.rsp as usize);
+    // SAFETY: the guest has just executed `opcode`, and `pushf` has then written `flags`.
+    unsafe {
+        if current.rsp == previous.rsp.wrapping_sub(8) && *opcode == PUSH_FLAGS_OPCODE {
+            flags.write_unaligned(flags.read_unaligned() & !TRAP_FLAG);
+        }
+    }
+}
+
+/// Handles a trap of `run_steps`. Returns true if the thread goes on.
+fn observe_step(registers: &mut Registers, observer: &mut StepObserver<'_>) -> bool {
+    if registers.rip == get_call_entry() {
+        registers.flags &= !TRAP_FLAG;
+    } else if registers.rip < GUEST_ADDRESS_LIMIT {
+        registers.flags &= !(TRAP_FLAG | RESUME_FLAG);
+        if !observer(registers) {
+            return false;
+        }
+        registers.flags |= TRAP_FLAG;
+    }
+    true
+}
+
 /// Records why the guest has stopped, and makes the signal return to `leave_guest`.
-extern "C" fn handle_signal(signal: i32, details: *mut libc::siginfo_t, context: *mut c_void) {
+extern "C" fn handle_signal(mut signal: i32, details: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid `ucontext_t`, whose registers begin with those of `Registers`.
     let registers = unsafe {
         let context = context.cast::<libc::ucontext_t>();
         &mut *(&raw mut (*context).uc_mcontext.gregs).cast::<Registers>()
     };
-    if signal == INTERRUPT_SIGNAL && registers.rip >= GUEST_ADDRESS_LIMIT {
-        return;
+    // SAFETY: `run_steps` owns the observer, and does not use it while the guest runs.
+    let observer = unsafe { STEP_OBSERVER.load(Relaxed).as_mut() };
+    if signal == INTERRUPT_SIGNAL {
+        if registers.rip >= GUEST_ADDRESS_LIMIT || observer.is_some() {
+            return;
+        }
+        registers.flags &= !RESUME_FLAG;
     }
     // SAFETY: `enter_guest` holds the only reference to the state, and does not use it now.
     let Some(state) = (unsafe { RUNNING_THREAD.load(Relaxed).as_mut() }) else {
@@ -219,6 +295,13 @@ extern "C" fn handle_signal(signal: i32, details: *mut libc::siginfo_t, context:
     };
     // SAFETY: the kernel passes a valid `siginfo_t`, whose address is a plain integer.
     let (code, address) = unsafe { ((*details).si_code, (*details).si_addr().addr()) };
+    if let Some(observer) = observer.filter(|_| (signal, code) == (libc::SIGTRAP, libc::TRAP_TRACE))
+    {
+        if observe_step(registers, observer) {
+            return;
+        }
+        signal = INTERRUPT_SIGNAL;
+    }
     state.registers = *registers;
     state.exit = [signal as u64, code as u64, address as u64];
     registers.r11 = std::ptr::from_mut(state).expose_provenance() as u64;

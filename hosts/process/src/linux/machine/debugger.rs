@@ -22,10 +22,12 @@ condition $bpnum *(unsigned char *) $pc != 0xcd
 set language auto
 ";
 
+static IS_DEBUGGED: AtomicBool = AtomicBool::new(false);
 static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes the next guest that runs stop in the debugger.
 pub(super) fn request_stop() {
+    IS_DEBUGGED.store(true, Relaxed);
     IS_STOP_REQUESTED.store(true, Relaxed);
 }
 
@@ -71,4 +73,9 @@ fn wait_for_debugger(memory: &AddressSpace, address: u64) {
     {
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Returns true once the execution has reached the event that is debugged.
+pub(super) fn is_debugged() -> bool {
+    IS_DEBUGGED.load(Relaxed)
 }

@@ -12,12 +12,15 @@ pub mod cpu;
 pub mod cpuid;
 mod debugger;
 pub mod monitor;
+mod pause_site;
 pub mod platform;
 pub mod process;
 pub mod region;
 pub mod shared_object;
 mod slot;
+mod spin;
 mod store_tracking;
+mod vsyscall;
 
 use std::io;
 

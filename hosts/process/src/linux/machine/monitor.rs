@@ -11,7 +11,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use syncsim::runner::is_stack_requested;
 
-use super::cpu::INTERRUPT_SIGNAL;
+use super::cpu::{BUSY_TICK_COUNT, INTERRUPT_SIGNAL};
+use super::debugger::is_debugged;
 use super::platform::{PAGE_BYTES, check_status, install_handler};
 use super::slot::{
     ACTIVE_INDEX, REAPED_CPU_MICROS, SLOTS, TASK_PROCESS_INDEX, list_guest_process_ids,
@@ -19,6 +20,7 @@ use super::slot::{
 
 const TICK_MICROS: i64 = 50_000;
 const TICKS_PER_MEMORY_CHECK: u64 = 10;
+const TICKS_PER_SPIN_CHECK: u64 = 4;
 
 static TICK_COUNT: AtomicU64 = AtomicU64::new(0);
 static MEMORY_LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -78,13 +80,16 @@ fn watch_active_process(index: usize, process_id: Pid) {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let status = waitid(WaitId::Pid(process_id), options).ok().flatten();
     let is_active = ACTIVE_INDEX.load(Relaxed) == index;
+    // A debugger would stop at each signal of the check.
+    let busy_count = BUSY_TICK_COUNT.fetch_add(1, Relaxed);
+    let may_be_spinning = busy_count % TICKS_PER_SPIN_CHECK == 1 && !is_debugged();
     // SAFETY: these calls take integers, and only this process reaps `process_id`.
     unsafe {
         match status {
             // The simulator has ended the task there, and has recorded why.
             Some(status) if is_active && status.exited() => libc::_exit(0),
             Some(_) if is_active => _ = libc::raise(libc::SIGKILL),
-            _ if is_stack_requested() || has_exceeded_memory_limit() => {
+            _ if is_stack_requested() || has_exceeded_memory_limit() || may_be_spinning => {
                 libc::kill(process_id.as_raw_pid(), INTERRUPT_SIGNAL);
             }
             _ => {}

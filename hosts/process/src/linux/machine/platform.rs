@@ -6,9 +6,9 @@ use syncsim::runner::{abandon_execution, report_child_memory_limit};
 
 /// The size of a page.
 pub const PAGE_BYTES: u64 = 4096;
-/// A guest's addresses are below this one, and those of the runner are above it, even with an unlimited
-/// stack. MariaDB reserves half of these 16 TiB.
-pub const GUEST_ADDRESS_LIMIT: u64 = 0x1000_0000_0000;
+/// A guest's addresses are below this one, and those of the runner are above it. TCMalloc needs addresses
+/// that have bit 44 set.
+pub const GUEST_ADDRESS_LIMIT: u64 = 0x2000_0000_0000;
 
 /// Returns the value of a call on the real machine. Its failure says nothing about the engine, so it
 /// ends the execution as a failed attempt.

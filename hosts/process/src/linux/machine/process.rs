@@ -15,6 +15,7 @@ use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
 use super::slot::{
     ACTIVE_INDEX, REAPED_CPU_MICROS, SLOT_COUNT, SLOTS, Slot, TASK_PROCESS_INDEX, USED_SLOT_COUNT,
 };
+use super::vsyscall::trap_vsyscalls;
 
 const PRIVATE_STACK_BYTES: usize = 64 << 10;
 /// Only the task's own process can reap, so a guest that forks goes there once for this many.
@@ -52,7 +53,9 @@ impl RealProcess {
         }
         switch_to_task_process();
         reap_killed_processes();
-        Self::fork_active_process(0)
+        let process = Self::fork_active_process(0);
+        require_success("trap the vsyscall page", trap_vsyscalls());
+        process
     }
 
     /// Starts a copy of this process, and migrates to it.
@@ -140,9 +143,14 @@ pub fn switch_to_task_process() {
     migrate_to(TASK_PROCESS_INDEX);
 }
 
+/// Returns true if some nodes of the execution run in other hosts.
+pub fn has_other_hosts() -> bool {
+    HAS_OTHER_HOSTS.load(Relaxed)
+}
+
 /// Call it when a handler of a guest ends.
 pub fn end_handler() {
-    if HAS_OTHER_HOSTS.load(Relaxed) {
+    if has_other_hosts() {
         switch_to_task_process();
     }
 }
@@ -161,6 +169,11 @@ pub(super) fn prepare_task_process(has_other_hosts: bool) -> io::Result<()> {
         let address = std::ptr::null_mut();
         mmap_anonymous(address, PRIVATE_STACK_BYTES, protection, MapFlags::PRIVATE)?
     };
+    if (stack.addr() as u64) < GUEST_ADDRESS_LIMIT {
+        return Err(io::Error::other(
+            "the runner has a guest's addresses; set `ulimit -s 8192`",
+        ));
+    }
     PRIVATE_STACK_TOP.store(stack.expose_provenance() + PRIVATE_STACK_BYTES, Relaxed);
     let process_id = rustix::process::getpid().as_raw_pid();
     SLOTS[TASK_PROCESS_INDEX]

@@ -28,6 +28,15 @@ pub(super) struct StoreTracker {
 }
 
 impl StoreTracker {
+    pub(super) fn list_writable_pages(&self, range: Range<u64>) -> Vec<u64> {
+        Vec::from_iter(
+            self.unchanged_counts
+                .borrow()
+                .range(range)
+                .map(|(&page, _)| page),
+        )
+    }
+
     /// Call it when the real protection of `range` is reset. Its stores must have been visited.
     pub(super) fn forget_range(&self, range: Range<u64>) {
         let mut counts = self.unchanged_counts.borrow_mut();
