@@ -55,7 +55,7 @@ from the manual, needed more than that and [loops without a system call](spinnin
 | .NET found no ICU. | We first suspected the build. In fact .NET had reserved the rest of the area for libraries. | Further libraries go to the general area, where their call sites are not patched. |
 | etcd, built with Go 1.13, logged the real time. | Syscall user dispatch does not see the `vsyscall` page. | A seccomp filter in each guest's process. A vDSO would not help executables with fixed addresses. |
 | MongoDB aborted. | TCMalloc needs addresses with bit 44, and guests had 16 TiB. | 32 TiB. An unlimited stack puts the runner's libraries there, so the executor lowers that limit. |
-| MongoDB then exited. | It has no fallback for `getifaddrs`, although we had assumed that callers of netlink have one. | The two dumps of `NETLINK_ROUTE`. |
+| MongoDB then exited. | It has no fallback for `getifaddrs`, although we had assumed that callers of netlink have one. | The two dumps of `NETLINK_ROUTE`. Other requests were at first `unsupported`, which stopped etcd; they now get an errno. |
 | Apache refused its torn PID file. | `/run` survived a power loss. | The directories that Linux keeps in memory are emptied at a start. |
 
 Each run used to reveal one refused call. A refused call now fails as on an older kernel, and the execution goes on, although it can only

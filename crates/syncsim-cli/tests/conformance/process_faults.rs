@@ -72,6 +72,14 @@ fn directories_in_memory_are_empty_after_a_restart() {
 }
 
 #[test]
+fn netlink_request_without_an_answer_fails_with_an_errno() {
+    assert_eq!(
+        observe_faults(&mut start_probe("routes", ""), 0, []),
+        "Operation not supported"
+    );
+}
+
+#[test]
 fn connection_ends_as_on_linux() {
     let half_open = || {
         Action::from(action::HalfOpenConnections {

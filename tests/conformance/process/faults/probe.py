@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import socket
+import struct
 import sys
 import time
 from pathlib import Path
@@ -49,6 +50,15 @@ def observe_directories(_: str) -> str | None:
     return None
 
 
+def observe_routes(_: str) -> str:
+    """Returns the error of a netlink request for all routes, which etcd makes at its start."""
+    request = struct.pack("IHHIII", 20, 26, 0x301, 1, 0, 0)
+    try:
+        return str(socket.socket(socket.AF_NETLINK, socket.SOCK_RAW).send(request))
+    except OSError as error:
+        return str(error.strerror)
+
+
 def hold_connection(_: str) -> None:
     with socket.create_server(("", PORT)) as server, server.accept()[0]:
         signal.pause()
@@ -78,6 +88,7 @@ def observe_connection(options: str) -> str:
 FUNCTIONS = {
     ("backend", "files"): observe_files,
     ("backend", "directories"): observe_directories,
+    ("backend", "routes"): observe_routes,
     ("backend", "connection"): hold_connection,
     ("client", "connection"): observe_connection,
     ("backend", "sqlite"): database.commit_forever,

@@ -8,7 +8,7 @@ use super::call::Call;
 use super::interface::Interface;
 use super::transfer::{Buffers, count_bytes, scatter_bytes};
 use crate::linux::kernel::description::{Object, Socket, SocketState};
-use crate::linux::kernel::error::{CallError, CallResult, reject_value, require};
+use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
 use crate::linux::kernel::readiness::READABLE;
 
 /// The size of `nlmsghdr`.
@@ -137,7 +137,8 @@ impl Call<'_, '_> {
                 .filter(|body| family == 0 || family == body[0])
                 .map(|body| (libc::RTM_NEWADDR, body))
                 .collect(),
-            kind => return reject_value("netlink request", kind),
+            // Sandboxes refuse the other requests too, so their callers fall back.
+            _ => return fail_with(libc::EOPNOTSUPP),
         };
         messages.push((libc::NLMSG_DONE as u16, vec![0; 4]));
         let id = self.find_socket(number)?;

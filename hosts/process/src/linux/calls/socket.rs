@@ -228,6 +228,7 @@ impl Call<'_, '_> {
             return Ok(());
         };
         match (socket.state, &socket.peer_address) {
+            _ if socket.family == libc::AF_NETLINK && is_write => fail_with(libc::EOPNOTSUPP),
             // No datagram is ever delivered. A resolver that asks this node learns so at once.
             (_, Some(SocketAddress::Internet(peer)))
                 if socket.kind == SOCK_DGRAM && peer.ip().is_loopback() =>
