@@ -2,11 +2,12 @@
 
 ## Problem
 
-Threads switch only at system calls, and computing takes no virtual time. Four correct programs therefore ended in `handler_timeout`:
+Threads switch only at system calls, and computing takes no virtual time. These correct programs therefore ended in `handler_timeout`:
 
 | Program | Its loop |
 | --- | --- |
 | Erlang, in 1 of 50 `quick` seeds | `erts_thr_progress_prepare_wait` reads a word until another thread changes it. |
+| Our Go example, in 4 of 20 `quick` seeds | Its collector waits in `runtime.sweepone`. We noticed this only when we timed the old build. |
 | HAProxy with two threads | A spin lock. |
 | .NET, at each start | It doubles a loop's count until the loop takes 1 µs. The clock always said 100 ns. We inferred this from the stack, and the fix confirmed it. |
 | .NET, after 51 virtual seconds | It runs `pause` for 10 µs, and multiplies the count by the ratio of the remaining to the elapsed time. At 100 ns a round, the count overflows. |
@@ -38,6 +39,13 @@ futex, so a site gets its instruction back after 64 traps at which no other thre
 | Slower clock reads alone for the measurement of `pause` | At 2 µs a read it concludes that `pause` takes 0.1 ns, and lengthens each later wait 370 times. |
 | Keeping every `pause` trapped | A trap costs microseconds, and .NET's thread pool pauses thousands of times before it sleeps. |
 | One processor for guests | Runtimes would start no concurrent workers. |
+
+## Result
+
+Erlang and ASP.NET pass 50 of 50 `quick` seeds, HAProxy 30 of 30, and Go 200 of 200, each with two equal executions.
+
+The cost was measured together with the other changes for these runtimes, at a load average near 100. Four seeds of the Node example took 5.1, 5.4 and 5.2 CPU
+seconds each before, and 5.5, 4.8 and 5.1 after. Replays of five Go seeds took 3.0 s in all before, and 3.1 s after. No change was timed by itself.
 
 ## What remains
 
