@@ -19,6 +19,7 @@ use crate::protocol::{
     Check, Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
 };
 use crate::session::{Session, SharedSession};
+use crate::spawn::spawn_with_raised_data_limit;
 use crate::warm_up::{WARM_UP_VARIABLE, WarmUp};
 
 /// A child that has answered `configure`.
@@ -184,7 +185,12 @@ fn spawn_process(
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }
-    ChildProcess::spawn(command, task, source).map_err(|error| {
+    let spawn = || ChildProcess::spawn(command, task, source);
+    let result = match metadata.contains_key(FORK_SERVER_KEY) {
+        true => spawn_with_raised_data_limit(spawn),
+        false => spawn(),
+    };
+    result.map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \
              every machine that runs this build"

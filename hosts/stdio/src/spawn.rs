@@ -6,6 +6,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use syncsim::runner::{ChildServer, ChildSource, spawn_child_process};
 
 pub enum ProcessHandle {
@@ -84,6 +85,17 @@ impl ProcessHandle {
             let _ = child.wait();
         }
     }
+}
+
+/// `RLIMIT_DATA` also counts untouched pages, such as most of a wasm instance's memory. Use this for a child
+/// that starts no process, because the runner limits only the resident memory of the child itself.
+pub fn spawn_with_raised_data_limit<T>(spawn: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let limit = getrlimit(Resource::Data);
+    let current = limit.maximum;
+    setrlimit(Resource::Data, Rlimit { current, ..limit })?;
+    let child = spawn();
+    setrlimit(Resource::Data, limit)?;
+    child
 }
 
 /// Returns the index of the core. The runner and its child never run at the same time, and a wake-up

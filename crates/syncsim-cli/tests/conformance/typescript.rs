@@ -185,9 +185,16 @@ fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_
 
 #[test]
 fn handler_may_have_more_effects_than_fit_in_one_line() {
-    let mut executor = SDK_TEST
-        .start_executor(&[("misuse", "large_effects")])
-        .unwrap();
+    assert_pass_within_one_gibibyte("large_effects");
+}
+
+#[test]
+fn untouched_wasm_memory_does_not_count() {
+    assert_pass_within_one_gibibyte("reserved_memory");
+}
+
+fn assert_pass_within_one_gibibyte(misuse: &str) {
+    let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
     let limits = ExecutionLimits {
         memory_limit_bytes: 1 << 30,
         ..ExecutionLimits::default()

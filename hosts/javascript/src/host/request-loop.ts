@@ -8,6 +8,7 @@ import { Execution } from "./execution.js";
 import { type ForkRequest, serveForks } from "./fork-server.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
 import { startWatchdog } from "./hang.js";
+import { limitHeapGrowth } from "./heap-growth.js";
 import { loadProfile } from "./lazy-modules.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Envelope } from "./protocol.js";
@@ -51,6 +52,7 @@ function finishHandler(): void {
 
 function runTurn(): void {
   let prerequisite: Promise<unknown> | undefined;
+  limitHeapGrowth();
   try {
     // These remain after an exception in a tick, which Node has passed to `uncaughtException`.
     runMicrotasks();

@@ -63,6 +63,7 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   detected_global: () => failAfter(() => typeof caches === "undefined" || caches.keys()),
   detected_member: () => failAfter(() => "serviceWorker" in navigator || Boolean(window.caches)),
   large_effects: writeLargeValues,
+  reserved_memory: () => new WebAssembly.Memory({ initial: 2 ** 31 / 65_536 }),
   synchronous_request: () => new XMLHttpRequest().open("GET", "/empty", false),
   integrity: () => fetch("/empty", { integrity: "sha256-AAAA" }),
   misspelled_member: () => (process as never as { nextTik(): void }).nextTik(),
