@@ -11,9 +11,13 @@ static ENGINE: Project = Project::new("hosts/javascript/test/browser-defects", B
 const SEED_COUNT: u64 = 4;
 const CRASH_SETTINGS: &str = "edit_count = 30\ncrashes.client_crash_count = 4";
 
-/// Returns the first violation of the defective engine. The corrected one must pass every seed.
 fn find_defect(feature: &str, settings: &str) -> Violation {
-    let text = format!("client_count = 1\nduration = \"3m\"\n{settings}");
+    find_defect_in(feature, &format!("duration = '3m'\n{settings}"))
+}
+
+/// Returns the first violation of the defective engine. The corrected one must pass every seed.
+fn find_defect_in(feature: &str, scenario_text: &str) -> Violation {
+    let text = format!("client_count = 1\n{scenario_text}");
     let scenario = Scenario::parse(&text).unwrap();
     let execute_seeds = |defect| -> Vec<Outcome> {
         let options = [("feature", feature), ("defect", defect)];
@@ -59,4 +63,12 @@ fn browser_resends_a_post_after_a_reset_of_a_reused_connection() {
 fn page_that_reloads_itself_loses_its_memory() {
     let violation = find_defect("reload", "edit_count = 30");
     assert_eq!(violation.oracle, Oracle::Durability);
+}
+
+#[test]
+fn edit_may_wait_for_the_web_lock_of_a_frozen_tab() {
+    let settings = "duration = '1h'\nedit_count = 40\n\
+        devices = { tab_count = 2, tab_change_count = 10, tab_freeze_duration = '20m' }";
+    let violation = find_defect_in("frozen_lock", settings);
+    assert_eq!(violation.kind, "late_acknowledgement");
 }

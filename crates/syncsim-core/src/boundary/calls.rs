@@ -71,6 +71,9 @@ macro_rules! with_declared_calls {
                 /// Asks for one `DeviceEvent::LockReleased` after any process of the device next unlocks a range,
                 /// closes a handle that has a lock, or stops.
                 fn watch_locks(&mut self);
+                /// Tells the oracles whether the process holds or has queued for a lock that is not on a file. The
+                /// other processes of the device may then wait for the whole of its freeze.
+                fn report_lock_use(&mut self, is_using_lock: bool);
                 /// Does nothing if there is no such file.
                 fn delete_file(&mut self, name: &str);
                 /// Atomically replaces `to`.

@@ -32,6 +32,10 @@ impl WorldContext<'_> {
         self.world.processes[self.world.handler.process].is_watching_locks = true;
     }
 
+    pub fn report_lock_use(&mut self, is_using_lock: bool) {
+        self.world.processes[self.world.handler.process].is_using_lock = is_using_lock;
+    }
+
     pub fn watch_wall_clock(&mut self) {
         let handler = &self.world.handler;
         self.world.processes[handler.process].wall_clock_watch = Some(handler.cause);

@@ -79,6 +79,8 @@ pub(crate) struct Process {
     /// process counts as a new one.
     pub(crate) logical_start_count: u32,
     pub(super) is_watching_locks: bool,
+    /// The latest argument of `Context::report_lock_use`.
+    pub(super) is_using_lock: bool,
     /// The cause of the handler that has called `Context::watch_wall_clock`.
     pub(super) wall_clock_watch: Option<Cause>,
     pub(super) storage_history: StorageHistory,
@@ -111,6 +113,7 @@ impl Process {
             is_closed: row.plan.starts_closed,
             logical_start_count: 0,
             is_watching_locks: false,
+            is_using_lock: false,
             wall_clock_watch: None,
             storage_history: StorageHistory::default(),
         }
@@ -198,6 +201,7 @@ impl Process {
         self.running_syncs.clear();
         self.listening_ports.clear();
         self.is_watching_locks = false;
+        self.is_using_lock = false;
         self.wall_clock_watch = None;
         self.storage_history = StorageHistory::default();
         self.begin_downtime();

@@ -65,7 +65,8 @@ impl World {
         }
         self.processes[process].begin_freeze();
         // The other processes can only wait for its locks, but must stop waiting for its answers.
-        let delay = match self.get_device(process).disk.has_process_lock(process) {
+        let has_file_lock = self.get_device(process).disk.has_process_lock(process);
+        let delay = match has_file_lock || self.processes[process].is_using_lock {
             true => duration,
             false => duration.min(self.contract.persistence_delay),
         };

@@ -121,6 +121,8 @@ class LockClient {
       entries: [],
     };
     this.#table.addRequest(request);
+    // A shared request without a task, such as an open database, delays no read or write.
+    if (onGrant || mode === "exclusive") this.tab.recordLockRequest(request, true);
     if (!onGrant) return request;
     if (names.length === 0 || isHeld(request)) this.#readyRequests.push(request);
     else this.#blockedRequests.add(request);
@@ -143,7 +145,10 @@ class LockClient {
     this.#table.removeQueue(name);
     for (const holder of holders) {
       holder.owner.#withdrawGrant(holder);
-      this.#postTask(holder.owner, `stolen lock ${name}`, () => holder.onSteal?.());
+      this.#postTask(holder.owner, `stolen lock ${name}`, () => {
+        holder.owner.tab.recordLockRequest(holder, false);
+        holder.onSteal?.();
+      });
     }
     const request = this.requestLock([name], "exclusive", onGrant, onSteal);
     for (const other of others) {
@@ -156,6 +161,7 @@ class LockClient {
 
   /** Releases or withdraws `request`. */
   releaseLock(request: LockRequest): void {
+    request.owner.tab.recordLockRequest(request, false);
     this.#withdrawGrant(request);
     for (const owner of this.#table.removeRequest(request)) {
       if (owner.tab === this.tab) owner.#grantRequests();

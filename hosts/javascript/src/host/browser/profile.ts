@@ -64,6 +64,7 @@ export class Tab {
   /** The tasks from other tabs, by the ID in the notification that delivers each. */
   readonly #inbox = new Map<number, () => void>();
   readonly #pacer: TaskPacer;
+  readonly #lockRequests = new Set<object>();
   #isWatching = false;
 
   constructor(
@@ -99,6 +100,17 @@ export class Tab {
     this.#isWatching = true;
     this.runtime.emitEffect({ type: "watch_locks" });
     this.refreshSession();
+  }
+
+  /** Tells the oracles whether a freeze of this tab can make the others wait for a lock. */
+  recordLockRequest(request: object, isActive: boolean): void {
+    if (!this.runtime.contract.survivedFaults?.includes("tab")) return;
+    const wasUsingLock = this.#lockRequests.size > 0;
+    if (isActive) this.#lockRequests.add(request);
+    else this.#lockRequests.delete(request);
+    const isUsingLock = this.#lockRequests.size > 0;
+    if (isUsingLock === wasUsingLock) return;
+    this.runtime.emitEffect({ type: "report_lock_use", is_using_lock: isUsingLock });
   }
 
   queueTask(task: () => void): void {

@@ -113,7 +113,32 @@ function startReload(node: ClientNode, hasDefect: boolean): Feature {
   };
 }
 
+/**
+ * An edit waits for a Web Lock that some tab always holds, so a frozen tab delays it. The defect
+ * instead waits, without a lock, until the edit is older than the `persistenceDelay`.
+ */
+function startFrozenLock(node: ClientNode, hasDefect: boolean): Feature {
+  const readState = () => parseState(node.storage.getText("state"));
+  async function holdLock(): Promise<void> {
+    do await navigator.locks.request("state", () => sleep(2000));
+    while (!hasDefect);
+  }
+  void holdLock();
+  return {
+    get state() {
+      return readState();
+    },
+    async applyEdit(id) {
+      node.storage.put("state", JSON.stringify([...readState(), id]));
+      await (hasDefect ? sleep(400_000) : navigator.locks.request("state", () => undefined));
+      await node.storage.sync();
+      node.acknowledgeEdit(id, "local");
+    },
+  };
+}
+
 const FEATURES = {
+  frozen_lock: startFrozenLock,
   reload: startReload,
   writable_stream: startWritableStream,
   cookie: startCookie,
