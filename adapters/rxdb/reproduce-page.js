@@ -26,6 +26,7 @@ const options = {
   url: `ws://${location.host}`,
   live: true,
 };
+if (location.search === "?after_rollback") await rows.insert({ id: "2", name: "second" });
 await replicateWithWebsocketServer(options);
 await sleep(2000);
 
@@ -57,6 +58,19 @@ const DEFECTS = {
   async after_reload() {
     return `client: expected second, got ${(await rows.findOne("1").exec(true)).name}`;
   },
+  async clock_rollback() {
+    // The clock is a minute ahead until the reload.
+    const getTime = Date.now;
+    Date.now = () => getTime() + 60_000;
+    await rows.insert({ id: "1", name: "first" });
+    await sleep(3000);
+    location.search = "after_rollback";
+    return undefined;
+  },
+  async after_rollback() {
+    await sleep(30_000);
+    return `backend: expected ["first","second"], got ${await readBackend()}`;
+  },
   async two_tabs() {
     document.body.append(Object.assign(document.createElement("iframe"), { src: "/?second_tab" }));
     await sleep(5000);
@@ -87,6 +101,28 @@ const DEFECTS = {
       if (ids.length === 100) break;
     }
     return "every query has distinct IDs";
+  },
+  async lost_broadcast() {
+    await rows.find().exec();
+    const worker = new Worker("/page.js?closing_tab", { type: "module" });
+    await new Promise((resolve) => (worker.onmessage = resolve));
+    worker.terminate();
+    await sleep(10_000);
+    const storedRows = await rows.find({ selector: { name: "" } }).exec();
+    return `cached query: expected ${storedRows.length} rows, got ${(await rows.find().exec()).length}`;
+  },
+  async closing_tab() {
+    // Like a tab that closes during a commit, this worker runs nothing of RxDB after it.
+    const put = Reflect.get(IDBObjectStore.prototype, "put");
+    IDBObjectStore.prototype.put = function (/** @type {unknown} */ value) {
+      this.transaction.oncomplete = () => {
+        postMessage("committed");
+        for (;;);
+      };
+      return put.call(this, value);
+    };
+    await rows.insert({ id: "1", name: "" });
+    return undefined;
   },
   second_tab() {
     rows.insert$.subscribe(() => {

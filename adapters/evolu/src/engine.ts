@@ -33,13 +33,16 @@ export default defineEngine({
     const query = evolu.createQuery((database) => database.selectFrom("row").selectAll());
     evolu.subscribeQuery(query)(() => undefined);
     await evolu.loadQuery(query);
-    const listRows = (notebook: number) =>
-      evolu
-        .getQueryRows(query)
-        .filter(
-          (row) =>
-            row.ownerId === owners.get(notebook)?.id && row.number !== null && !row.isDeleted,
-        );
+    let rows: Evolu.QueryRows<typeof query.Row> | undefined;
+    let rowsByNumber = new Map<number | null, typeof query.Row>();
+    function findRow(notebook: number, number: number | null) {
+      if (rows !== evolu.getQueryRows(query)) {
+        rows = evolu.getQueryRows(query);
+        rowsByNumber = new Map(rows.map((row) => [row.number, row]));
+      }
+      const row = number === null ? undefined : rowsByNumber.get(number);
+      return row?.ownerId === owners.get(notebook)?.id && !row?.isDeleted ? row : undefined;
+    }
     return {
       applyEdit(notebook, edit) {
         const id = Evolu.createIdFromString<"Row">(String(edit.row));
@@ -51,12 +54,13 @@ export default defineEngine({
           evolu.update("row", { id, [edit.column]: edit.value }, options);
         } else evolu.update("row", { id, isDeleted: Evolu.sqliteTrue }, options);
       },
-      listItems: (notebook) => listRows(notebook).map((row) => Number(row.number)),
+      listItems: (notebook) =>
+        evolu.getQueryRows(query).flatMap(({ number }) => findRow(notebook, number)?.number ?? []),
       readItem(notebook, number) {
-        const row = listRows(notebook).find((candidate) => candidate.number === number);
+        const row = findRow(notebook, number);
         if (!row) return undefined;
-        const { name, status, owner, comment } = row;
-        return { columns: { name, status, owner, comment } } as Row;
+        const names = Object.keys(COLUMNS) as (keyof typeof COLUMNS)[];
+        return { columns: Object.fromEntries(names.map((name) => [name, row[name] ?? ""])) } as Row;
       },
     };
   },

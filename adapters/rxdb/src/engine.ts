@@ -39,20 +39,19 @@ export default defineEngine({
       void replicateWithWebsocketServer({ collection, replicationIdentifier, url, live: true });
     }
     const listRows = (notebook: number) => collections[getCollectionName(notebook)].find().exec();
+    const indexes = new Map<string, number>();
     return {
       async applyEdit(notebook, edit) {
         const collection = collections[getCollectionName(notebook)];
         const id = `${notebook}/${edit.row}`;
         if (edit.kind === "insert_row") {
           await collection.insert({ id, columns: edit.columns });
-        } else {
+        } else if (edit.kind === "update_row") {
           const row = await collection.findOne(id).exec(true);
-          if (edit.kind === "delete_row") await row.incrementalRemove();
-          else
-            await row.incrementalModify((old) => ({
-              ...old,
-              columns: { ...old.columns, [edit.column]: edit.value },
-            }));
+          const cell = { [edit.column]: edit.value };
+          await row.incrementalModify((old) => ({ ...old, columns: { ...old.columns, ...cell } }));
+        } else {
+          await (await collection.findOne(id).exec(true)).incrementalRemove();
         }
         node.acknowledgeEdit(edit.id, "local");
       },
@@ -61,8 +60,11 @@ export default defineEngine({
           id.startsWith(`${notebook}/`) ? Number(id.split("/")[1]) : [],
         ),
       async readItem(notebook, id) {
-        const row = (await listRows(notebook)).find((other) => other.id === `${notebook}/${id}`);
-        return row && { columns: row.toJSON().columns };
+        const [rows, key] = [await listRows(notebook), `${notebook}/${id}`];
+        const findRow = () => rows.at(indexes.get(key) ?? 0);
+        if (findRow()?.id !== key) rows.forEach((row, index) => indexes.set(row.id, index));
+        const row = findRow();
+        return row?.id === key ? { columns: row.toJSON().columns } : undefined;
       },
     };
   },

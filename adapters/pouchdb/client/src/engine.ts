@@ -34,7 +34,10 @@ export default defineEngine({
         if (edit.kind === "insert_row") {
           await database.put({ _id, columns: edit.columns });
         } else if (edit.kind === "delete_row") {
-          await database.remove(await database.get(_id));
+          // Deleting only the winning revision would make a conflicting one visible.
+          const { _rev, _conflicts = [], columns } = await database.get(_id, { conflicts: true });
+          const createTombstone = (_rev: string) => ({ _id, _rev, _deleted: true, columns });
+          await database.bulkDocs([_rev, ..._conflicts].map(createTombstone));
         } else {
           const row = await database.get(_id);
           await database.put({ ...row, columns: { ...row.columns, [edit.column]: edit.value } });
