@@ -169,10 +169,16 @@ export const PLATFORM_TESTS: Record<string, Test> = {
 
   "stored text and bytes are copies with the same encoding"({ storage, files }) {
     const bytes = Uint8Array.of(255, 10);
-    for (const value of ["", "\ufeffé\ud83d", "€".repeat(1 << 20), bytes, new DataView(bytes.buffer, 1)]) {
+    for (const value of [
+      "",
+      "\ufeffé\ud83d",
+      "€".repeat(1 << 20),
+      bytes,
+      new DataView(bytes.buffer, 1),
+    ]) {
       const expected = Buffer.from(value instanceof DataView ? [10] : (value as string));
-      storage.put("copied", value);
-      files.write("copied", 0, value);
+      storage.put("copied", value as Uint8Array);
+      files.write("copied", 0, value as Uint8Array);
       bytes.reverse();
       assert.ok(expected.equals(storage.get("copied") as Uint8Array));
       assert.ok(expected.equals(files.read("copied") as Uint8Array));
