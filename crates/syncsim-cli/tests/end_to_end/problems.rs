@@ -187,10 +187,9 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
         path.starts_with("masked_failures/")
             .then(|| format!("seed-{seed}/{path}"))
     };
-    let path = seeds
-        .take(5)
-        .find_map(run_seed)
-        .expect("a masked failure is found");
-    let replay = workspace.run_json_command(&format!("replay {path}"), 1);
-    assert_ne!(replay["oracle"], "engine_error");
+    // Without a baseline, the known bug is new too if a remainder triggers it with other kinds of steps.
+    let is_masked_bug = |path: String| {
+        workspace.run_json_command(&format!("replay {path}"), 1)["oracle"] == "model"
+    };
+    assert!(seeds.take(5).filter_map(run_seed).any(is_masked_bug));
 }
