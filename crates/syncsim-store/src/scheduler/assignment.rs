@@ -17,6 +17,9 @@ use super::task_table::Requester;
 /// With two, a small build does not wait behind a large one.
 const MAX_PREPARING_BUILD_COUNT: usize = 2;
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
+/// The client of a queue mostly derives its next task from the latest output. If the slot went to a campaign in between,
+/// each of a search's hundreds of tasks would wait for the end of a lease. So one slot stays idle for this long.
+const NEXT_TASK_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
@@ -29,7 +32,11 @@ impl Scheduler {
             return response;
         };
         let job_count = worker.state.job_count;
-        let idle_job_count = worker.state.idle_job_count.min(job_count);
+        let expects_task = (worker.last_queue_lease_at)
+            .is_some_and(|time| now < time + NEXT_TASK_TIMEOUT)
+            && !self.has_unleased_queue_task();
+        let idle_job_count =
+            (worker.state.idle_job_count.min(job_count)).saturating_sub(expects_task.into());
         self.fill_slots(
             &mut worker,
             JobSlot::Idle,
@@ -39,7 +46,12 @@ impl Scheduler {
         );
         self.preempt_shrinks(&mut worker, &mut response, now);
         let shared_job_count = worker.state.shared_job_count.min(job_count);
-        let prefetch_count = worker.state.prefetch_count.min(job_count);
+        // A prefetched lease would take the slot of a queue's task as soon as that ends.
+        let prefetch_count =
+            match (worker.leases.values()).any(|active| active.lease.campaign.is_queue()) {
+                true => 0,
+                false => worker.state.prefetch_count.min(job_count),
+            };
         if worker.leases.len() >= job_count as usize {
             self.fill_slots(
                 &mut worker,
@@ -58,6 +70,11 @@ impl Scheduler {
         }
         self.workers.insert(id, worker);
         response
+    }
+
+    fn has_unleased_queue_task(&self) -> bool {
+        let mut queues = (self.campaigns.iter().rev()).take_while(|(id, _)| id.is_queue());
+        queues.any(|(_, queue)| queue.count_unleased_tasks() > 0)
     }
 
     fn fill_slots(

@@ -17,10 +17,9 @@ impl Scheduler {
         mut state: WorkerState,
         now: Instant,
     ) -> Vec<LeaseId> {
-        let last_offer_at = self
-            .workers
-            .get(&state.id)
-            .and_then(|worker| worker.last_offer_at);
+        let previous = self.workers.get(&state.id);
+        let last_offer_at = previous.and_then(|worker| worker.last_offer_at);
+        let mut last_queue_lease_at = previous.and_then(|worker| worker.last_queue_lease_at);
         let (previous_state, mut previous_leases) = match self.workers.remove(&state.id) {
             Some(worker) => (worker.state, worker.leases),
             None => Default::default(),
@@ -50,6 +49,9 @@ impl Scheduler {
         }
         // These have ended, or were granted in a reply that never arrived.
         for lease in previous_leases.into_values() {
+            if lease.lease.campaign.is_queue() {
+                last_queue_lease_at = Some(now);
+            }
             if let Some(campaign) = self.campaigns.get_mut(&lease.lease.campaign) {
                 lease.release(campaign, now);
             }
@@ -59,6 +61,7 @@ impl Scheduler {
             leases,
             last_contact_at: now,
             last_offer_at,
+            last_queue_lease_at,
             waiting_until: None,
         };
         self.workers.insert(worker.state.id, worker);

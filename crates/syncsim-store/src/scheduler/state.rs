@@ -62,6 +62,8 @@ pub(super) struct Worker {
     pub leases: BTreeMap<LeaseId, ActiveLease>,
     pub last_contact_at: Instant,
     pub last_offer_at: Option<Instant>,
+    /// When its latest lease of a task queue ended.
+    pub last_queue_lease_at: Option<Instant>,
     /// When the held request must be answered, if there is one.
     pub waiting_until: Option<Instant>,
 }

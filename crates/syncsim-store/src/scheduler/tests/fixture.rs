@@ -6,7 +6,7 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
-use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
+use syncsim_farm::id::{CampaignId, Digest, ExecutionId, MachineId, SeedRange, WorkerId};
 use syncsim_farm::message::*;
 use syncsim_farm::record::AttemptRecord;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits};
@@ -97,6 +97,30 @@ impl Fixture {
                 count,
             },
         )
+    }
+
+    /// Adds a task queue with the team and the build of `campaign`.
+    pub fn add_queue(&mut self, campaign: CampaignId) -> CampaignId {
+        let mut definition = self.definitions[&campaign].clone();
+        definition.spec = CampaignSpec::for_queue(BuildKey::from(&definition.spec));
+        let queue = CampaignId::from_queue_digest(Digest([0; 32]));
+        self.apply_event(SchedulerEvent::CampaignAdded {
+            campaign: queue,
+            definition: definition.into(),
+        });
+        queue
+    }
+
+    pub fn add_queue_task(&mut self, queue: CampaignId, index: u64) {
+        self.apply_event(SchedulerEvent::SeedProgressed {
+            campaign: queue,
+            seed: Seed(index),
+            progress: SeedProgress {
+                missing_result_count: 1,
+                result_machine: None,
+                attempts: AttemptCounts::default(),
+            },
+        });
     }
 
     pub fn apply_event(&mut self, event: SchedulerEvent) {

@@ -7,6 +7,7 @@ use syncsim_farm::id::SeedRange;
 use syncsim_farm::message::{Timing, WorkerState};
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
+use crate::scheduler::SchedulerEvent;
 
 /// Returns how many leases a campaign of `team` gets from a worker whose 8 slots have 90 s seeds.
 fn count_shared_leases(
@@ -69,4 +70,32 @@ fn unmeasured_campaign_gets_one_shared_slot_in_eight_and_a_slow_one_none() {
 fn large_campaign_waits_for_the_older_one_of_its_team_only() {
     assert_eq!(count_shared_leases("notes", 10_000_000, Some(5_000), 8), 0);
     assert_eq!(count_shared_leases("other", 10_000_000, Some(5_000), 8), 8);
+}
+
+#[test]
+fn consecutive_tasks_of_a_queue_keep_their_slot_until_the_client_pauses() {
+    let mut fixture = Fixture::new();
+    let long = fixture.add_campaign("notes", "long", MANY_SEEDS);
+    let mut workers = [create_worker(1), create_worker(2)];
+    fixture.run_round(&mut workers);
+    let [busy_worker, worker] = &mut workers;
+    assert_eq!(fixture.take_leases(busy_worker).len(), 1);
+    let queue = fixture.add_queue(long);
+    worker.prefetch_count = 1;
+    for index in 0..3 {
+        fixture.add_queue_task(queue, index);
+        let leases = fixture.take_leases(worker);
+        assert_eq!(
+            Vec::from_iter(leases.iter().map(|lease| lease.campaign)),
+            [queue]
+        );
+        worker.leases.clear();
+        fixture.apply_event(SchedulerEvent::SeedsDecided {
+            campaign: queue,
+            seeds: leases[0].seeds,
+        });
+        assert_eq!(fixture.take_leases(worker), []);
+    }
+    fixture.advance_time(Duration::from_millis(50));
+    assert_eq!(fixture.take_leases(worker)[0].campaign, long);
 }
