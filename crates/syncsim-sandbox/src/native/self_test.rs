@@ -6,6 +6,7 @@ use std::io;
 use std::time::{Instant, SystemTime};
 
 use syncsim_runner::protocol::{ContainmentReport, RunnerError, TaskSettings};
+use syncsim_runner::retry::MAX_ATTEMPT_COUNT;
 use syncsim_runner::termination::{Termination, TerminationCause};
 use syncsim_runner::{ContainmentLevel, MechanismStatus};
 
@@ -95,6 +96,19 @@ pub fn select_level(
     })
 }
 
+/// A probe that was killed from outside says nothing about the host, and must not lower its level.
+fn repeat_killed_task(
+    mut run_task: impl FnMut() -> io::Result<Termination>,
+) -> io::Result<Termination> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        let task = run_task()?;
+        if !matches!(task.cause, TerminationCause::Killed(_)) {
+            return Ok(task);
+        }
+    }
+    run_task()
+}
+
 fn test_mechanisms(
     supervisor: &mut Supervisor,
     requested_level: Option<ContainmentLevel>,
@@ -102,7 +116,9 @@ fn test_mechanisms(
     let mut mechanisms = Vec::new();
     let mut failed_probes = Vec::new();
     for probe in PORTABLE_PROBES.iter().chain(platform::PROBES) {
-        let task = supervisor.run_task(&TaskSettings::default(), &probe.body, &mut |_| Ok(()))?;
+        let task = repeat_killed_task(|| {
+            supervisor.run_task(&TaskSettings::default(), &probe.body, &mut |_| Ok(()))
+        })?;
         if let TerminationCause::Killed(message) = &task.cause
             && message.starts_with(RESERVATION_ERROR)
         {
@@ -130,4 +146,26 @@ fn test_mechanisms(
         "the containment level `{level}` failed its self-test on this host, which lacks: {}",
         missing_names.join(", ")
     ))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn killed_probe_fails_only_if_every_attempt_is_killed() {
+        for (kill_count, expected) in [(MAX_ATTEMPT_COUNT - 1, true), (MAX_ATTEMPT_COUNT, false)] {
+            let mut causes = (0..kill_count).map(|_| TerminationCause::Killed("SIGKILL".into()));
+            let task = repeat_killed_task(|| {
+                Ok(Termination {
+                    cause: causes.next().unwrap_or(TerminationCause::Finished),
+                    backtrace: Vec::new(),
+                    progress: Default::default(),
+                    cpu_micros: 0,
+                    peak_memory_bytes: 0,
+                })
+            });
+            assert_eq!(has_finished(&task.unwrap()), expected);
+        }
+    }
 }
