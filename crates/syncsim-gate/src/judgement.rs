@@ -34,7 +34,7 @@ const THOROUGH_BUDGET_FACTOR: u64 = 4;
 /// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
 /// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
 const REMAINDER_EVENT_FACTOR: u64 = 10;
-const BASE_REMAINDER_EVENT_LIMIT: u64 = 500_000;
+const BASE_REMAINDER_EVENT_LIMIT: u64 = 20_000;
 /// Like `BASE_BUDGET`, for shrinking among the plans that the baseline passes.
 const DIFFERENCE_BUDGET: u64 = 300_000;
 /// Variants that pass on the baseline mean little if they pass on the current build too. So the search goes on until

@@ -17,7 +17,7 @@ const SEARCH_BUDGET: u64 = 1_000_000;
 /// A variant may take this multiple of its plan's events, plus `BASE_EVENT_LIMIT`. Otherwise a variant without a
 /// suspension, or with an endless exchange of messages, runs until the scenario's `event_limit`.
 const EVENT_LIMIT_FACTOR: u64 = 10;
-const BASE_EVENT_LIMIT: u64 = 100_000;
+const BASE_EVENT_LIMIT: u64 = 20_000;
 /// Batches double up to this size, because the first variants are the most likely to fail.
 const MAX_BATCH_SIZE: usize = 16;
 const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
@@ -524,8 +524,8 @@ mod tests {
     fn event_limit_of_variants_follows_the_event_count_of_the_plan() {
         let plan = create_crash_plan(&[10, 20]);
         for (event_count, expected_limit) in [
-            (500, 105_000),
-            (2_000_000, 20_100_000),
+            (500, 25_000),
+            (2_000_000, 20_020_000),
             (40_000_000, plan.event_limit),
         ] {
             let mut executor = PassingExecutor {

@@ -247,5 +247,5 @@ fn months_of_heartbeats_do_not_make_an_execution_long() {
         ..create_plan(&[EDIT, SUSPEND])
     };
     assert_eq!(executor.judge_plan(plan), Conclusion::Cleared);
-    assert!(executor.max_event_count < 1_000_000);
+    assert!(executor.max_event_count < 30_000);
 }
