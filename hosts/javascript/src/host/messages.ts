@@ -13,30 +13,14 @@ export const PROTOCOL_VERSION = 1;
 
 export const INCOMPATIBLE_HOST_STATUS = 78;
 
-export type Frame = {
-  node: NodeName;
-  process?: string;
-  monotonic_micros: number;
-  wall_clock_micros: number;
-  is_online: boolean;
-  random: number;
-};
+export type Frame = { node: NodeName; process?: string; monotonic_micros: number; wall_clock_micros: number; is_online: boolean; random: number };
 
-export type StoredData = {
-  services: string[];
-  version_age: number;
-  values: Record<string, Buffer>;
-  files: Record<string, Buffer>;
-};
+export type StoredData = { services: string[]; version_age: number; values: Record<string, Buffer>; files: Record<string, Buffer> };
 
 export type Request =
   | { type: "configure"; protocol_version: number; options: Record<string, string> }
-  | ({ type: "start_client"; notebooks: number[] } & StoredData)
-  | ({
-      type: "start_backend";
-      members: Record<string, number[]>;
-      restore_count: number;
-    } & StoredData)
+  | { type: "start_client"; notebooks: number[] } & StoredData
+  | { type: "start_backend"; members: Record<string, number[]>; restore_count: number } & StoredData
   | { type: "connection_opened"; connection: number; peer: NodeName }
   | { type: "connection_closed"; connection: number; reason: Core.CloseReason }
   | { type: "message"; connection: number; peer: NodeName; payload: Buffer }
@@ -44,9 +28,9 @@ export type Request =
   | { type: "access_changed"; client: number; notebook: number; is_member: boolean }
   | { type: "stream_accepted"; stream: number; peer: NodeName; port: number }
   | { type: "stream_connected"; stream: number }
-  | ({ type: "stream_data"; stream: number } & StreamData)
+  | { type: "stream_data"; stream: number } & StreamData
   | { type: "stream_drained"; stream: number }
-  | ({ type: "stream_failed"; stream: number; errno: number } & StreamData)
+  | { type: "stream_failed"; stream: number; errno: number } & StreamData
   | { type: "timer"; timer: number }
   | { type: "sync_completed"; sync: number }
   | { type: "sync_failed"; sync: number; errno: number }
@@ -61,37 +45,22 @@ export type Request =
   | { type: "take_coverage" }
   | ClientRequest;
 
-export type Check = "durability" | "model";
+export type Check =
+  | "durability"
+  | "model";
 
-export type EditSummary = {
-  id: number;
-  kind: string;
-  client: number;
-  requirement: string;
-  acknowledgement: Core.AcknowledgementLevel | null;
-  data: unknown;
-};
+export type EditSummary = { id: number; kind: string; client: number; requirement: string; acknowledgement: Core.AcknowledgementLevel | null; data: unknown };
 
 export type FaultDecision = { inject: boolean };
 
-export type Response = {
-  id: number;
-  effects?: Effect[];
-  result?: unknown;
-  error?: Failure | null;
-  fault_point?: string | null;
-  call?: Call | null;
-  is_partial?: boolean;
-};
+export type Response = { id: number; effects?: Effect[]; result?: unknown; error?: Failure | null; fault_point?: string | null; call?: Call | null; is_partial?: boolean };
 
-export type Failure = {
-  kind: string;
-  message: string;
-  details?: string[];
-  is_unsupported?: boolean;
-};
+export type Failure = { kind: string; message: string; details?: string[]; is_unsupported?: boolean };
 
-export type Scope = "all" | "values" | { file: string };
+export type Scope =
+  | "all"
+  | "values"
+  | { file: string };
 
 export type Effect =
   | { type: "set_timer"; timer: number; name: string; delay_micros: number }
@@ -100,13 +69,7 @@ export type Effect =
   | { type: "send"; connection: number; payload: Payload }
   | { type: "close"; connection: number }
   | { type: "listen"; port: number }
-  | {
-      type: "connect_stream";
-      stream: number;
-      peer: NodeName;
-      service?: string | null;
-      port: number;
-    }
+  | { type: "connect_stream"; stream: number; peer: NodeName; service?: string | null; port: number }
   | { type: "write_stream"; stream: number; data: Payload }
   | { type: "pause_stream"; stream: number }
   | { type: "set_stream_keepalive"; stream: number; timeout_micros: number }
@@ -139,21 +102,13 @@ export type Effect =
   | { type: "delete_file"; name: string }
   | { type: "rename_file"; from: string; to: string };
 
-export type Configuration = {
-  protocol_version: number;
-  name: string;
-  model: ModelName;
-  contract?: Record<string, unknown>;
-  checks?: Check[];
-  invariants?: string[];
-  reports_state?: boolean;
-  locates_schema?: boolean;
-  answers_stack_requests?: boolean;
-  reads_storage_by_calls?: boolean;
-  uses_binary_messages?: boolean;
-};
+export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; reports_state?: boolean; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean; uses_binary_messages?: boolean };
 
-export type ModelName = "notebook" | "rows" | "schema" | "custom";
+export type ModelName =
+  | "notebook"
+  | "rows"
+  | "schema"
+  | "custom";
 
 export type Finding = { kind: string; message: string; edit?: number | null };
 
@@ -186,17 +141,30 @@ export type Call =
 
 export type CallAnswer = { result: CallResult; errno?: number | null };
 
-export type CallResult = unknown | Buffer | [string, Buffer][] | StreamData;
+export type CallResult =
+  | unknown
+  | Buffer
+  | [string, Buffer][]
+  | StreamData;
 
 export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
 
 export type StreamData = { data: Buffer; is_ended: boolean };
 
-export type Access = "read" | "write" | "read_write";
+export type Access =
+  | "read"
+  | "write"
+  | "read_write";
 
-export type OpenMode = "existing" | "create" | "create_new" | "create_or_truncate";
+export type OpenMode =
+  | "existing"
+  | "create"
+  | "create_new"
+  | "create_or_truncate";
 
-export type LockMode = "shared" | "exclusive";
+export type LockMode =
+  | "shared"
+  | "exclusive";
 
 export type ByteRange = { start: number; end: number };
 
