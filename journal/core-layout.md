@@ -73,7 +73,18 @@ can hide a defect, and the restored disks excuse edits.
 | A control run that ends the execution | Not built. A correct engine with a request loop would get no verdict. |
 | Only a loop of messages and timers gets one; any other timer waits for `Probes` | Chosen. Such a timer is within the budget of a poll, so it costs what a correct engine may cost. |
 
-The deferred timers have a list of their own. In `polling_timers` they would lose their day to calm down after settlement. An engine whose
+At first such a timer still started a probe, which lifted the plan's faults only to put it on a list of deferred timers. Now it starts none,
+and the list is gone.
+
+The probe itself stays. An engine that is busy for 8 minutes after each edit, with an edit every 5 minutes, looks like an echo until the edits stop.
+
+| Option without a probe | Why it was not built |
+| --- | --- |
+| Judge only the plan's own quiet periods | Latency and loss last for the whole plan, and may keep a correct engine's retries above the budget. |
+| End the plan early, and settle | A correct engine would be tested on a prefix. With a threshold near the event limit of 50 million, an echo would need over 1,000 times the events to fail. |
+| After a probe passes, execute the plan again in a new process without it | It is the only exact one. Each probe repeats the plan's prefix, and every caller of a runner, the debugger included, would need the loop. |
+
+An engine whose
 response sets its next fast timer is a loop, and still gets the restarts; a later violation says so. Every probe still lifts the plan's faults
 while it lasts.
 

@@ -127,7 +127,7 @@ fn resend_that_begins_with_an_edit_fails_on_any_timer() {
 }
 
 #[test]
-fn probe_adds_no_fault_to_the_plan_of_a_poll_or_a_resend() {
+fn no_probe_interrupts_the_plan_of_a_poll_or_a_resend() {
     let mut plan = create_busy_plan(create_edit(READER));
     plan.barrier = plan.steps.last().unwrap().at;
     for (condition, expected) in [
@@ -143,8 +143,7 @@ fn probe_adds_no_fault_to_the_plan_of_a_poll_or_a_resend() {
         };
         let execution = execute_script(&plan, create_script(poll));
         assert_eq!(execution.describe_outcome(), expected);
-        assert!(has_phase(&execution, "idle_probe"));
-        assert!(has_phase(&execution, "idle_probe"));
+        assert!(!has_phase(&execution, "idle_probe"));
         let is_fault =
             |event: &TraceEvent<'_>| matches!(event, TraceEvent::Crashed | TraceEvent::Suspended);
         let edit_times = execution.list_times(AUTHOR_NODE, |event| {

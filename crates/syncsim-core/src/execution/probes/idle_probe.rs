@@ -3,7 +3,7 @@
 //! A probe is an early barrier: it holds the plan back and lifts its faults. A timer that is too fast for
 //! a poll fails there. Any other engine continues the plan, delayed by the length of the probe, with the
 //! suspensions and outages that the probe has interrupted. A timer that may be a poll costs no more than
-//! one, so its control runs wait for the last stage.
+//! one, so it starts no probe, and its control runs wait for the last stage.
 //!
 //! Only a loop of messages and timers cannot wait, because an echo would fill the memory. Its control
 //! runs are the only faults before the barrier that are no steps, and a later violation names them.
@@ -12,7 +12,7 @@ use std::mem::take;
 
 use super::CONFIRMING_WINDOW_COUNT;
 use crate::engine::Engine;
-use crate::execution::checkers::meters::timer::{Excess, Overload};
+use crate::execution::checkers::meters::timer::Overload;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::plan::{Action, Plan};
 use crate::world::scheduler::pending::{Internal, PendingKind};
@@ -39,17 +39,10 @@ impl<E: Engine> Simulation<'_, E> {
         let overloads = take(&mut self.idle.overloads);
         let timeout = self.end_faults()?;
         self.idle.overloads = overloads;
-        let known_timers = [
-            &self.checkers.meters.timers.polling_timers[..],
-            &self.idle.deferred_timers,
-        ]
-        .concat();
-        let overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, |overload| {
-            overload.excess != Excess::Unexplained && !known_timers.contains(&overload.class)
+        let polling_timers = self.checkers.meters.timers.polling_timers.clone();
+        let loops = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, |overload| {
+            overload.is_loop && !polling_timers.contains(&overload.class)
         })?;
-        let (loops, others): (Vec<_>, Vec<_>) =
-            overloads.into_iter().partition(|overload| overload.is_loop);
-        (self.idle.deferred_timers).extend(others.iter().map(|overload| overload.class));
         if !loops.is_empty() {
             self.check_loops(loops)?;
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::execution::checkers::meters::timer::{Overload, TimerClass};
+use crate::execution::checkers::meters::timer::Overload;
 use crate::time::VirtualTime;
 
 /// What the simulation knows about activity above the idle budget.
@@ -17,8 +17,6 @@ pub(crate) struct IdleState {
     /// The time and the event count of the latest evaluation.
     pub(super) last_check: (VirtualTime, u64),
     pub(super) probe_count: u32,
-    /// They have outlasted a probe, and start no other. Settlement judges them.
-    pub(super) deferred_timers: Vec<TimerClass>,
     /// The periods in which a probe has examined a loop.
     pub(super) loop_checks: Vec<Range<VirtualTime>>,
     /// When the last delayed message or sync arrives. `None` while the plan runs.

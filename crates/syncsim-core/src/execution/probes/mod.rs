@@ -248,8 +248,8 @@ impl<E: Engine> Simulation<'_, E> {
             Excess::AbovePollingBudget => true,
             Excess::AboveBudget => {
                 self.idle.fault_end.is_none()
+                    && overload.is_loop
                     && !polling_timers.contains(&overload.class)
-                    && !self.idle.deferred_timers.contains(&overload.class)
             }
             Excess::Unexplained => false,
         })
