@@ -6,16 +6,15 @@ use httparse::{EMPTY_HEADER, Header, Status};
 
 /// A longer head or line ends the parsing.
 const MAX_HEAD_BYTES: usize = 64 << 10;
-const LINE_END: &[u8] = b"\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Position {
     #[default]
     Head,
-    /// With the number of bytes that remain, as in the next two.
+    /// With the number of bytes that remain, as in the next one.
     Body(u64),
     ChunkData(u64),
-    ChunkEnd(u64),
+    ChunkEnd,
     ChunkSize,
     Trailer,
     /// A body that ends with the stream.
@@ -107,27 +106,28 @@ impl MessageParser {
                     )));
                 }
                 Position::ChunkData(length) => {
-                    let end = Position::ChunkEnd(LINE_END.len() as u64);
                     return Some(Part::Body(self.take_bytes(
                         bytes,
                         length,
                         Position::ChunkData,
-                        end,
+                        Position::ChunkEnd,
                     )));
                 }
-                Position::ChunkEnd(length) => {
-                    self.take_bytes(bytes, length, Position::ChunkEnd, Position::ChunkSize);
+                Position::ChunkEnd => {
+                    self.position = match self.take_line(bytes)?.is_empty() {
+                        true => Position::ChunkSize,
+                        false => Position::Stopped,
+                    };
                 }
                 Position::ChunkSize => {
-                    self.position =
-                        match httparse::parse_chunk_size(&self.take_text(bytes, LINE_END)?) {
-                            Ok(Status::Complete((_, 0))) => Position::Trailer,
-                            Ok(Status::Complete((_, length))) => Position::ChunkData(length),
-                            _ => Position::Stopped,
-                        };
+                    self.position = match parse_chunk_size(self.take_line(bytes)?) {
+                        Some(0) => Position::Trailer,
+                        Some(length) => Position::ChunkData(length),
+                        None => Position::Stopped,
+                    };
                 }
                 Position::Trailer => {
-                    if self.take_text(bytes, LINE_END)? == LINE_END {
+                    if self.take_line(bytes)?.is_empty() {
                         self.position = Position::Head;
                         return Some(Part::EndOfChunks);
                     }
@@ -161,6 +161,14 @@ impl MessageParser {
         taken
     }
 
+    /// Returns a line without its LF or CRLF, once it is complete.
+    fn take_line(&mut self, bytes: &mut &[u8]) -> Option<Vec<u8>> {
+        let mut line = self.take_text(bytes, b"\n")?;
+        line.pop();
+        line.pop_if(|byte| *byte == b'\r');
+        Some(line)
+    }
+
     /// Returns the text up to and including `terminator`, once it is complete.
     fn take_text(&mut self, bytes: &mut &[u8], terminator: &[u8]) -> Option<Vec<u8>> {
         for line in bytes.split_inclusive(|&byte| byte == b'\n') {
@@ -178,6 +186,16 @@ impl MessageParser {
     }
 }
 
+fn parse_chunk_size(mut line: Vec<u8>) -> Option<u64> {
+    // `httparse` reads a line without a digit as the size 0.
+    line.first().filter(|byte| byte.is_ascii_hexdigit())?;
+    line.extend(b"\r\n");
+    match httparse::parse_chunk_size(&line) {
+        Ok(Status::Complete((_, length))) => Some(length),
+        _ => None,
+    }
+}
+
 /// Returns the head and the position after it, or `None` if `text` is no head of HTTP/1.
 fn parse_head(text: &[u8]) -> Option<(Head, Position)> {
     let mut headers = vec![EMPTY_HEADER; text.iter().filter(|&&byte| byte == b'\n').count()];
@@ -190,33 +208,35 @@ fn parse_head(text: &[u8]) -> Option<(Head, Position)> {
         request.parse(text).ok().filter(Status::is_complete)?;
         (None, request.headers)
     };
-    let find_header = |name| {
-        let header = headers
-            .iter()
-            .find(|header| header.name.eq_ignore_ascii_case(name))?;
-        Some(String::from_utf8_lossy(header.value).to_ascii_lowercase())
+    // The comma-separated elements of all headers `name`, in lower case.
+    let list_tokens = |name: &str| -> Vec<String> {
+        (headers.iter())
+            .filter(|header| header.name.eq_ignore_ascii_case(name))
+            .flat_map(|header| header.value.split(|&byte| byte == b','))
+            .map(|token| String::from_utf8_lossy(token.trim_ascii()).to_ascii_lowercase())
+            .collect()
     };
-    let position = match (
-        status,
-        find_header("transfer-encoding"),
-        find_header("content-length"),
-    ) {
-        (Some(101), ..) => Position::Stopped,
-        (Some(100..200 | 204 | 304), ..) | (None, None, None) => Position::Head,
-        (_, Some(codings), _) if codings.ends_with("chunked") => Position::ChunkSize,
-        (_, None, Some(length)) => match length.parse() {
+    let has_token = |name, token: &str| list_tokens(name).iter().any(|other| other == token);
+    let mut lengths = list_tokens("content-length");
+    lengths.dedup();
+    let position = match (status, &lengths[..]) {
+        (Some(101), _) => Position::Stopped,
+        (Some(100..200 | 204 | 304), _) => Position::Head,
+        _ if has_token("transfer-encoding", "chunked") => Position::ChunkSize,
+        (None, []) => Position::Head,
+        (Some(_), []) => Position::FinalBody,
+        (_, [length]) if !length.starts_with('+') => match length.parse() {
             Ok(0) => Position::Head,
             Ok(length) => Position::Body(length),
             Err(_) => Position::Stopped,
         },
-        _ => Position::FinalBody,
+        _ => Position::Stopped,
     };
     let start_line = text.split(|&byte| byte == b'\r').next().unwrap_or_default();
     let head = Head {
         start_line: String::from_utf8_lossy(start_line).into(),
         status,
-        is_websocket_upgrade: find_header("upgrade")
-            .is_some_and(|protocol| protocol == "websocket"),
+        is_websocket_upgrade: has_token("upgrade", "websocket"),
         text: text.to_vec(),
     };
     Some((head, position))

@@ -124,7 +124,7 @@ export class HttpParser {
       else if (line) this.#parseHeader(line);
       else this.#completeHead();
     } else if (this.#state === "chunk_size") {
-      if (!/^[\da-f]+\s*(;|$)/i.test(line))
+      if (!/^[\da-f]{1,16}[ \t]*(;[^\r]*)?$/i.test(line))
         throw new HttpSyntaxError(`invalid chunk size "${line}"`);
       this.#remainingByteCount = parseInt(line, 16);
       this.#state = this.#remainingByteCount > 0 ? "chunk" : "trailers";
