@@ -3,7 +3,8 @@
 use super::field::{self, Fields};
 use super::history::History;
 use super::kind_table::KindTable;
-use super::record::{Operation, Record};
+use super::operation::Operation;
+use super::record::Record;
 use super::workload::EditBuilder;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::Contract;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use super::record::Operation;
+use super::operation::Operation;
 use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
 use crate::contract::{Contract, EditKind, PreviousVersion};
 

@@ -9,6 +9,7 @@ mod history;
 mod item_table;
 mod kind_table;
 pub mod notebook;
+mod operation;
 mod record;
 pub mod rows;
 pub mod schema;

@@ -7,20 +7,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::kind_table::KindTable;
-use super::schema::edit::Change;
+use super::operation::Operation;
 use super::schema::item::Element;
 use crate::contract::Contract;
 use crate::contract::schema::{Collection, Field};
 use crate::id::ItemId;
-
-/// An edit in the terms of its schema.
-pub struct Operation {
-    pub item: ItemId,
-    pub collection: Rc<Collection>,
-    /// `None` for a creation or a deletion.
-    pub field_index: Option<usize>,
-    pub change: Change,
-}
 
 /// The item type of a model with a schema. Each read names a field of the right type, and a field
 /// that the item lacks is empty.

@@ -21,7 +21,7 @@ pub(crate) use self::reader::Reader;
 use super::field::view::{FieldCells, create_field_cells};
 use super::history::hash_value;
 use super::item_table::ItemTable;
-use super::record::Operation;
+use super::operation::Operation;
 use super::{Model, NotebookState};
 use crate::contract::ConflictScope;
 use crate::contract::schema::Collection;

@@ -11,7 +11,8 @@ use crate::model::field::set::SHARED_TAG;
 use crate::model::history::{
     format_nul_value, format_special_value, is_large_size, select_edge_case,
 };
-use crate::model::record::{Operation, Record};
+use crate::model::operation::Operation;
+use crate::model::record::Record;
 use crate::model::schema::edit::Change;
 
 impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::PROMPT_LATENCY;
 use super::conditions::Link;
 use super::ends::{End, EndState};
+use super::stream_end::SEND_TIMEOUT;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -15,9 +16,6 @@ use crate::trace::hasher::Tag;
 use crate::world::World;
 use crate::world::process::lifecycle::StopScope;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
-
-/// The time after which the transport gives up on a message that it sent on a broken connection.
-pub(super) const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
 
 impl World {
     #[inline]

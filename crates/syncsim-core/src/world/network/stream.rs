@@ -2,9 +2,8 @@
 //! has the same faults, trace and evidence. An empty segment ends one direction.
 
 use super::EndState;
-use super::connection::SEND_TIMEOUT;
 use super::ends::End;
-use super::stream_end::StreamEnd;
+use super::stream_end::{SEND_TIMEOUT, StreamEnd};
 use crate::engine::stream::ANY_PORT;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::index::ProcessIndex;

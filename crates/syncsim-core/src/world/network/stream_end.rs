@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::connection::SEND_TIMEOUT;
 use crate::engine::stream::StreamError;
 use crate::time::{VirtualDuration, VirtualTime};
+
+/// The time after which the transport gives up on a message that it sent on a broken connection.
+pub(super) const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
 
 /// The most bytes of one direction that are written and not yet read.
 const WINDOW_BYTES: u32 = 128 << 10;

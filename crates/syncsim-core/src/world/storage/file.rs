@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::tearing::{WriteAtomicity, select_surviving_changes};
+use super::tearing::{RedoRecord, WriteAtomicity, select_surviving_changes};
 use crate::random::RandomKey;
 
 const MAX_RETAINED_BYTES: usize = 16 << 10;
@@ -27,29 +27,6 @@ impl Change {
             None => self.previous_length,
         };
         self.offset.min(end)..end
-    }
-}
-
-/// A change that has been undone, and that can be applied again.
-pub(super) struct RedoRecord {
-    sequence: u64,
-    pub(super) offset: usize,
-    /// `None` if the change sets the file's length to `offset`.
-    pub(super) data: Option<Vec<u8>>,
-    pub(super) atomicity: WriteAtomicity,
-}
-
-impl RedoRecord {
-    /// Returns the part of a write that is within `range` of the file, unless that is empty.
-    pub(super) fn clip_write(&self, range: Range<usize>) -> Option<Self> {
-        let data = self.data.as_ref()?;
-        let start = range.start.max(self.offset);
-        let end = range.end.min(self.offset + data.len());
-        (start < end).then(|| Self {
-            offset: start,
-            data: Some(data[start - self.offset..end - self.offset].to_vec()),
-            ..*self
-        })
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::file::RedoRecord;
 use crate::random::RandomKey;
 
 const SECTOR_BYTES: usize = 512;
@@ -14,6 +13,29 @@ pub(crate) enum WriteAtomicity {
     Byte,
     /// A sector ends up with the content that it had at some time, as on a real disk.
     Sector,
+}
+
+/// A change that has been undone, and that can be applied again.
+pub(super) struct RedoRecord {
+    pub(super) sequence: u64,
+    pub(super) offset: usize,
+    /// `None` if the change sets the file's length to `offset`.
+    pub(super) data: Option<Vec<u8>>,
+    pub(super) atomicity: WriteAtomicity,
+}
+
+impl RedoRecord {
+    /// Returns the part of a write that is within `range` of the file, unless that is empty.
+    pub(super) fn clip_write(&self, range: Range<usize>) -> Option<Self> {
+        let data = self.data.as_ref()?;
+        let start = range.start.max(self.offset);
+        let end = range.end.min(self.offset + data.len());
+        (start < end).then(|| Self {
+            offset: start,
+            data: Some(data[start - self.offset..end - self.offset].to_vec()),
+            ..*self
+        })
+    }
 }
 
 /// Returns the changes and the parts of writes that survive. Both lists are in the order of the changes.
