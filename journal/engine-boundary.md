@@ -43,10 +43,26 @@ its list of names once, and then indexes.
 The two changes added 283 lines, not counting generated files. The list repeats each signature of an implementation, and the generators of
 TypeScript are longer than the declarations that they replace. The guess had been that the project would shrink.
 
+## A trial of new calls
+
+Three queries were declared and implemented for a trial: `(&str, u64) -> u64`, `(&[u8]) -> Option<Vec<u8>>` and
+`(Duration, Option<u32>) -> Duration`. The stdio host did not compile, because it converted only the types of the 15 existing calls.
+It now converts bytes, durations and options too.
+
+## Two HTTP parsers
+
+The simulator's parser uses `httparse`, and the JavaScript host needs one inside Node. Both now read one table of 24 responses, in
+segments of every length. The Rust one had accepted any two bytes after a chunk and an empty line as the size 0, refused lines that end with LF,
+and read only the first of two `Content-Length` or `Transfer-Encoding` headers. The JavaScript one failed three rows on the syntax of a size.
+They still differ on malformed heads, which the JavaScript one accepts as Chromium does. The simulated proxy then leaves the stream alone.
+
 ## What is still written twice
 
-- The binary protocol of remote engines has its own four variants for edits and reads. Their indexes are frozen by saved builds. The
-  stdio host, the process host and the driver share `ClientRequest`.
+- The binary protocol of remote engines has its own four variants for edits and reads. Saved builds freeze their indexes, and those of
+  the variants after them, which a fifth request from a shared declaration would move. The async runtime, the stdio host, the process host
+  and the driver share `ClientRequest`.
+- `oracle/view/conflict.rs` and `model/history/write_order.rs` both say which write may win. The first judges a read during the plan, where
+  any undelivered or optional write counts. The second judges the final state, where only a required write supersedes another.
 - The handlers of `Node` are forwarded by hand, once in each direction. `clippy::missing_trait_methods` finds a missing one.
 - The read-only files of a build lie over the disk in both the process host and the JavaScript host. One is Rust and the other TypeScript.
 - `runner/layout` and the farm's encoding both version postcard messages. The first converts by name for runners that the executor

@@ -47,8 +47,8 @@ across crates found those that are worded differently.
 | Splitting an edit into kind and arguments, in two hosts | `syncsim_stdio::split_edit`. |
 | The four requests of a client, in the stdio protocol and at both ends of the driver protocol | Kept. They are two documented formats, and `syncsim-driver` must not depend on a host. |
 | `run_on_observer_heap`, native and wasm | Kept. It is four lines around each allocator's own flag. |
-| The end of an HTTP body, in `simulator/network/http_framing.rs` and in `stream_text.rs` of the report | Open. |
-| `shorten_path`, in `syncsim-runner` and in the process host | Open. They differ for a path without `src`, so merging them changes failure kinds. |
+| The end of an HTTP body, in `simulator/network/http_framing.rs` and in `stream_text.rs` of the report | Merged later into `http.rs` of the core. |
+| `shorten_path`, in `syncsim-runner` and in the process host | Merged later, although they differed for a path without `src`. |
 
 "Guest" meant both a Rust part and a program of the process host. The first is now a remote engine, after `simulator::remote`.
 

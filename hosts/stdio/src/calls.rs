@@ -90,7 +90,7 @@ impl CallTarget<'_> {
                 context.try_write_batch(&borrow_batch(&entries))?.into()
             }
             Call::OpenPath { path, access, mode } => {
-                let handle = context.open_path(&path, access.into(), mode.into())?;
+                let handle = context.open_path(&path, access, mode)?;
                 handles.insert_handle(handle).into()
             }
             Call::CloseHandle { handle } => {
@@ -143,7 +143,7 @@ impl CallTarget<'_> {
                 let handle = handles.find_handle(handle)?;
                 let range = start..end.unwrap_or(u64::MAX);
                 match mode {
-                    Some(mode) => context.try_lock_range(handle, range, mode.into())?.into(),
+                    Some(mode) => context.try_lock_range(handle, range, mode)?.into(),
                     None => context.unlock_range(handle, range)?.into(),
                 }
             }

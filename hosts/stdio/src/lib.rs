@@ -30,7 +30,7 @@ use syncsim_core::model::schema::SchemaModel;
 
 pub use self::child::ChildSession;
 use self::custom_model::CustomModel;
-pub use self::declared_calls::{JsonResult, JsonSlice};
+pub use self::declared_calls::{JsonParameter, JsonResult};
 pub use self::engine::{ModelFactory, get_model_name, parse_contract};
 pub use self::protocol::ModelName;
 pub use self::read::{parse_item, parse_notebook};

@@ -11,13 +11,17 @@
 //! | `translated` | Nothing. A stdio engine numbers its own objects and gets the clocks with each request, so its host translates. |
 //! | `custom` | Nothing. Its Rust signature has no encoding, so `context` and `server` convert it. |
 //!
+//! In JSON and in TypeScript, bytes are base64 and a `Duration` is a number of microseconds. Only a new
+//! type needs a conversion, in `declared_calls.rs` of `syncsim-stdio`.
+//!
 //! Saved builds are remote engines of later releases: a call keeps its name, the names of its parameters,
 //! and the encoding of its arguments and its result.
 
 /// The types that the declarations name. A user of [`with_declared_calls`](crate::with_declared_calls) imports them.
 pub mod types {
     pub use std::ops::Range;
-    pub use std::primitive::{bool, i64, u16, u32, u64, usize};
+    pub use std::option::Option;
+    pub use std::primitive::{bool, i64, str, u16, u32, u64, usize};
     pub use std::time::Duration;
 
     pub use crate::contract::AcknowledgementLevel;

@@ -61,10 +61,10 @@ impl ClientRequest {
     /// Names the request in the error for one that is never answered.
     pub fn get_description(&self) -> &'static str {
         match self {
-            Self::ApplyEdit { .. } => "the request `apply_edit`",
-            Self::ListItems { .. } => "the request `list_items`",
-            Self::ReadItem { .. } => "the request `read_item`",
-            Self::ReadNotebook { .. } => "the request `read_notebook`",
+            Self::ApplyEdit { .. } => "`apply_edit`",
+            Self::ListItems { .. } => "`list_items`",
+            Self::ReadItem { .. } => "`read_item`",
+            Self::ReadNotebook { .. } => "`read_notebook`",
         }
     }
 }

@@ -16,6 +16,7 @@ pub struct FileHandle(pub(crate) u64);
 
 /// What a handle may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Access {
     /// `O_RDONLY`.
     Read,
@@ -27,6 +28,7 @@ pub enum Access {
 
 /// What opening does with a file that exists or is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum OpenMode {
     /// Fails if the path is missing. Only this mode opens a directory, with [`Access::Read`].
     Existing,
@@ -44,6 +46,7 @@ pub const FIRST_FLOCK_OFFSET: u64 = 1 << 63;
 
 /// The kind of an advisory lock on a range of bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum LockMode {
     /// Conflicts with exclusive locks. It needs a readable handle.
     Shared,

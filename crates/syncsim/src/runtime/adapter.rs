@@ -3,8 +3,10 @@
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
+use syncsim_core::boundary::ClientRequest;
+
 use super::executor::AsyncNode;
-use super::operation::{Call, OperationRunner};
+use super::operation::OperationRunner;
 use super::spawn_checked;
 use crate::invariant::{Invariant, JsonValue};
 use crate::model::{Model, NotebookState};
@@ -221,7 +223,7 @@ impl<E: AsyncEngine> AsyncClientNode<E> {
     fn run_read<T: Default + 'static>(
         &mut self,
         context: &mut Context<'_>,
-        call: Call,
+        request: ClientRequest,
         read: impl AsyncFnOnce(&E::Client) -> EngineResult<T> + 'static,
     ) -> EngineResult<T> {
         let Some(client) = self.slot.client.get().cloned() else {
@@ -229,7 +231,7 @@ impl<E: AsyncEngine> AsyncClientNode<E> {
         };
         // The simulator judges an error of a read, which a partial cache may excuse.
         let future = async move { Ok(read(&client).await) };
-        let output = (self.operations).run_operation(&self.node, context, call, future)?;
+        let output = (self.operations).run_operation(&self.node, context, Some(request), future)?;
         output.unwrap_or_else(|| Ok(T::default()))
     }
 }
@@ -282,8 +284,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
                 let edit = edit.clone();
                 let future = async move { client.apply_edit(notebook, id, edit).await };
                 let operations = &mut self.operations;
-                return (operations.run_operation(&self.node, context, Call::ApplyEdit, future))
-                    .map(drop);
+                return (operations.run_operation(&self.node, context, None, future)).map(drop);
             }
             Some(_) => {}
         }
@@ -295,9 +296,11 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.run_read(context, Call::ListItems(notebook), async move |client| {
-            client.list_items(notebook).await
-        })
+        self.run_read(
+            context,
+            ClientRequest::ListItems { notebook },
+            async move |client| client.list_items(notebook).await,
+        )
     }
 
     fn read_item(
@@ -308,7 +311,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
     ) -> EngineResult<Option<<E::Model as Model>::Item>> {
         self.run_read(
             context,
-            Call::ReadItem(notebook, item),
+            ClientRequest::ReadItem { notebook, item },
             async move |client| client.read_item(notebook, item).await,
         )
     }
@@ -318,8 +321,10 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<E::Model>> {
-        self.run_read(context, Call::ReadNotebook(notebook), async move |client| {
-            client.read_notebook(notebook).await
-        })
+        self.run_read(
+            context,
+            ClientRequest::ReadNotebook { notebook },
+            async move |client| client.read_notebook(notebook).await,
+        )
     }
 }

@@ -4,32 +4,13 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use syncsim_core::boundary::ClientRequest;
+
 use super::executor::AsyncNode;
 use crate::ambient::with_context;
-use crate::{Context, EngineResult, ItemId, NotebookId};
-
-/// A call of the simulator.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Call {
-    ListItems(NotebookId),
-    ReadItem(NotebookId, ItemId),
-    ReadNotebook(NotebookId),
-    ApplyEdit,
-}
-
-impl Call {
-    fn get_description(self) -> &'static str {
-        match self {
-            Self::ListItems(_) => "`list_items`",
-            Self::ReadItem(..) => "`read_item`",
-            Self::ReadNotebook(_) => "`read_notebook`",
-            Self::ApplyEdit => "`apply_edit`",
-        }
-    }
-}
+use crate::{Context, EngineResult};
 
 struct Operation {
-    call: Call,
     is_deferred: Cell<bool>,
     output: RefCell<Option<Box<dyn Any>>>,
 }
@@ -43,24 +24,25 @@ impl Operation {
 #[derive(Default)]
 pub(super) struct OperationRunner {
     /// The read that was deferred last, until the simulator's next call.
-    deferred_read: Option<Rc<Operation>>,
+    deferred_read: Option<(ClientRequest, Rc<Operation>)>,
 }
 
 impl OperationRunner {
-    /// Returns the output of `future`, or `None` if `call` is deferred. If it repeats a deferred read,
-    /// it returns the output of that one instead.
+    /// Returns the output of `future`, or `None` if it is deferred. `read` is `None` for an edit. If it
+    /// repeats a deferred read, the result is the output of that one instead.
     pub(super) fn run_operation<T: 'static>(
         &mut self,
         node: &AsyncNode,
         context: &mut Context<'_>,
-        call: Call,
+        read: Option<ClientRequest>,
         future: impl Future<Output = EngineResult<T>> + 'static,
     ) -> EngineResult<Option<T>> {
-        if let Some(deferred) = self.deferred_read.take().filter(|read| read.call == call) {
+        if let Some((request, deferred)) = self.deferred_read.take()
+            && Some(&request) == read.as_ref()
+        {
             return Ok(deferred.take_output());
         }
         let operation = Rc::new(Operation {
-            call,
             is_deferred: Cell::new(false),
             output: RefCell::new(None),
         });
@@ -75,8 +57,11 @@ impl OperationRunner {
         let output = operation.take_output();
         if output.is_none() {
             operation.is_deferred.set(true);
-            context.defer_operation(call.get_description());
-            self.deferred_read = (call != Call::ApplyEdit).then_some(operation);
+            context.defer_operation(
+                read.as_ref()
+                    .map_or("`apply_edit`", ClientRequest::get_description),
+            );
+            self.deferred_read = read.map(|request| (request, operation));
         }
         Ok(output)
     }

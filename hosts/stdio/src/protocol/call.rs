@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use syncsim_core::engine::file_system;
+use syncsim_core::engine::file_system::{self, Access, LockMode, OpenMode};
 
 use super::bytes::Bytes;
 use crate::define_call_messages;
@@ -117,30 +117,6 @@ pub struct StreamData {
     pub is_ended: bool,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Access {
-    Read,
-    Write,
-    ReadWrite,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum OpenMode {
-    Existing,
-    Create,
-    CreateNew,
-    CreateOrTruncate,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LockMode {
-    Shared,
-    Exclusive,
-}
-
 impl From<file_system::Metadata> for Metadata {
     fn from(metadata: file_system::Metadata) -> Self {
         Self {
@@ -148,16 +124,6 @@ impl From<file_system::Metadata> for Metadata {
             is_directory: metadata.is_directory,
             is_linked: metadata.is_linked,
             length: metadata.length,
-        }
-    }
-}
-
-impl From<Access> for file_system::Access {
-    fn from(access: Access) -> Self {
-        match access {
-            Access::Read => Self::Read,
-            Access::Write => Self::Write,
-            Access::ReadWrite => Self::ReadWrite,
         }
     }
 }
@@ -173,25 +139,5 @@ pub struct ByteRange {
 impl From<ByteRange> for Range<u64> {
     fn from(range: ByteRange) -> Self {
         range.start..range.end
-    }
-}
-
-impl From<OpenMode> for file_system::OpenMode {
-    fn from(mode: OpenMode) -> Self {
-        match mode {
-            OpenMode::Existing => Self::Existing,
-            OpenMode::Create => Self::Create,
-            OpenMode::CreateNew => Self::CreateNew,
-            OpenMode::CreateOrTruncate => Self::CreateOrTruncate,
-        }
-    }
-}
-
-impl From<LockMode> for file_system::LockMode {
-    fn from(mode: LockMode) -> Self {
-        match mode {
-            LockMode::Shared => Self::Shared,
-            LockMode::Exclusive => Self::Exclusive,
-        }
     }
 }

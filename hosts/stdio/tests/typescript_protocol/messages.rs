@@ -16,6 +16,9 @@ const SOURCES: [&str; 3] = [
 ];
 /// Only its constants are declared.
 const BINARY_SOURCE: &str = include_str!("../../src/protocol/binary.rs");
+/// The protocol has those of its enums whose variants have names for JSON.
+const FILE_SYSTEM_SOURCE: &str =
+    include_str!("../../../../crates/syncsim-core/src/engine/file_system.rs");
 const PRELUDE: &str = r#"import type * as Core from "../generated.js";
 
 /** A string stands for its UTF-8 encoding. */
@@ -130,9 +133,13 @@ pub fn generate_messages() -> String {
     let constants = binary_items
         .iter()
         .filter(|item| matches!(item, Item::Const(_)));
+    let mut enums = syn::parse_file(FILE_SYSTEM_SOURCE).unwrap().items;
+    let is_renamed = |item: &ItemEnum| find_serde_value(&item.attrs, "rename_all").is_some();
+    enums.retain(|item| matches!(item, Item::Enum(item) if is_renamed(item)));
     let declarations = items
         .iter()
         .flatten()
+        .chain(&enums)
         .chain(constants)
         .filter_map(format_item);
     declarations.fold(PRELUDE.to_owned(), |text, declaration| {

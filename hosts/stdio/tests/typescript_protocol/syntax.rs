@@ -66,7 +66,7 @@ pub fn format_type(rust_type: &Type) -> String {
     let arguments: Vec<_> = arguments.into_iter().map(format_type).collect();
     match name.as_str() {
         "u16" | "u32" | "u64" | "u128" | "usize" | "i32" | "i64" => "number".into(),
-        "ClientId" | "EditId" | "ItemId" | "NotebookId" => "number".into(),
+        "ClientId" | "EditId" | "ItemId" | "NotebookId" | "Duration" => "number".into(),
         "str" | "String" => "string".into(),
         "bool" => "boolean".into(),
         "Bytes" => "Buffer".into(),
@@ -84,6 +84,7 @@ pub fn format_type(rust_type: &Type) -> String {
         "Box" | "StorageResult" => arguments[0].clone(),
         "Option" if arguments[0] == "unknown" => "unknown".into(),
         "Option" => format!("{} | null", arguments[0]),
+        "Vec" if arguments[0] == "u8" => "string".into(),
         "Vec" | "BTreeSet" => format!("{}[]", arguments[0]),
         "BTreeMap" | "Map" => format!("Record<string, {}>", arguments[1]),
         "()" if arguments.is_empty() => "null".into(),
