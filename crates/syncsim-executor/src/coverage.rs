@@ -100,7 +100,10 @@ impl CoverageMap {
         for address in tables.list_engine_statement_addresses() {
             let frames = tables.resolve_address(address).into_iter();
             let mut frames = frames.filter(|(origin, frame)| is_engine_frame(*origin, frame));
-            if let Some((_, mut frame)) = frames.next().filter(|(_, it)| it.get_line().is_some()) {
+            if let Some((_, mut frame)) = frames
+                .next()
+                .filter(|(_, frame)| frame.get_line().is_some())
+            {
                 // A closure counts as part of the function around it.
                 let outer_names = frames.map(|(_, frame)| frame.function);
                 let mut names = std::iter::once(frame.function.clone()).chain(outer_names);
@@ -160,7 +163,10 @@ impl CoverageMap {
 /// Returns the coverage file of a JavaScript build, or those of the newest version's parts, by part index.
 fn list_coverage_files(build: &Build) -> impl Iterator<Item = (usize, &FileContent)> {
     let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
-    let paths = match composition.as_ref().and_then(|it| it.versions.first()) {
+    let paths = match composition
+        .as_ref()
+        .and_then(|composition| composition.versions.first())
+    {
         Some(version) => Vec::from_iter(version.list_parts().map(|index| {
             (
                 index,

@@ -81,7 +81,8 @@ fn create_detector(program: &Path) -> ChangeDetector {
 fn list_modules(program: &Path) -> Vec<DirEntry> {
     let target = program.canonicalize().unwrap_or_else(|_| program.into());
     let name = target.file_name().unwrap_or_default().to_string_lossy();
-    let stem = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.');
+    let stem =
+        name.trim_end_matches(|character: char| character.is_ascii_digit() || character == '.');
     let is_library_name = |other: &str| {
         !stem.is_empty()
             && other.starts_with(stem)

@@ -107,7 +107,10 @@ pub fn cluster_samples(
     let unexecuted = list_observations(failures, &plan_evidence, &indexes);
 
     let mut clusters = merge_clusters(
-        assign_observations(executed.iter().map(|(it, _)| it), &comparator),
+        assign_observations(
+            executed.iter().map(|(observation, _)| observation),
+            &comparator,
+        ),
         &comparator,
     );
     let mut origins = collect_origins(&clusters, &executed);
@@ -159,7 +162,9 @@ fn list_observations<'a>(
             };
             let features = indexes.encode_features(&evidence.features);
             let mut siblings = observations[first_index..].iter_mut();
-            if let Some((sibling, origins)) = siblings.find(|(it, _)| it.features == features) {
+            if let Some((sibling, origins)) =
+                siblings.find(|(sibling, _)| sibling.features == features)
+            {
                 sibling.sample_count += 1;
                 origins.push(*origin);
                 continue;
@@ -187,7 +192,12 @@ fn list_observations<'a>(
             observations.push((observation, vec![*origin]));
         }
     }
-    observations.sort_by_key(|(it, _)| (it.variant.step_count, Reverse(it.sample_count)));
+    observations.sort_by_key(|(observation, _)| {
+        (
+            observation.variant.step_count,
+            Reverse(observation.sample_count),
+        )
+    });
     observations
 }
 

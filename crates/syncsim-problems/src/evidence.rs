@@ -18,7 +18,7 @@ use crate::features::{Feature, list_execution_features};
 use crate::symptom::Symptom;
 
 /// A longer plan gives only evenly spaced steps a neighbor.
-const MAX_NEIGHBOUR_COUNT: usize = 12;
+const MAX_NEIGHBOR_COUNT: usize = 12;
 /// What a plan without steps has executed by this time, every plan does.
 const STARTUP_END: VirtualTime = VirtualTime(1_000_000);
 
@@ -147,7 +147,7 @@ impl EvidenceCollector {
     /// Also returns whether each neighbor lacks the creation of an item.
     fn start_neighbors(&self, plan: &Plan) -> Vec<(Observation, bool)> {
         let step_count = plan.steps.len();
-        let indexes = (0..step_count).step_by(step_count.div_ceil(MAX_NEIGHBOUR_COUNT).max(1));
+        let indexes = (0..step_count).step_by(step_count.div_ceil(MAX_NEIGHBOR_COUNT).max(1));
         let start_neighbor = |index| {
             let mut plan = plan.clone();
             let step = plan.steps.remove(index);

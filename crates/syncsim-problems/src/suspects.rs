@@ -22,10 +22,12 @@ const SCORE_TOLERANCE: f64 = 0.02;
 
 /// Returns one line for each function, the most suspicious first.
 pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspect> {
-    let neighbors = evidence.iter().flat_map(|it| &it.neighbors);
-    let passing: Vec<_> = neighbors.filter(|it| it.symptom.is_none()).collect();
-    let failing_counts = count_features(evidence.iter().flat_map(|it| &it.features));
-    let passing_counts = count_features(passing.iter().flat_map(|it| &it.features));
+    let neighbors = evidence.iter().flat_map(|sample| &sample.neighbors);
+    let passing: Vec<_> = neighbors
+        .filter(|neighbor| neighbor.symptom.is_none())
+        .collect();
+    let failing_counts = count_features(evidence.iter().flat_map(|sample| &sample.features));
+    let passing_counts = count_features(passing.iter().flat_map(|neighbor| &neighbor.features));
     let mut functions = BTreeMap::<_, Vec<(f64, &SourceFrame)>>::new();
     for (feature, failing_count) in failing_counts {
         let (Feature::Line(index) | Feature::EarlyLine(index)) = feature else {

@@ -2,7 +2,7 @@
 addEventListener("load", () => {
   const loadMilliseconds = performance.now();
   const findAll = (selector) => [...document.querySelectorAll(selector)];
-  const countVisible = (selector) => findAll(selector).filter((it) => it.checkVisibility()).length;
+  const countVisible = (selector) => findAll(selector).filter((node) => node.checkVisibility()).length;
   const getBrightness = (color) => Number(color.match(/\d+/)[0]);
   const type = (input, text) => {
     input.value = text;
@@ -22,7 +22,7 @@ addEventListener("load", () => {
   problem.querySelector(".command button").click();
   observations.command = getSelection().toString().trim();
   observations.shows_markup_as_text = problem.querySelector(".title b").textContent.startsWith("</pre></title></svg>");
-  const diagrams = [...problem.querySelectorAll(".diagram")].filter((it) => it.checkVisibility());
+  const diagrams = [...problem.querySelectorAll(".diagram")].filter((node) => node.checkVisibility());
   const frame = diagrams[0].getBoundingClientRect();
   const isInFrame = (box) => box.left >= frame.left - 1 && box.right <= frame.right + 1;
   observations.shows_one_whole_diagram =

@@ -162,7 +162,7 @@ fn assert_race_needs_safeguard(race: Race, defect: Defect) {
         violation.contains("lost confirmed data") || violation.contains("not found: campaign")
     };
     assert!(
-        violations.iter().any(|(_, it)| is_data_loss(it)),
+        violations.iter().any(|(_, message)| is_data_loss(message)),
         "{violations:?}"
     );
 }
@@ -183,7 +183,9 @@ fn replaced_machine_rejoins_only_without_the_generation_check() {
     let violations =
         list_race_violations(Race::ReturningMachine, Some(Defect::SkipGenerationCheck));
     assert!(
-        violations.iter().any(|(_, it)| it.contains("has rejoined")),
+        violations
+            .iter()
+            .any(|(_, message)| message.contains("has rejoined")),
         "{violations:?}"
     );
     assert_defect_is_found(Defect::SkipGenerationCheck, &["has rejoined"]);

@@ -124,7 +124,7 @@ impl ProblemEstimator {
 /// that has their oracle and kind.
 fn add_unshrunk_groups(problems: &mut [EstimatedProblem], groups: &[&FailureGroup]) {
     let indexed_groups = groups.iter().enumerate();
-    for (index, group) in indexed_groups.filter(|(_, it)| it.example_step_count.is_none()) {
+    for (index, group) in indexed_groups.filter(|(_, group)| group.example_step_count.is_none()) {
         let has_symptom = |&other: &usize| {
             let key = &groups[other].key;
             key.oracle == group.key.oracle && key.kind == group.key.kind

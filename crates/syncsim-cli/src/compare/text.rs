@@ -19,7 +19,8 @@ pub fn format_comparison(comparison: &Comparison, status: ExitStatus) -> String 
             .iter()
             .map(|row| format_row(row.each_ref().map(String::as_str))),
     );
-    let describe_feature = |it: &UntestedFeature| format!("{} {}", it.category.get_noun(), it.name);
+    let describe_feature =
+        |feature: &UntestedFeature| format!("{} {}", feature.category.get_noun(), feature.name);
     let changes = [
         (
             "No longer tested",

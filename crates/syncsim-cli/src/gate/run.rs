@@ -120,7 +120,9 @@ impl GateRun {
         };
         let KnownFailures { files, tally, .. } = &mut result.known_failures;
         let checks = std::iter::zip(&*self.saved_failures, self.file_checks.unwrap_or_default());
-        for (saved, (status, known)) in checks.filter_map(|(saved, it)| Some((saved, it.ok()?))) {
+        for (saved, (status, known)) in
+            checks.filter_map(|(saved, check)| Some((saved, check.ok()?)))
+        {
             (result.failing_files).extend(known.map(|known| (files.len(), known)));
             files.push(KnownFailureFile {
                 name: saved.name.clone(),

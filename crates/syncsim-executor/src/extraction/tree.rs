@@ -31,7 +31,8 @@ impl<'a> FileTree<'a> {
     pub fn new(build: &'a Build, runner: &'a FileContent, root: &Path) -> Self {
         let files_directory = root.join(FILES_DIRECTORY_NAME);
         let files = build.list_files();
-        let mut files = Vec::from_iter(files.map(|(path, it)| (files_directory.join(path), it)));
+        let mut files =
+            Vec::from_iter(files.map(|(path, file)| (files_directory.join(path), file)));
         let mut directories = BTreeSet::from([files_directory]);
         for (path, _) in &files {
             for directory in path.ancestors().skip(1) {

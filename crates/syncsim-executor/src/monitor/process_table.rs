@@ -65,6 +65,7 @@ pub(super) fn read_threads(process: &Stat) -> Vec<Stat> {
 
 /// Returns the CPU time of `tree` in clock ticks, with that of the processes that it has reaped.
 pub(super) fn sum_cpu_ticks(tree: &[Stat]) -> u64 {
-    let sum_process = |it: &Stat| it.utime + it.stime + (it.cutime + it.cstime).unsigned_abs();
+    let sum_process =
+        |stat: &Stat| stat.utime + stat.stime + (stat.cutime + stat.cstime).unsigned_abs();
     tree.iter().map(sum_process).sum()
 }

@@ -146,7 +146,7 @@ impl Connection {
     fn get_handshake(&self) -> Handshake {
         let mut latest = self.handshake.lock().expect("no holder of the lock panics");
         let address = self.get_address();
-        if let Some((_, handshake)) = latest.as_ref().filter(|(it, _)| *it == address) {
+        if let Some((_, handshake)) = latest.as_ref().filter(|(other, _)| *other == address) {
             match handshake.peek() {
                 None => return handshake.clone(),
                 Some(Ok(sender)) if !sender.is_closed() => return handshake.clone(),

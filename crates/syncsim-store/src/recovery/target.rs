@@ -64,7 +64,8 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
             && status.vote.map(|position| position.leader_id)
                 == vote.map(|position| position.leader_id)
     };
-    let source = (second_round.iter()).max_by_key(|(_, it)| (is_latest_leader(it), it.last_log_id));
+    let source =
+        (second_round.iter()).max_by_key(|(_, peer)| (is_latest_leader(peer), peer.last_log_id));
     Ok(Target {
         path: RecoveryPath::AllPeers,
         vote,

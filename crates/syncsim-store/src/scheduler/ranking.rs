@@ -87,7 +87,9 @@ impl Scheduler {
             }
             let oldest = self.find_oldest_campaign(team, now);
             let campaigns = self.list_running_campaigns(team);
-            for (id, campaign) in campaigns.filter(|(_, it)| self.is_eligible(worker, it)) {
+            for (id, campaign) in
+                campaigns.filter(|(_, campaign)| self.is_eligible(worker, campaign))
+            {
                 let may_expedite = oldest.as_ref().is_some_and(|oldest| {
                     team_lease_count - oldest.lease_count < oldest.lease_count
                         && self.is_short(id, oldest, now)
@@ -156,7 +158,8 @@ impl Scheduler {
 
     fn find_oldest_campaign(&self, team: &Team, now: Instant) -> Option<OldestCampaign> {
         let mut campaigns = self.list_running_campaigns(team);
-        let (id, campaign) = campaigns.find(|(_, it)| it.count_unleased_executions() > 0)?;
+        let (id, campaign) =
+            campaigns.find(|(_, campaign)| campaign.count_unleased_executions() > 0)?;
         Some(OldestCampaign {
             id,
             lease_count: campaign.lease_count,

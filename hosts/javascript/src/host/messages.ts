@@ -151,6 +151,14 @@ export type Metadata = { inode: number; is_directory: boolean; is_linked: boolea
 
 export type StreamData = { data: Buffer; is_ended: boolean };
 
+export type ByteRange = { start: number; end: number };
+
+export type ClientRequest =
+  | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
+  | { type: "list_items"; notebook: number }
+  | { type: "read_item"; notebook: number; item: number }
+  | { type: "read_notebook"; notebook: number };
+
 export type Access =
   | "read"
   | "write"
@@ -165,14 +173,6 @@ export type OpenMode =
 export type LockMode =
   | "shared"
   | "exclusive";
-
-export type ByteRange = { start: number; end: number };
-
-export type ClientRequest =
-  | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
-  | { type: "list_items"; notebook: number }
-  | { type: "read_item"; notebook: number; item: number }
-  | { type: "read_notebook"; notebook: number };
 
 export const MARKER = 255;
 

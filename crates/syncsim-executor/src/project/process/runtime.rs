@@ -71,7 +71,9 @@ pub fn add_runtime(
     path: PathBuf,
 ) -> Result<PathBuf, ExecutorError> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let is_python = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.') == "python";
+    let is_python = name
+        .trim_end_matches(|character: char| character.is_ascii_digit() || character == '.')
+        == "python";
     let query = match &*name {
         "node" => ["-p", "process.execPath"],
         "java" => return add_java_runtime(files, &path),

@@ -119,7 +119,9 @@ impl Call<'_, '_> {
         let process_id = self.process_id;
         self.kernel
             .remove_other_threads(process_id, Some(self.thread_id));
-        (self.kernel).close_descriptors(self.context, process_id, |_, it| it.closes_on_exec);
+        (self.kernel).close_descriptors(self.context, process_id, |_, descriptor| {
+            descriptor.closes_on_exec
+        });
         self.kernel.release_memory(self.context, process_id);
         self.kernel.delete_signal_timers(process_id, 0);
         let process = self.get_process();
@@ -224,7 +226,9 @@ impl Call<'_, '_> {
         let is_selected =
             |id: u32, parent_id| parent_id == own_id && [-1, id as i32].contains(&selector);
         let mut zombies = self.kernel.zombies.iter();
-        if let Some((&id, &zombie)) = zombies.find(|(id, it)| is_selected(**id, it.parent_id)) {
+        if let Some((&id, &zombie)) =
+            zombies.find(|(id, zombie)| is_selected(**id, zombie.parent_id))
+        {
             if options & libc::WNOWAIT == 0 {
                 self.kernel.zombies.remove(&id);
             }
@@ -232,7 +236,7 @@ impl Call<'_, '_> {
         }
         let mut processes = self.kernel.processes.iter();
         require(
-            processes.any(|(&id, it)| is_selected(id, it.parent_id)),
+            processes.any(|(&id, process)| is_selected(id, process.parent_id)),
             ECHILD,
         )?;
         match options & libc::WNOHANG {

@@ -204,7 +204,9 @@ impl Call<'_, '_> {
     pub fn find_segment(&mut self, key: i32, length: u64, flags: i32) -> CallResult {
         check_flags(flags, libc::IPC_CREAT | libc::IPC_EXCL | 0o777)?;
         let mut segments = self.kernel.segments.iter();
-        if let Some((&id, _)) = segments.find(|(_, it)| it.0 == key && key != libc::IPC_PRIVATE) {
+        if let Some((&id, _)) =
+            segments.find(|(_, segment)| segment.0 == key && key != libc::IPC_PRIVATE)
+        {
             return require(flags & libc::IPC_EXCL == 0, EEXIST).map(|()| id);
         }
         require(
@@ -239,8 +241,9 @@ impl Call<'_, '_> {
 
     pub fn detach_segment(&mut self, address: u64) -> CallResult {
         let region = self.memory.get_regions().find_region(address).cloned();
-        let region = region
-            .filter(|it| it.range.start == address && matches!(it.backing, Backing::Shared(_)));
+        let region = region.filter(|region| {
+            region.range.start == address && matches!(region.backing, Backing::Shared(_))
+        });
         self.memory
             .unmap_range(region.ok_or(CallError::Errno(EINVAL))?.range);
         Ok(0)
@@ -281,7 +284,7 @@ impl Call<'_, '_> {
         let regions = self.memory.get_regions();
         let requested = find_pages(address, length)
             .ok()
-            .filter(|it| GUEST_AREA.contains(&it.start));
+            .filter(|range| GUEST_AREA.contains(&range.start));
         if flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0 {
             require(address.is_multiple_of(PAGE_BYTES), EINVAL)?;
             let range = requested.ok_or(CallError::Errno(ENOMEM))?;

@@ -282,12 +282,15 @@ impl Call<'_, '_> {
             let have_both = |name| {
                 [&**socket, other]
                     .iter()
-                    .all(|it| it.is_enabled(libc::SOL_SOCKET, name))
+                    .all(|socket| socket.is_enabled(libc::SOL_SOCKET, name))
             };
             let is_shared = have_both(libc::SO_REUSEPORT)
                 || have_both(libc::SO_REUSEADDR) && other.state != SocketState::Listening;
             let is_overlap = other.is_bound_to(address)
-                || other.local_address.iter().any(|it| socket.is_bound_to(it));
+                || other
+                    .local_address
+                    .iter()
+                    .any(|address| socket.is_bound_to(address));
             other.kind == socket.kind && is_overlap && !is_shared
         })
     }

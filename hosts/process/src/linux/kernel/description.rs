@@ -247,6 +247,7 @@ impl Socket {
     }
 
     pub fn is_enabled(&self, level: i32, name: i32) -> bool {
-        self.find_option(level, name).is_some_and(|it| it[0] != 0)
+        self.find_option(level, name)
+            .is_some_and(|value| value[0] != 0)
     }
 }

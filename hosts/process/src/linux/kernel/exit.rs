@@ -65,8 +65,8 @@ impl Kernel {
     /// Ends the threads of a process, except `survivor`.
     pub fn remove_other_threads(&mut self, process_id: u32, survivor: Option<u32>) {
         let threads = self.threads.iter();
-        let threads =
-            threads.filter(|&(&id, it)| it.process_id == process_id && Some(id) != survivor);
+        let threads = threads
+            .filter(|&(&id, thread)| thread.process_id == process_id && Some(id) != survivor);
         for thread_id in Vec::from_iter(threads.map(|(&id, _)| id)) {
             self.remove_thread(thread_id);
         }

@@ -75,8 +75,8 @@ impl Kernel {
         };
         let bit = get_signal_bit(signal.number);
         let mut threads = self.threads.iter();
-        let receiver =
-            threads.find(|(_, it)| it.process_id == process_id && it.signal_mask & bit == 0);
+        let receiver = threads
+            .find(|(_, thread)| thread.process_id == process_id && thread.signal_mask & bit == 0);
         let receiver = receiver.map(|(&thread_id, _)| thread_id);
         if receiver.is_none() || !process.is_ignoring(signal.number) {
             queue_signal(&mut process.pending_signals, signal);

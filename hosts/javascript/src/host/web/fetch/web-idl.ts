@@ -1,15 +1,9 @@
 /** The conversions and property attributes that Web IDL gives to the classes of `fetch`. */
 
-import { replaceLoneSurrogates } from "../../bytes.js";
-
 /** Converts `value` as `String` does, except that a symbol throws. */
 export function convertToString(value: unknown): string {
   // eslint-disable-next-line @typescript-eslint/restrict-template-expressions
   return typeof value === "string" ? value : `${value}`;
-}
-
-export function convertToUnicodeString(value: unknown): string {
-  return replaceLoneSurrogates(convertToString(value));
 }
 
 export function convertToEnum<Value extends string>(
