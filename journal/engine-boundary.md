@@ -47,7 +47,8 @@ TypeScript are longer than the declarations that they replace. The guess had bee
 
 Three queries were declared and implemented for a trial: `(&str, u64) -> u64`, `(&[u8]) -> Option<Vec<u8>>` and
 `(Duration, Option<u32>) -> Duration`. The stdio host did not compile, because it converted only the types of the 15 existing calls.
-It now converts bytes, durations and options too.
+It now converts bytes, durations and options too. With no edit but the declarations, their implementations and the regenerated types, all
+three then returned the expected values to the TypeScript template, over the stdio protocol, and to the Rust template as a remote engine.
 
 ## Two HTTP parsers
 
