@@ -5,6 +5,8 @@
 
 import type * as Core from "../generated.js";
 
+/** An engine's project also checks this file, and may lack Node's types. */
+type Buffer = typeof globalThis extends { Buffer: { isBuffer(value: unknown): value is infer Type } } ? Type : Uint8Array;
 /** A string stands for its UTF-8 encoding. */
 export type Payload = Uint8Array | string;
 export type NodeName = number | "backend";

@@ -21,6 +21,8 @@ const FILE_SYSTEM_SOURCE: &str =
     include_str!("../../../../crates/syncsim-core/src/engine/file_system.rs");
 const PRELUDE: &str = r#"import type * as Core from "../generated.js";
 
+/** An engine's project also checks this file, and may lack Node's types. */
+type Buffer = typeof globalThis extends { Buffer: { isBuffer(value: unknown): value is infer Type } } ? Type : Uint8Array;
 /** A string stands for its UTF-8 encoding. */
 export type Payload = Uint8Array | string;
 export type NodeName = number | "backend";
