@@ -43,3 +43,15 @@ for 8 s, although it had one-way partitions: they were not aimed at the leader.
 A second fleet of 994 workers (`06c5ca8`) took 32.2, 31.9 and 31.6 s, with 294-300 ms an execution instead of 355 and the same 93% in
 executions. With 50 workers killed, 20 paused and the leader's power cut it took 34.8 s. All four `verdicts.jsonl` were identical. The
 hosts differ from those of the first fleet, so not all of the gain need be the code's: alternating runs on one host showed 11%.
+
+## A real stack's night, with the gate
+
+docs/performance.md has the run on PostgreSQL. An earlier one on the Yjs adapter had 4,964 of 5,000 verdicts after 485 s, and its end was not observed.
+That adapter's backend rewrites its whole history for each update, so its longest seeds set the wall time. PostgreSQL has a shorter tail.
+
+- Starting the longest seeds first makes the early estimate useless: it said 71 minutes after 22 s, and 4,996 verdicts took 189 s.
+- The gate got few slots while seeds were pending: 21 of 226 failures were judged at 189 s. We had expected it to keep up, as it had on Yjs.
+  The 824 workers that were then removed to save cost would have judged the rest at once, and the four last seeds would not have started again.
+- More workers would not have shortened the last 360 s, in which six seeds were judged on 128 cores. One seed's judgement is a chain: the baseline, a remainder,
+  its shrink, the baseline again. Starting the remainder before the shrink has ended is not possible, because the shrunk plan names the trigger.
+- Of the 9 s for a changed build of 1 GiB, 3.7 are `syncsim build` itself. Its distribution took 1.7 s (1.6-4.6) to 3 machines and 3.9 s to 125.

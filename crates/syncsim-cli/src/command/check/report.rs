@@ -161,7 +161,7 @@ fn describe_busiest_timer(sample: &SampleReport) -> String {
     sample
         .busiest_timer
         .as_ref()
-        .map_or("none fired".to_owned(), |name| {
+        .map_or("none in the seeds with a result".to_owned(), |name| {
             format!(
                 "{name}: {} of {}",
                 format_count(sample.busiest_timer_count),
