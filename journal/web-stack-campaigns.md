@@ -19,7 +19,7 @@ for 160 running nodes, and what grew was Yjs's items, in each replica of one doc
 | --- | --- |
 | V8's factor | Above the limit of 3,072 MiB |
 | At most 384 MiB | 3,102 MiB |
-| Half of the distance to 2 GiB, and at least 128 MiB | 3,002 MiB in the first 15 minutes of CPU time |
+| Half of the distance to 2 GiB, and at least 128 MiB | 3,002 MiB. It passes in 1,070 s, in one execution with `--handler-timeout 60s` on an overloaded machine. |
 
 The last was chosen. It changes nothing below a heap of 512 MiB. Its cost in CPU time above that was not measured. The margin is small, and a plan with
 200 such replicas may need a higher `--memory-limit`.
@@ -39,6 +39,10 @@ IndexedDB's transactions itself. So 9 RxDB seeds were `unsupported`, and Evolu s
 
 **RxDB's `unreadable_item`,** 1 and 4 seeds. To avoid a quadratic read, the adapter had just been changed to list with `find` and read with `findOne`. Those
 are cached separately, and disagree until another tab's broadcast arrives. It now indexes the result of `find`.
+
+After these fixes, all 9 `unsupported` seeds pass or fail, both examined Evolu plans pass, and so do the 5 PouchDB seeds that were executed again. The 3 `unreadable_item`
+seeds that were executed again fail in other ways. RxDB's `quick` seeds 2,000 to 2,399 have 147 passes, 253 failures and no harness error. Without the faults
+that break a connection, restart a node or open a tab, its first 100 seeds pass.
 
 ## Attributing the failures
 
