@@ -57,7 +57,12 @@ Not built: a simulator inside the Node process, which would save the kernel's 5 
 
 ## Why the goal is still missed
 
-The profile is flat. Apart from the pipes, no function of the host has 3%, and the first 15 to 22 s of eight expensive `release` seeds showed nothing superlinear in it. One of
+Against 823fabe, the tuned stacks now gain 2.1 on `quick`, where it was 1.9, and 1.7 on `release`. The others stay at 1.4 on `quick`, and gain 1.3 on `release`: their time is mostly their own code.
+The benchmark had dropped each seed over its timeout, which left 3 of Hocuspocus's 32. It now compares their prefixes, so the earlier 1.6 is not comparable. Whole seeds
+showed that the earlier lower bounds for 50,000 seeds of the libraries were two to three times too low. Those seeds ran with `--no-memory-reducer` and, except PouchDB's, without confinement.
+
+The profile is flat. Apart from the pipes, no function of the host has 3%, and the first 15 to 22 s of eight expensive `release` seeds showed nothing superlinear in it. Nor did
+profiles of 62 to 110 s of one seed each of Yjs, Hocuspocus and RxDB. Node's `TextDecoder` has up to 11%. One seed of
 Hocuspocus spends 30% in the provider's own `addToQueue`, which decodes its whole offline queue for each message. The largest entries are V8's built-ins for baseline
 code, such as `LoadIC` with 5 to 15%. Each context has its own feedback, hidden classes and optimized code, and only a shared evaluation would change that.
 
