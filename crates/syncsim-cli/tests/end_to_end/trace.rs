@@ -40,6 +40,26 @@ fn run_replay_and_trace_give_one_hash() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn tracing_changes_no_address_that_an_engine_can_leak() {
+    let workspace = Workspace::new();
+    let options = "--scenario quick --engine-option leak=address";
+    workspace.run_command(
+        &format!("run {options} --seed-count 8 --jobs 2 --output-directory out"),
+        0,
+    );
+    let verdicts = parse_json_lines(&workspace.read_text("out/verdicts.jsonl"));
+    assert_eq!(verdicts.len(), 8);
+    for (seed, verdict) in verdicts.iter().enumerate() {
+        let output = workspace.run_command(&format!("trace {options} --seed {seed}"), 0);
+        assert_contains(
+            output.stdout.lines().last().unwrap(),
+            verdict["trace_hash"].as_str().unwrap(),
+        );
+    }
+}
+
+#[test]
 fn max_payload_bytes_decides_where_payloads_are_cut() {
     let workspace = Workspace::new();
     let count_cut_payloads = |max_payload_bytes: usize| {

@@ -284,12 +284,19 @@ impl World {
         let event = TraceEvent::SyncStarted {
             is_blocking,
             file: match scope {
-                SyncScope::File(file) => Some(disk.get_name(file).to_owned().into()),
+                SyncScope::File(file) => Some(disk.get_name(file).into()),
                 _ => None,
             },
             duration: end - self.now,
         };
-        self.record_trace(process, || event);
+        let record = create_record(
+            &self.table,
+            self.event_count,
+            self.now,
+            Some(process),
+            event,
+        );
+        self.tracer.observer.record_trace(&record);
     }
 
     /// Records an acknowledgement, or for `None` a rejection.

@@ -13,9 +13,9 @@ use crate::observation::Observation;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
-use crate::world::World;
 use crate::world::process::lifecycle::StopScope;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
+use crate::world::{World, create_record};
 
 impl World {
     #[inline]
@@ -50,13 +50,21 @@ impl World {
             self.processes[peer].get_number(),
         );
         let peer_node = self.get_node_id(peer);
-        let peer_process = (self.tracer.get_interest().trace)
-            .then(|| Some(self.table.find_process_name(peer)?.to_owned().into()));
-        self.record_trace(process, || TraceEvent::Connecting {
-            connection,
-            peer: peer_node,
-            peer_process: peer_process.flatten(),
-        });
+        if self.tracer.get_interest().trace {
+            let event = TraceEvent::Connecting {
+                connection,
+                peer: peer_node,
+                peer_process: self.table.find_process_name(peer).map(Into::into),
+            };
+            let record = create_record(
+                &self.table,
+                self.event_count,
+                self.now,
+                Some(process),
+                event,
+            );
+            self.tracer.observer.record_trace(&record);
+        }
         if self.proxy.is_enabled {
             self.observe(process, Observation::ConnectionAttempted);
         }
