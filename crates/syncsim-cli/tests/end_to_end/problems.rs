@@ -120,7 +120,8 @@ fn known_failures_are_a_success_only_with_their_option() {
     let workspace = Workspace::new();
     let first_summary = create_known_failures(&workspace);
     let run = format_run(KNOWN_BUG, "first");
-    // Behind a known failure, the same bug may fail another oracle. That needs a file of its own.
+    workspace.run_command(&format!("{run} --known-failures known --baseline first"), 0);
+    // Behind a known failure, the same bug may fail another oracle. Without a baseline, that needs a file of its own.
     let gated_summary = workspace.query_json(&format!("{run} --known-failures known"));
     for problem in list_problems(&gated_summary) {
         let path = problem["failure_file"].as_str().unwrap();
