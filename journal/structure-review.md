@@ -45,7 +45,7 @@ across crates found those that are worded differently.
 | --- | --- |
 | Reading `syncsim.toml`, its version and its `build_command`, in three project builders | One module, `project/manifest.rs`. |
 | Splitting an edit into kind and arguments, in two hosts | `syncsim_stdio::split_edit`. |
-| The four requests of a client, in the stdio protocol and at both ends of the driver protocol | Kept. They are two documented formats, and `syncsim-driver` must not depend on a host. |
+| The four requests of a client, in the stdio protocol and at both ends of the driver protocol | Kept at first, as two documented formats. They [later](engine-boundary.md) came to share `ClientRequest` of the core. |
 | `run_on_observer_heap`, native and wasm | Kept. It is four lines around each allocator's own flag. |
 | The end of an HTTP body, in `simulator/network/http_framing.rs` and in `stream_text.rs` of the report | Merged later into `http.rs` of the core. |
 | `shorten_path`, in `syncsim-runner` and in the process host | Merged later, although they differed for a path without `src`. |
