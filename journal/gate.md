@@ -57,9 +57,49 @@ A returned Rust error had only its file and line, so two errors of one file were
 What remains are rare symptoms of the known bug that no committed file covers. They are old bugs, newly found, and exit with 1 by
 design: 4 of 10,237 failures had one, although the files came from 8,210 others. One masked failure of that symptom was a false regression.
 
-With these rules, the known bug alone exits with 0 in 57 of 60 campaigns, and 59 of 60 pairs have a regression. The other pair's bugs both
+With these rules, the known bug alone exited with 0 in 57 of 60 campaigns, and 59 of 60 pairs had a regression. The next section corrects both explanations below. The other pair's bugs both
 need a closed connection, and the known one's assertion ends the execution, so no remainder separates them.
 
 A variant can run into a storm of messages that lasts until the event limit. A search checks its budget only after each batch of 16, so
 one such seed held a gate for several minutes. If a runner is killed five times a second, such an execution never ends, and the gate exits
 with 4.
+
+## Shared triggers, rare symptoms and killed probes
+
+**The missed pair was not masked.** With `retry_after_close`, the surviving timer sent the stale request again, so `stale_connection_state` failed 0 of 3,000 seeds
+of that engine. With the injections made independent it fails 9 of 1,000, beside 819 assertions. That is the case which the earlier explanation had in mind, and 50 seeds
+would mostly miss it. Eight random variants of each thorough seed's shrunk plan found it in 3 of 19 failing seeds.
+
+**Rare symptoms.** Files of 8,210 failures lacked a symptom that 4 of the next 10,237 had, so "commit more files" does not end.
+
+| An uncovered symptom that the baseline has too is known if | Result |
+| --- | --- |
+| Always | Not built: an old bug, newly found, would never fail a night. |
+| Any variant has a known symptom | Not built: shifted faults reach any frequent bug. |
+| A subsequence of its steps has one | It explained 2 of those 4, and all four such seeds of three small campaigns. |
+| Or the plan with an idle peer, or with a last read and edit (chosen) | 4 of 4. Of 46 old bugs with another symptom, all still exited with 1. |
+
+A read alone did not expose a cycle of parents, which `view` notices at the next move. So the added edit copies the plan's last or first one.
+
+**Each set of new seeds had new false regressions.** Known bugs alone exited with 0 in 57, 57, 58 and 57 of 60 campaigns for the seeds 4, 21, 22 and 26, each run after the
+fixes for the previous one.
+
+| Plan | Remedy |
+| --- | --- |
+| Two crashes that wait at the same time | Each step gets each later crash time of the trace. |
+| A read after a message that only one build sends | Copies of the read after each later step. Shifting its count did not help. |
+| A drop aimed at a reconnection | The fault starts at the previous step, with up to six more skipped messages. |
+| 16 steps of exact delays, whose variants rarely fail on either build | After a change of the protocol it is judged as without a baseline. A fragile new bug with a known symptom and known step kinds is then missed. |
+
+`compaction_deletes_snapshot` causes most of what remains: its 500 seeds have only 27 failures, and it has symptoms whose plans contain no known one.
+
+**Status 4 under kills had two causes.** Long executions got event limits. That alone left 2 of 8, because a killed probe of a runner's self-test read as an
+incompatible host, which nothing retries. The limits were first 100,000 and 500,000 events above ten times the plan's. A remainder of TinyBase then ran 437,000 events, so both
+are 20,000, as in the shrinker. The other long judgements of that stack are up to 20 consecutive remainders. Those stay, since removing more steps at once would test less.
+
+**Still wrong.** Before the reference engine had more kinds of fault, and with the higher event limits, 60 of 60 pairs had a regression (seed 22) and 10,089 known failures
+exited with 0 (seed 24). The final run (seed 31) is worse, and the two changes were not measured apart:
+
+- Two pairs exit with 0. `compaction_deletes_snapshot` alone fails the seeds 849501926849 and 858647947734. Beside `long_insertion_dropped` and `retry_after_close`, they fail for
+  the known bug, as on the baseline, and no remainder shows the new one.
+- Seed 122276925688 of `stale_connection_state` with `initial_heartbeat` is a false regression. Its masked plan has a half-open connection and a crash after the backend's next message.

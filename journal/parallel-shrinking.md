@@ -42,3 +42,27 @@ check the stage on the original plan. That is one more full execution for every 
 An independent check compared campaigns with different `--jobs`, and 5 of 758 shrunk plans differed. The first three failures of each kind
 got the costly passes, and "first" meant the order of arrival. Choosing them by seed would delay them until all lower seeds have a verdict, or
 shrink them twice. So a campaign now runs the same search for every failure. The first ones only keep their priority.
+
+## Fewer candidates, and warm runners
+
+A log of candidates by pass showed that half of those of `snapshot_omits_gap` removed chunks of edits, and that each such pass began again with halves.
+These are means over 73 `quick` failures. Each row adds to the second, unless it says otherwise.
+
+| Change | Candidates | Events | Steps |
+| --- | --- | --- | --- |
+| Before | 217 | 109,000 | 6.2 |
+| A removal starts with the chunks at which the last one ended; a gap tries the longest round duration second | 187 | 99,000 | 6.1 |
+| The volume stage after eighths | 179 | 91,000 | 6.3 |
+| The volume stage after quarters | 181 | 95,000 | 6.5 |
+| That, and merging edits before amplifying (chosen) | 152 | 80,000 | 6.1 |
+| That, and large edits before restarts | 149 | 77,000 | 6.2 |
+
+Six other bugs lost 2 to 13% of their candidates, with equal sizes. The whole campaign went from 8.4 to 6.6 times its verdicts, in alternating runs: from 28.4 s (25.7-29.3) to 21.7 s
+(20.8-22.2). That includes counting features once in the analysis, whose lookups had taken 2 s on one core. The analysis still takes 3 s, mostly in breakpoints. Five times would
+need about 100 candidates, of which 42 are acceptances today.
+
+A mispredicted candidate was aborted after 100 ms, which restarts a JavaScript engine's warm runner. It is now 5 s; that change was not measured by itself.
+RxDB's shrinks take 12 to 14 s whether they have 32 or 93 executions, so the start and warm-up of runners probably dominate. Sharing one warm process among them was not tried.
+
+Twice the verdicts' time allows 14 core-seconds for each of TinyBase's 67 failures in 400 seeds. Shrink and gate took about 26. A fifth of its candidates try a single fault at each message, which halves
+many plans and therefore stays.

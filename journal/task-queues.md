@@ -47,3 +47,16 @@ a linked engine's gate is faster on local cores than on a few workers. A lease h
 
 `--timeout 5s` with 10 million seeds took 21 s and wrote 1.7 GB of `pending` lines. Without those lines, and without listing seeds beyond
 the last record, it takes 7.9 s and writes 66 MB with the unfinished farm's data. Two of those seconds are left to the analysis.
+
+## A gate beside a long campaign
+
+30 gated `quick` seeds took 19 s on two idle slots. Beside a `release` campaign, no seed was judged in 60 s. A search submits its next task only after the last output, and by then
+the slot had a lease of a second, often a prefetched one. A regression needs about 550 such tasks.
+
+| Option | Verdict |
+| --- | --- |
+| Predict candidates whenever a round trip is slow | Not built. It helps only shrinks, and adds load to a busy farm. |
+| Run the plans on the client | Not built. It may have another platform. |
+| Keep the slot idle for up to 50 ms, and prefetch nothing behind a queue's task | Chosen. The same campaign took 46 s with half of the slots. |
+
+All three runs were on a loaded machine. A task in a shared slot, beside executions of minutes, still waits for its worker's next request, up to 100 ms.
