@@ -28,6 +28,7 @@ Each row is against the one before it. The changes of one row were built togethe
 | The messages of a broadcast share one buffer and one hash. | full_scale.toml 2,632 to 2,513, with the row above | documents -4%, unstable_backend -6%, meeting -7%, `release` -1% (one run) |
 | A tab follows another's appends without copying the outbox, and a document keeps its list of notes. | | `release` with 50,000 edits -21%; many_edits.toml with 100,000 -6% (one run) |
 | The final check of lists reuses its vectors of candidates, and scans shorter records. | That check in `examples/model_cost.rs`, dev profile: 2,068 to 1,627 | |
+| The latency of services and the sync status had raised full_scale.toml from 2,512 to 2,532. The choice of a latency is inlined again, and the search decodes UTF-16 in pairs of bytes. | full_scale.toml 2,532 to 2,501; `quick` 2,578 to 2,572; `release` 2,678 to 2,674 | Not measured |
 
 `memcmp` had 2% to 7% of the samples and under 1% of the instructions. Its version for AVX-512 does a masked load even for a length of 0,
 and an empty `String` has a dangling address, which should cost a microcode assist. So a runner defines `bcmp`, which returns at once

@@ -239,7 +239,10 @@ impl Conditions {
 
     #[inline(always)]
     fn draw_latency(&self, link: Link<'_>, key: RandomKey) -> Option<VirtualDuration> {
-        let sampler = (self.find_service_latency(link)).or_else(|| self.latency.find(link))?;
+        let sampler = match self.find_service_latency(link) {
+            Some(sampler) => sampler,
+            None => self.latency.find(link)?,
+        };
         Some(sampler.sample(key))
     }
 

@@ -65,7 +65,7 @@ fn visit_nested_decodings(bytes: &[u8], depth: u32, visit: &mut impl FnMut(&[u8]
     if has_triple(bytes, |first, second, third| {
         (first == b'-') & (second == 0) & third.is_ascii_digit()
     }) {
-        (0..2).for_each(|start| visit_part(bytes[start..].iter().copied().step_by(2).collect()));
+        (0..2).for_each(|start| visit_part(select_even_bytes(&bytes[start..])));
     }
 }
 
@@ -143,6 +143,15 @@ fn join_digits(run: &[u8], digit_bits: u32, get_digit: impl Fn(u8) -> u8) -> Vec
         }
     }
     bytes
+}
+
+/// Returns the bytes at even indexes. Unlike `step_by`, it compiles to vector instructions.
+fn select_even_bytes(bytes: &[u8]) -> Vec<u8> {
+    let (pairs, last) = bytes.as_chunks::<2>();
+    let mut selected = Vec::with_capacity(pairs.len() + last.len());
+    selected.extend(pairs.iter().map(|&pair| u16::from_le_bytes(pair) as u8));
+    selected.extend(last);
+    selected
 }
 
 /// Decodes a JSON array of bytes, without its brackets.
