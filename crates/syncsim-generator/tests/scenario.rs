@@ -224,3 +224,21 @@ fn phase_that_no_plan_reaches_gets_a_warning() {
         }
     }
 }
+
+#[test]
+fn scenario_of_the_second_release_keeps_its_digest() {
+    let text = include_str!("fixtures/second_release_quick.toml");
+    let digest = compute_digest(text);
+    // From a campaign.json that commit 823fabe wrote.
+    assert_eq!(
+        digest.map(|byte| format!("{byte:02x}")).concat(),
+        "9bd22014b855bacd24bbaa492d500a7b3c14d164941f92274b15af945dc6294a"
+    );
+    for (section, key) in [
+        ("[access]", "read_only_count = 1"),
+        ("[services]", "latency = '5ms'"),
+    ] {
+        let changed_text = text.replace(section, &format!("{section}\n{key}"));
+        assert_ne!(compute_digest(&changed_text), digest, "{key}");
+    }
+}
