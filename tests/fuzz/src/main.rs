@@ -41,7 +41,7 @@ use std::{env, fs};
 
 use syncsim_runner::protocol::RunnerError as ExecutorError;
 
-use self::declared_calls::{JsonResult, JsonSlice};
+use self::declared_calls::{JsonParameter, JsonResult};
 use self::stdio_protocol as protocol;
 use self::targets::{TARGETS, Target};
 

@@ -48,7 +48,11 @@ fn describe_machine() -> String {
         "/root",
         "/usr/bin/env",
     ];
-    let visible_paths = Vec::from_iter(paths.iter().filter(|path| std::path::Path::new(path).exists()));
+    let visible_paths = Vec::from_iter(
+        paths
+            .iter()
+            .filter(|path| std::path::Path::new(path).exists()),
+    );
     format!(
         "{visible_paths:?} processors={:?} avx2={} avx512={} rdrand={}",
         std::thread::available_parallelism().map(usize::from).ok(),
