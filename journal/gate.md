@@ -97,9 +97,16 @@ fixes for the previous one.
 incompatible host, which nothing retries. The limits were first 100,000 and 500,000 events above ten times the plan's. A remainder of TinyBase then ran 437,000 events, so both
 are 20,000, as in the shrinker. The other long judgements of that stack are up to 20 consecutive remainders. Those stay, since removing more steps at once would test less.
 
-**Still wrong.** Before the reference engine had more kinds of fault, and with the higher event limits, 60 of 60 pairs had a regression (seed 22) and 10,089 known failures
-exited with 0 (seed 24). The final run (seed 31) is worse, and the two changes were not measured apart:
+**A worse run.** Before the reference engine had more kinds of fault, and with the higher event limits, 60 of 60 pairs had a regression (seed 22) and 10,089 known failures
+exited with 0 (seed 24). The run with seed 31 was worse, and the two changes were not measured apart:
 
 - Two pairs exit with 0. `compaction_deletes_snapshot` alone fails the seeds 849501926849 and 858647947734. Beside `long_insertion_dropped` and `retry_after_close`, they fail for
   the known bug, as on the baseline, and no remainder shows the new one.
 - Seed 122276925688 of `stale_connection_state` with `initial_heartbeat` is a false regression. Its masked plan has a half-open connection and a crash after the backend's next message.
+
+For that seed we first guessed that the crash has another time on the baseline, and timed it from the baseline's trace too. Both traces have the same time, so
+that was reverted. The plan also needs a race of two reconnections after the crash, and a timed crash was never combined with another change. Now 128 random variants of the
+timed ones are, and the seed is known. With new seeds (41), 60 of 60 pairs had a regression, 60 of 60 known bugs alone exited with 0, and so did 11,478 known failures.
+
+The two pairs stay as they are. In both seeds the known bug's violation is the result, and the second even has the same trace with and without the new bug.
+Removing the known trigger changes the plan, and a bug that fails one seed in twenty rarely survives that. More seeds find it, and a longer search of one seed need not.

@@ -31,6 +31,9 @@ const MAX_CRASH_TIME_COUNT: usize = 4;
 /// An appended step waits this long for the messages and reconnections of the others.
 const OBSERVATION_DELAY: VirtualDuration = VirtualDuration::from_secs(10);
 const RANDOM_VARIANT_COUNT: u64 = 4_096;
+const VARIED_TIMED_VARIANT_COUNT: u64 = 128;
+/// This many of a plan's closest variants precede the random changes of those with timed crashes.
+const FIRST_VARIANT_COUNT: usize = 64;
 /// A time shifts by up to 2 to this power of microseconds.
 const MAX_TIME_SHIFT_EXPONENT: u64 = 24;
 
@@ -87,9 +90,13 @@ impl<'a> VariantSearch<'a> {
                 .extend(CRASH_SHIFT_MICROS.map(|shift| time_crashes(plan, &crash_times, shift)));
         }
         variants.retain(|variant| variant != plan && variant.validate().is_ok());
+        let mut close_variants = list_variants(plan);
+        let first_variants = Vec::from_iter(close_variants.by_ref().take(FIRST_VARIANT_COUNT));
+        let varied_variants = vary_timed_variants(variants.clone());
+        let variants = variants.into_iter().chain(first_variants);
         Ok(Self {
             plan,
-            variants: Box::new(variants.into_iter().chain(list_variants(plan))),
+            variants: Box::new(variants.chain(varied_variants).chain(close_variants)),
         })
     }
 
@@ -133,6 +140,17 @@ impl<'a> VariantSearch<'a> {
         }
         Ok(None)
     }
+}
+
+/// A timed crash may put the baseline in the same wrong state, which a later race then hides. So each of `timed_variants`
+/// in turn gets random changes too.
+fn vary_timed_variants(timed_variants: Vec<Plan>) -> impl Iterator<Item = Plan> {
+    let plans = timed_variants.into_iter().cycle();
+    (plans.zip(0..VARIED_TIMED_VARIANT_COUNT)).filter_map(|(plan, index)| {
+        let key = RandomKey::from_seed(plan.seed).derive_named("timed variants");
+        Some(create_random_variant(&plan, key.derive(index)))
+            .filter(|variant| is_variant(variant, &plan))
+    })
 }
 
 /// Returns lists of step indexes with crash times: each step of `indexes` alone, then all of them together.
@@ -494,7 +512,7 @@ mod tests {
         }
 
         fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-            Ok(Vec::new())
+            Ok(vec![(NodeId::Backend, VirtualTime(30))])
         }
     }
 
@@ -518,6 +536,19 @@ mod tests {
                 vec![(0, first), (1, second)],
             ]
         );
+    }
+
+    #[test]
+    fn timed_crash_is_combined_with_other_changes() {
+        let plan = create_crash_plan(&[10, 40, 50]);
+        let mut executor = PassingExecutor {
+            event_count: 0,
+            event_limits: Vec::new(),
+        };
+        let search = VariantSearch::with_timed_crashes(&mut executor, &plan).unwrap();
+        let is_combined =
+            |variant: &Plan| variant.steps[0].at == VirtualTime(29) && variant.seed != plan.seed;
+        assert!(search.variants.take(256).filter(is_combined).count() > 4);
     }
 
     #[test]
