@@ -195,8 +195,11 @@ class OperationsRecorder(ThreadGroup):
         farm.wait_for_recovery(self._client)
         self._report_step("make_backup")
         config_file = farm.get_client_config(LOST_TEAM)
-        # The team has been idle, so it may know no current address or authority.
-        shutil.copy(farm.operator_directory / "authority/registry.json", config_file.parent)
+        # These teams have run no recent command, so they may know no current address or authority.
+        for name in (LOST_TEAM, *ORDINARY_TEAMS):
+            new_file = farm.get_client_config(name).with_name("registry.new")
+            shutil.copy(farm.operator_directory / "authority/registry.json", new_file)
+            new_file.replace(new_file.with_suffix(".json"))
         submit_seed(self._workloads["correct"], config_file)
         backup = Backup(farm, evidence, self._random.choice(farm.stores))
         directory = evidence.directory / "restore"
