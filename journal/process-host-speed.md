@@ -66,3 +66,18 @@ are failure rates of `scripts/benchmark-detection detection`, as the mean of thr
 
 The reference engine's seeds cost 12% less. `backend_ack_before_write` was rarer in all three ranges, by about two standard errors in all. Six
 reference bugs, the engines of tests/verdicts and the libraries' defects were not measured. So the presets are unchanged.
+
+## A later comparison
+
+Commit c1508e3c adds spin detection, further runtimes, four faults and the latency between services. It alternated with 823fabe on a 32-core VM, both with the
+client of 823fabe. It has only two runs, and in both the VM waited 340 to 604 s for its host's CPUs, against 94 to 184 s. So the figures show no gain, and
+cannot rule out a loss. They are CPU seconds an execution. A timeout of 90 s cut up to three of the 32 `release` seeds.
+
+| Campaign | 823fabe | c1508e3c |
+| --- | --- | --- |
+| The template, `release` | 11.9, 12.3, 13.0 | 12.4, 13.8 |
+| The template, `quick` | 0.18, 0.20, 0.20 | 0.28, 0.24 |
+| PostgreSQL, `release` | 14.6, 18.0, 19.1 | 20.5, 21.8 |
+| PostgreSQL, `quick` | 1.6, 3.0, 1.7 | 2.8, 1.9 |
+| The reference engine, `release` | 0.136, 0.138, 0.117 | 0.149, 0.146 |
+| The reference engine, `quick` | 0.0031, 0.0034, 0.0027 | 0.0039, 0.0038 |
