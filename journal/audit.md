@@ -148,3 +148,11 @@ Several tests had been changed together with the code, and were compared with th
 
 On 32 cores with a load average of 100 to 180, the three audits of `audit.sh` take 88 s together, and 230 s of CPU time. The audit of an upgrade
 from the unoptimized release takes 118 s and 219 s of CPU time, beside the other upgrade tests. With the first two in sequence, `audit.sh` took 189 s.
+
+## Commit 5c77a946
+
+Two runs of 20 minutes, and one on separate machines with 7 power losses and 5 partitions, had one violation: for an engine that leaks addresses,
+`syncsim trace` gave another hash than the campaign. Two new fields of the trace had copied a name onto the heap. They now borrow it.
+
+`--operations` failed because an idle team knew no address after all five store nodes had been replaced. The audit had omitted a step of the
+documented recipe. docs/guarantees.md has the runs after both fixes, which were on one machine.
