@@ -179,18 +179,21 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
     let seeds = verdicts
         .filter(|(alone, mixed)| alone["oracle"] == "model" && mixed["oracle"] == "engine_error")
         .map(|(verdict, _)| verdict["seed"].as_str().unwrap().to_owned());
-    let run_seed = |seed: String| {
+    let seeds = Vec::from_iter(seeds.take(5));
+    let find_masked_oracle = |seed: &str, options: &str| {
         let summary = workspace.query_json(&format!(
             "run --scenario quick --seed-count 1 --first-seed {seed} --engine-option bug={bugs} \
-             --known-failures known --output-directory seed-{seed} --jobs 1"
+             --known-failures known {options} --output-directory seed-{seed} --jobs 1"
         ));
         let path = summary["problems"][0]["failure_file"].as_str().unwrap();
-        path.starts_with("masked_failures/")
-            .then(|| format!("seed-{seed}/{path}"))
+        path.starts_with("masked_failures/").then(|| {
+            workspace.run_json_command(&format!("replay seed-{seed}/{path}"), 1)["oracle"].clone()
+        })
     };
+    let first_oracle =
+        (seeds.iter()).find_map(|seed| find_masked_oracle(seed, "--baseline masking"));
+    assert_eq!(first_oracle.expect("a masked failure is found"), "model");
     // Without a baseline, the known bug is new too if a remainder triggers it with other kinds of steps.
-    let is_masked_bug = |path: String| {
-        workspace.run_json_command(&format!("replay {path}"), 1)["oracle"] == "model"
-    };
-    assert!(seeds.take(5).filter_map(run_seed).any(is_masked_bug));
+    let mut oracles = (seeds.iter()).filter_map(|seed| find_masked_oracle(seed, ""));
+    assert!(oracles.any(|oracle| oracle == "model"));
 }
