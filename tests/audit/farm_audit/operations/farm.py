@@ -91,6 +91,13 @@ class OperatedFarm(LocalFarm):
     def list_addresses(self) -> list[str]:
         return [f"{host}:{self._port}" for host in self._hosts.values()]
 
+    def has_current_address(self, team: str) -> bool:
+        """Returns whether the configuration or the registry of `team` names a current node."""
+        config_file = self.get_client_config(team)
+        paths = (config_file, *config_file.parent.glob("registry.json"))
+        text = "".join(path.read_text() for path in paths)
+        return any(address in text for address in self.list_addresses())
+
     def update_json_addresses(self) -> None:
         for path in self.directory.glob("json-clients/*/client.toml"):
             update_settings(path, {"store_addresses": self.list_addresses()})

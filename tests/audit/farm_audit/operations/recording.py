@@ -195,8 +195,9 @@ class OperationsRecorder(ThreadGroup):
         farm.wait_for_recovery(self._client)
         self._report_step("make_backup")
         config_file = farm.get_client_config(LOST_TEAM)
-        # These teams have run no recent command, so they may know no current address or authority.
-        for name in (LOST_TEAM, *ORDINARY_TEAMS):
+        # An idle team may know no current address or authority. The others must learn both.
+        stale_teams = [name for name in ORDINARY_TEAMS if not farm.has_current_address(name)]
+        for name in (LOST_TEAM, *stale_teams):
             new_file = farm.get_client_config(name).with_name("registry.new")
             shutil.copy(farm.operator_directory / "authority/registry.json", new_file)
             new_file.replace(new_file.with_suffix(".json"))
