@@ -58,3 +58,6 @@ dropped move. It takes 1.5 µs for each edit.
 With ten times the edits, an item is ten times as large, and the read before each edit copies and validates all of it. Only a partial read
 in the `Client` trait would remove that. The delivery of one message takes about 800 instructions in the event loop and `send`, spread
 over bounds checks, the hash chain and the latency draw.
+
+A later profile of 16 seeds of each 200-client scenario found nothing larger. The engine's merge is the top function with 7% to 14%, and in unstable_backend.toml
+no instruction has more than 1.3% of the samples. [Less idle time](idle-time.md) would gain about a tenth on `release`.
