@@ -1,4 +1,4 @@
-/** The fields of the binary messages that `protocol/binary.rs` of the runner describes. */
+/** The fields of the binary messages that `protocol/binary/field.rs` of the runner describes. */
 
 import { HEADER_BYTES, MARKER, type Payload } from "./protocol.js";
 
@@ -94,10 +94,6 @@ export class MessageWriter extends MessageBuffer {
     this.view.setFloat64(this.offset, number, true);
     this.offset += NUMBER_BYTES;
     return this;
-  }
-
-  writeOptionalNumber(number: number | null | undefined): this {
-    return typeof number === "number" ? this.writeByte(1).writeNumber(number) : this.writeByte(0);
   }
 
   writePayload(payload: Payload): this {

@@ -182,46 +182,8 @@ export const HEADER_BYTES = 5;
 
 export const JSON_TAG = 0;
 
-export const TIMER_TAG = 1;
+export const NULL_TAG = 1;
 
-export const SYNC_COMPLETED_TAG = 2;
+export const JSON_EFFECT_TAG = 2;
 
-export const MESSAGE_TAG = 3;
-
-export const STREAM_DATA_TAG = 4;
-
-export const STREAM_FAILED_TAG = 5;
-
-export const NOTIFICATION_TAG = 6;
-
-export const READ_ITEM_TAG = 7;
-
-export const NULL_TAG = 8;
-
-export const BYTES_TAG = 9;
-
-export const ENTRIES_TAG = 10;
-
-export const RECEIVED_TAG = 11;
-
-export const JSON_EFFECT_TAG = 12;
-
-export const SET_TIMER_TAG = 13;
-
-export const CANCEL_TIMER_TAG = 14;
-
-export const SEND_TAG = 15;
-
-export const WRITE_STREAM_TAG = 16;
-
-export const WRITE_BATCH_TAG = 17;
-
-export const WRITE_FILE_TAG = 18;
-
-export const NOTIFY_PROCESSES_TAG = 19;
-
-export const END_TAG = 20;
-
-export const BATCH_CALL_TAG = 21;
-
-export const HANDLE_CALL_TAG = 22;
+export const END_TAG = 3;

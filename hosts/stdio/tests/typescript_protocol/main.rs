@@ -3,6 +3,7 @@
 //!
 //! It reads the source, because serde's tracing sees neither documentation nor internally tagged enums.
 
+mod binary;
 mod calls;
 mod contract;
 mod messages;
@@ -31,6 +32,11 @@ fn assert_is_current(file_name: &str, content: &str) {
 #[test]
 fn generated_messages_are_current() {
     assert_is_current("host/messages.ts", &messages::generate_messages());
+}
+
+#[test]
+fn generated_binary_messages_are_current() {
+    assert_is_current("host/binary-messages.ts", &binary::generate_binary_messages());
 }
 
 #[test]

@@ -9,13 +9,13 @@ use crate::syntax::{
     convert_to_snake_case, find_serde_value, format_literal, format_type, split_type,
 };
 
-const SOURCES: [&str; 3] = [
+pub const SOURCES: [&str; 3] = [
     include_str!("../../src/protocol/mod.rs"),
     include_str!("../../src/protocol/call.rs"),
     include_str!("../../../../crates/syncsim-core/src/boundary/client_request.rs"),
 ];
 /// Only its constants are declared.
-const BINARY_SOURCE: &str = include_str!("../../src/protocol/binary.rs");
+pub const BINARY_SOURCE: &str = include_str!("../../src/protocol/binary/mod.rs");
 /// The protocol has those of its enums whose variants have names for JSON.
 const FILE_SYSTEM_SOURCE: &str =
     include_str!("../../../../crates/syncsim-core/src/engine/file_system.rs");
@@ -112,7 +112,7 @@ fn format_item(item: &Item) -> Option<String> {
 }
 
 /// Returns the enum in `define_call_messages!`, and whether it gets the queries instead of the effects.
-fn parse_call_messages(input: ParseStream<'_>) -> syn::Result<(ItemEnum, bool)> {
+pub fn parse_call_messages(input: ParseStream<'_>) -> syn::Result<(ItemEnum, bool)> {
     let item = input.parse()?;
     input.parse::<Ident>()?;
     let sections = Punctuated::<Ident, Token![,]>::parse_terminated(input)?;
