@@ -54,32 +54,41 @@ pub struct RemoteRequest<'a> {
     pub handler: RemoteHandler<'a>,
 }
 
-/// A call of the engine.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum RemoteHandler<'a> {
-    /// With the JSON of a `ClientConfig`.
-    StartClient(&'a str),
-    /// With the JSON of a `BackendConfig`.
-    StartBackend(&'a str),
-    Stop,
-    Event {
-        #[serde(borrow)]
-        event: Event<'a>,
-        /// The encoding of an event lacks it.
-        timer_name: &'a str,
-    },
-    StreamEvent(StreamEvent),
-    AccessChange(AccessChange),
-    ErrorResponse(ErrorResponse),
-    /// With the JSON of the edit.
-    ApplyEdit(NotebookId, EditId, &'a str),
-    ListItems(NotebookId),
-    ReadItem(NotebookId, ItemId),
-    ReadNotebook(NotebookId),
-    DeviceEvent(#[serde(borrow)] DeviceEvent<'a>),
-    ReportState,
-    /// The index of an invariant, and the JSON of a `SystemState`.
-    CheckInvariant(u32, &'a str),
+macro_rules! define_item {
+    ($item:item) => {
+        $item
+    };
+}
+
+syncsim_core::with_client_requests! {
+    define_item! {
+        /// A call of the engine.
+        #[derive(Debug, Serialize, Deserialize)]
+        pub enum RemoteHandler<'a>
+    }
+    before {
+        /// With the JSON of a `ClientConfig`.
+        StartClient(&'a str),
+        /// With the JSON of a `BackendConfig`.
+        StartBackend(&'a str),
+        Stop,
+        Event {
+            #[serde(borrow)]
+            event: Event<'a>,
+            /// The encoding of an event lacks it.
+            timer_name: &'a str,
+        },
+        StreamEvent(StreamEvent),
+        AccessChange(AccessChange),
+        ErrorResponse(ErrorResponse),
+    }
+    content { json: &'a str }
+    after {
+        DeviceEvent(#[serde(borrow)] DeviceEvent<'a>),
+        ReportState,
+        /// The index of an invariant, and the JSON of a `SystemState`.
+        CheckInvariant(u32, &'a str),
+    }
 }
 
 /// What a remote engine sends.
@@ -114,4 +123,37 @@ pub fn tag_remote_address(part_index: usize, address: u64) -> u64 {
 pub fn split_remote_address(address: u64) -> Option<(usize, u64)> {
     let part_index = (address >> PART_SHIFT).checked_sub(1)?;
     Some((part_index as usize, address & ((1 << PART_SHIFT) - 1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::encode_value;
+
+    #[test]
+    fn handlers_keep_their_released_encoding() {
+        let notebook = NotebookId(1);
+        let handlers = [
+            RemoteHandler::ApplyEdit {
+                notebook,
+                edit: EditId(2),
+                json: "0",
+            },
+            RemoteHandler::ListItems { notebook },
+            RemoteHandler::ReadItem {
+                notebook,
+                item: ItemId(3),
+            },
+            RemoteHandler::ReadNotebook { notebook },
+            RemoteHandler::CheckInvariant(4, ""),
+        ];
+        let expected: [&[u8]; 5] = [
+            &[7, 1, 2, 1, b'0'],
+            &[8, 1],
+            &[9, 1, 3],
+            &[10, 1],
+            &[13, 4, 0],
+        ];
+        assert_eq!(handlers.each_ref().map(encode_value), expected);
+    }
 }

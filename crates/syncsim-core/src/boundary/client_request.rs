@@ -1,4 +1,4 @@
-//! The edits and reads that a client answers, as the stdio and driver protocols send them.
+//! The edits and reads that a client answers, for every protocol.
 
 use std::collections::BTreeMap;
 
@@ -8,27 +8,56 @@ use serde_json::{Value, json};
 
 use crate::id::{EditId, ItemId, NotebookId};
 
-/// One call of a method of [`Client`](crate::engine::Client).
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "each variant is documented as its method")]
-pub enum ClientRequest {
-    ApplyEdit {
-        notebook: NotebookId,
-        edit: EditId,
-        kind: String,
-        arguments: Value,
-    },
-    ListItems {
-        notebook: NotebookId,
-    },
-    ReadItem {
-        notebook: NotebookId,
-        item: ItemId,
-    },
-    ReadNotebook {
-        notebook: NotebookId,
-    },
+/// Calls the macro `$consumer` with an enum that has a variant for each method of
+/// [`Client`](crate::engine::Client), between the variants `$before` and `$after`. `$content` are the
+/// fields in which the protocol sends an edit.
+///
+/// Saved builds know the variants by their indexes, so a new one goes behind `$after`.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! with_client_requests {
+    (
+        $consumer:ident! { $($header:tt)* }
+        before { $($before:tt)* }
+        content { $($content:tt)* }
+        after { $($after:tt)* }
+    ) => {
+        $consumer! {
+            $($header)* {
+                $($before)*
+                ApplyEdit { notebook: NotebookId, edit: EditId, $($content)* },
+                ListItems { notebook: NotebookId },
+                ReadItem { notebook: NotebookId, item: ItemId },
+                ReadNotebook { notebook: NotebookId },
+                $($after)*
+            }
+        }
+    };
+}
+
+macro_rules! define_with_source {
+    ($($declaration:tt)*) => {
+        $($declaration)*
+
+        impl ClientRequest {
+            /// The declaration, from which the TypeScript type is generated.
+            #[doc(hidden)]
+            pub const SOURCE: &str = stringify!($($declaration)*);
+        }
+    };
+}
+
+with_client_requests! {
+    define_with_source! {
+        /// One call of a method of [`Client`](crate::engine::Client), as the JSON protocols send it.
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        #[serde(tag = "type", rename_all = "snake_case")]
+        #[expect(missing_docs, reason = "each variant is documented as its method")]
+        pub enum ClientRequest
+    }
+    before {}
+    content { kind: String, arguments: Value }
+    after {}
 }
 
 impl ClientRequest {

@@ -175,8 +175,12 @@ impl<E: Engine> RemoteNodes<'_, E> {
             RemoteHandler::ErrorResponse(response) => {
                 (self.get_node(instance)?).handle_error_response(context, response)?;
             }
-            RemoteHandler::ApplyEdit(notebook, id, edit) => {
-                let edit = serde_json::from_str(edit)?;
+            RemoteHandler::ApplyEdit {
+                notebook,
+                edit: id,
+                json,
+            } => {
+                let edit = serde_json::from_str(json)?;
                 (self.get_client(instance)?).apply_edit(context, notebook, id, &edit)?;
             }
             RemoteHandler::ReportState => {
@@ -189,17 +193,17 @@ impl<E: Engine> RemoteNodes<'_, E> {
                     invariant.find_violation(&serde_json::from_str(system)?),
                 );
             }
-            RemoteHandler::ListItems(notebook) => {
+            RemoteHandler::ListItems { notebook } => {
                 return write_json(
                     json,
                     self.get_client(instance)?.list_items(context, notebook)?,
                 );
             }
-            RemoteHandler::ReadItem(notebook, item) => {
+            RemoteHandler::ReadItem { notebook, item } => {
                 let client = self.get_client(instance)?;
                 return write_json(json, client.read_item(context, notebook, item)?);
             }
-            RemoteHandler::ReadNotebook(notebook) => {
+            RemoteHandler::ReadNotebook { notebook } => {
                 let client = self.get_client(instance)?;
                 return write_json(json, client.read_notebook(context, notebook)?);
             }

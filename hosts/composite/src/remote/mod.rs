@@ -209,8 +209,13 @@ impl<M: Model> Client<M> for RemoteNode {
         id: EditId,
         edit: &M::Edit,
     ) -> EngineResult<()> {
-        let edit = serde_json::to_string(edit)?;
-        self.run_handler(context, RemoteHandler::ApplyEdit(notebook, id, &edit))
+        let json = &serde_json::to_string(edit)?;
+        let handler = RemoteHandler::ApplyEdit {
+            notebook,
+            edit: id,
+            json,
+        };
+        self.run_handler(context, handler)
     }
 
     fn list_items(
@@ -218,7 +223,7 @@ impl<M: Model> Client<M> for RemoteNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.run_read(context, RemoteHandler::ListItems(notebook))
+        self.run_read(context, RemoteHandler::ListItems { notebook })
     }
 
     fn read_item(
@@ -227,7 +232,7 @@ impl<M: Model> Client<M> for RemoteNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        self.run_read(context, RemoteHandler::ReadItem(notebook, item))
+        self.run_read(context, RemoteHandler::ReadItem { notebook, item })
     }
 
     fn read_notebook(
@@ -235,6 +240,6 @@ impl<M: Model> Client<M> for RemoteNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        self.run_read(context, RemoteHandler::ReadNotebook(notebook))
+        self.run_read(context, RemoteHandler::ReadNotebook { notebook })
     }
 }

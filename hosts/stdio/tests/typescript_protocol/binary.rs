@@ -211,7 +211,8 @@ fn format_write(value: &str, field_type: &Type) -> String {
 
 pub fn generate_binary_messages() -> String {
     let generator = Generator::new();
-    let [json_tag, null_tag, json_effect_tag] = ["JSON_TAG", "NULL_TAG", "JSON_EFFECT_TAG"].map(get_fixed_tag);
+    let [json_tag, null_tag, json_effect_tag] =
+        ["JSON_TAG", "NULL_TAG", "JSON_EFFECT_TAG"].map(get_fixed_tag);
     let frame_properties = generator.format_properties("Frame").unwrap();
     let request_cases = generator.format_request_cases("Request");
     let client_cases = generator.format_request_cases("ClientRequest");

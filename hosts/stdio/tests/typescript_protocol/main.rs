@@ -36,7 +36,10 @@ fn generated_messages_are_current() {
 
 #[test]
 fn generated_binary_messages_are_current() {
-    assert_is_current("host/binary-messages.ts", &binary::generate_binary_messages());
+    assert_is_current(
+        "host/binary-messages.ts",
+        &binary::generate_binary_messages(),
+    );
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::syntax::{
 pub const SOURCES: [&str; 3] = [
     include_str!("../../src/protocol/mod.rs"),
     include_str!("../../src/protocol/call.rs"),
-    include_str!("../../../../crates/syncsim-core/src/boundary/client_request.rs"),
+    syncsim_core::boundary::ClientRequest::SOURCE,
 ];
 /// Only its constants are declared.
 pub const BINARY_SOURCE: &str = include_str!("../../src/protocol/binary/mod.rs");
