@@ -1,74 +1,77 @@
 //! A serde adapter for a field whose type belongs to `syncsim-core`.
 //!
 //! From version 2 on, the value is embedded as JSON text, which names its fields and variants. For
-//! version 1 it is converted, by those names, from or to a frozen copy of the released type.
+//! version 1 it is converted, by those names, as the messages of a runner of that release are.
+
+use std::sync::LazyLock;
 
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome};
 use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::layout::{FrozenEncoding, Layout};
+use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::{AttemptFailureCause, ContainmentLevel, ExecutionLimits};
 
-use super::{ACTIVE_VERSION, ProtocolVersion, version_1};
+use super::{ACTIVE_VERSION, ProtocolVersion};
 
 /// A type of `syncsim-core` that the farm sends or stores.
 pub trait CoreValue: Serialize + DeserializeOwned + PartialEq {
-    /// The layout in protocol version 1.
-    type Version1: Serialize + DeserializeOwned;
+    /// Its key in [`Layout::definitions`].
+    const TYPE_NAME: &'static str;
     /// The value that is encoded as an empty text, because nearly every record has it.
     const USUAL_VALUE: Option<Self> = None;
 }
 
-impl CoreValue for Outcome {
-    type Version1 = version_1::Outcome;
-    const USUAL_VALUE: Option<Self> = Some(Self::Pass);
+macro_rules! define_core_values {
+    ($($name:ident $(= $usual_value:expr)?),*) => {
+        $(impl CoreValue for $name {
+            const TYPE_NAME: &'static str = stringify!($name);
+            $(const USUAL_VALUE: Option<Self> = Some($usual_value);)?
+        })*
+
+        fn add_core_types(layout: &mut Layout) {
+            $(layout.add_type::<$name>();)*
+        }
+    };
 }
 
-impl CoreValue for Oracle {
-    type Version1 = version_1::Oracle;
-}
+define_core_values!(
+    AttemptFailureCause,
+    ContainmentLevel,
+    Coverage,
+    ExecutionLimits,
+    FailureGroupKey,
+    HarnessErrorReason,
+    Oracle,
+    Outcome = Outcome::Pass
+);
 
-impl CoreValue for HarnessErrorReason {
-    type Version1 = version_1::HarnessErrorReason;
-}
-
-impl CoreValue for Coverage {
-    type Version1 = version_1::Coverage;
-}
-
-impl CoreValue for FailureGroupKey {
-    type Version1 = version_1::FailureGroupKey;
-}
-
-impl CoreValue for ExecutionLimits {
-    type Version1 = version_1::ExecutionLimits;
-}
-
-impl CoreValue for AttemptFailureCause {
-    type Version1 = version_1::AttemptFailureCause;
-}
-
-impl CoreValue for ContainmentLevel {
-    type Version1 = version_1::ContainmentLevel;
-}
+static VERSION_1: LazyLock<FrozenEncoding> = LazyLock::new(|| {
+    let mut current = Layout::default();
+    add_core_types(&mut current);
+    // It has the defaults of `ExecutionLimits`.
+    current.add_type::<TaskSettings>();
+    current.add_defaults(&TaskSettings::default());
+    // The file has the types that no runner knows.
+    let mut frozen: Layout =
+        serde_json::from_str(include_str!("version_1.json")).expect("the file is a layout");
+    (frozen.definitions).extend(Layout::get_version_1().definitions.clone());
+    FrozenEncoding { current, frozen }
+});
 
 /// A core value that is encoded on its own, not as a field.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent, bound = "")]
 pub struct Embedded<T: CoreValue>(#[serde(with = "self")] pub T);
 
-fn convert_by_names<T: DeserializeOwned>(value: &impl Serialize) -> serde_json::Result<T> {
-    serde_json::from_slice(&serde_json::to_vec(value)?)
-}
-
 /// Fails if the active version lacks a variant in `value`.
 pub fn serialize<T: CoreValue, S: Serializer>(value: &T, output: S) -> Result<S::Ok, S::Error> {
     if output.is_human_readable() {
         value.serialize(output)
     } else if ACTIVE_VERSION.get() == ProtocolVersion::FIRST {
-        let released: T::Version1 = convert_by_names(value).map_err(S::Error::custom)?;
-        released.serialize(output)
+        VERSION_1.serialize(T::TYPE_NAME, value, output)
     } else if T::USUAL_VALUE.as_ref() == Some(value) {
         output.serialize_bytes(&[])
     } else {
@@ -82,7 +85,7 @@ pub fn deserialize<'de, T: CoreValue, D: Deserializer<'de>>(input: D) -> Result<
         return T::deserialize(input);
     }
     if ACTIVE_VERSION.get() == ProtocolVersion::FIRST {
-        return convert_by_names(&T::Version1::deserialize(input)?).map_err(D::Error::custom);
+        return VERSION_1.deserialize(T::TYPE_NAME, input);
     }
     match (<&[u8]>::deserialize(input)?, T::USUAL_VALUE) {
         ([], Some(value)) => Ok(value),
@@ -92,5 +95,5 @@ pub fn deserialize<'de, T: CoreValue, D: Deserializer<'de>>(input: D) -> Result<
 
 /// Returns whether `version` has every variant in `value`.
 pub fn is_known_in<T: CoreValue>(value: &T, version: ProtocolVersion) -> bool {
-    version > ProtocolVersion::FIRST || convert_by_names::<T::Version1>(value).is_ok()
+    version > ProtocolVersion::FIRST || VERSION_1.encode_value(T::TYPE_NAME, value).is_ok()
 }

@@ -13,7 +13,6 @@
 
 mod added_field;
 pub mod core_value;
-mod version_1;
 
 use std::cell::Cell;
 use std::fmt;

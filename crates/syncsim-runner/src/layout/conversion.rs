@@ -1,6 +1,6 @@
 //! Converts postcard bytes from one layout to another, matching fields and variants by name.
 
-use super::reader::{FieldValue, Reader};
+use super::reader::{FieldValue, Input, Reader};
 use super::{Definition, Field, Layout, Shape, Variant};
 
 /// The variant that receives the name of a variant that its enum lacks.

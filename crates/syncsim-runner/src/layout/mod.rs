@@ -16,6 +16,7 @@
 
 mod codec;
 mod conversion;
+mod frozen;
 mod reader;
 mod tracer;
 mod unknown_members;
@@ -31,6 +32,7 @@ use syncsim_generator::scenario::Scenario;
 
 pub use self::codec::{Codec, Converted};
 pub use self::conversion::{ConversionError, Omission};
+pub use self::frozen::FrozenEncoding;
 pub use self::unknown_members::UnknownMembers;
 use super::termination::TerminationCause;
 use crate::encoding::encode_value;

@@ -7,6 +7,9 @@ pub(super) const MAX_DEPTH: usize = 64;
 /// The limit on the number of values for each byte, which units and empty structs would evade.
 const MAX_VALUES_PER_BYTE: usize = 64;
 const MIN_VALUE_LIMIT: usize = 1 << 16;
+/// Every byte of a variable-length integer but the last has it.
+const CONTINUATION_BIT: u8 = 0x80;
+const MAX_NUMBER_BYTES: usize = 10;
 
 /// The name of a struct, the index of one of its fields, and that field's encoded value.
 pub(super) type FieldValue = (String, usize, Vec<u8>);
@@ -36,21 +39,21 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Counts a value at `depth` against the limits.
-    pub(super) fn count_value(&mut self, depth: usize) -> Result<(), ConversionError> {
-        if depth > MAX_DEPTH || self.remaining_value_count == 0 {
-            return Err(ConversionError::Malformed);
-        }
-        self.remaining_value_count -= 1;
-        Ok(())
+    /// Returns the encoding of the next value, which has `shape`.
+    pub(super) fn read_value(
+        &mut self,
+        shape: &Shape,
+        depth: usize,
+    ) -> Result<&'a [u8], ConversionError> {
+        let start = self.bytes;
+        self.skip_value(self.layout, shape, depth)?;
+        Ok(&start[..start.len() - self.bytes.len()])
     }
+}
 
-    /// Reads a length, the index of a variant or the tag of an option.
-    pub(super) fn read_number(&mut self) -> Result<usize, ConversionError> {
-        let (number, rest) =
-            postcard::take_from_bytes(self.bytes).map_err(|_| ConversionError::Malformed)?;
-        self.bytes = rest;
-        Ok(number)
+impl Input for Reader<'_> {
+    fn read_byte(&mut self) -> Result<u8, ConversionError> {
+        (self.bytes.split_off_first().copied()).ok_or(ConversionError::Malformed)
     }
 
     fn skip_bytes(&mut self, count: usize) -> Result<(), ConversionError> {
@@ -58,60 +61,101 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// Returns the encoding of the next value, which has `shape`.
-    pub(super) fn read_value(
+    fn count_value(&mut self, depth: usize) -> Result<(), ConversionError> {
+        if depth > MAX_DEPTH || self.remaining_value_count == 0 {
+            return Err(ConversionError::Malformed);
+        }
+        self.remaining_value_count -= 1;
+        Ok(())
+    }
+
+    fn skip_field(
         &mut self,
+        type_name: &str,
+        index: usize,
+        skip_value: impl FnOnce(&mut Self) -> Result<(), ConversionError>,
+    ) -> Result<(), ConversionError> {
+        let start = self.bytes;
+        skip_value(self)?;
+        if let Some(skipped_fields) = &mut self.skipped_fields {
+            let value = &start[..start.len() - self.bytes.len()];
+            skipped_fields.push((type_name.into(), index, value.into()));
+        }
+        Ok(())
+    }
+}
+
+/// A source of postcard bytes.
+pub(super) trait Input {
+    fn read_byte(&mut self) -> Result<u8, ConversionError>;
+
+    fn skip_bytes(&mut self, count: usize) -> Result<(), ConversionError> {
+        (0..count).try_for_each(|_| self.read_byte().map(drop))
+    }
+
+    /// Counts a value at `depth` against the limits, which only the layout of a runner needs.
+    fn count_value(&mut self, _depth: usize) -> Result<(), ConversionError> {
+        Ok(())
+    }
+
+    fn skip_field(
+        &mut self,
+        _type_name: &str,
+        _index: usize,
+        skip_value: impl FnOnce(&mut Self) -> Result<(), ConversionError>,
+    ) -> Result<(), ConversionError> {
+        skip_value(self)
+    }
+
+    /// Reads a length, the index of a variant or the tag of an option.
+    fn read_number(&mut self) -> Result<usize, ConversionError> {
+        let mut bytes = [0; MAX_NUMBER_BYTES];
+        for byte in &mut bytes {
+            *byte = self.read_byte()?;
+            if *byte < CONTINUATION_BIT {
+                break;
+            }
+        }
+        postcard::from_bytes(&bytes).map_err(|_| ConversionError::Malformed)
+    }
+
+    fn skip_value(
+        &mut self,
+        layout: &Layout,
         shape: &Shape,
         depth: usize,
-    ) -> Result<&'a [u8], ConversionError> {
+    ) -> Result<(), ConversionError> {
         self.count_value(depth)?;
-        let start = self.bytes;
+        let skip_part = |input: &mut Self, part| input.skip_value(layout, part, depth + 1);
         match shape {
-            Shape::Fixed(length) => self.skip_bytes((*length).into())?,
+            Shape::Fixed(length) => self.skip_bytes((*length).into()),
             Shape::Unsigned | Shape::Signed => {
-                let last_index = start.iter().position(|byte| *byte < 0x80);
-                self.skip_bytes(last_index.ok_or(ConversionError::Malformed)? + 1)?;
+                while self.read_byte()? >= CONTINUATION_BIT {}
+                Ok(())
             }
             Shape::Bytes => {
                 let length = self.read_number()?;
-                self.skip_bytes(length)?;
+                self.skip_bytes(length)
             }
             Shape::Option(element) | Shape::Sequence(element) => {
-                for _ in 0..self.read_number()? {
-                    self.read_value(element, depth + 1)?;
-                }
+                (0..self.read_number()?).try_for_each(|_| skip_part(self, element))
             }
-            Shape::Map(key, value) => {
-                for _ in 0..self.read_number()? {
-                    self.read_value(key, depth + 1)?;
-                    self.read_value(value, depth + 1)?;
+            Shape::Map(key, value) => (0..self.read_number()?).try_for_each(|_| {
+                skip_part(self, key)?;
+                skip_part(self, value)
+            }),
+            Shape::Tuple(elements) => (elements.iter()).try_for_each(|part| skip_part(self, part)),
+            Shape::Named(type_name) => match layout.get_definition(type_name)? {
+                Definition::Struct(fields) => {
+                    (fields.iter().enumerate()).try_for_each(|(index, field)| {
+                        self.skip_field(type_name, index, |input| skip_part(input, &field.shape))
+                    })
                 }
-            }
-            Shape::Tuple(elements) => {
-                for element in elements {
-                    self.read_value(element, depth + 1)?;
+                Definition::Enum(variants) => {
+                    let variant = variants.get(self.read_number()?);
+                    skip_part(self, &variant.ok_or(ConversionError::Malformed)?.content)
                 }
-            }
-            Shape::Named(type_name) => self.skip_named_value(type_name, depth + 1)?,
+            },
         }
-        Ok(&start[..start.len() - self.bytes.len()])
-    }
-
-    fn skip_named_value(&mut self, type_name: &str, depth: usize) -> Result<(), ConversionError> {
-        match self.layout.get_definition(type_name)? {
-            Definition::Struct(fields) => {
-                for (index, field) in fields.iter().enumerate() {
-                    let value = self.read_value(&field.shape, depth)?;
-                    if let Some(skipped_fields) = &mut self.skipped_fields {
-                        skipped_fields.push((type_name.into(), index, value.into()));
-                    }
-                }
-            }
-            Definition::Enum(variants) => {
-                let variant = variants.get(self.read_number()?);
-                self.read_value(&variant.ok_or(ConversionError::Malformed)?.content, depth)?;
-            }
-        }
-        Ok(())
     }
 }
