@@ -82,11 +82,19 @@ The probe itself stays. An engine that is busy for 8 minutes after each edit, wi
 | --- | --- |
 | Judge only the plan's own quiet periods | Latency and loss last for the whole plan, and may keep a correct engine's retries above the budget. |
 | End the plan early, and settle | A correct engine would be tested on a prefix. With a threshold near the event limit of 50 million, an echo would need over 1,000 times the events to fail. |
-| After a probe passes, execute the plan again in a new process without it | It is the only exact one. Each probe repeats the plan's prefix, and every caller of a runner, the debugger included, would need the loop. |
+| After a probe passes, execute the plan again in a new process without it | Built in the end; see below. |
 
-An engine whose
-response sets its next fast timer is a loop, and still gets the restarts; a later violation says so. Every probe still lifts the plan's faults
-while it lasts.
+With those options, an engine whose response sets its next fast timer still got the restarts, and every probe lifted the plan's faults and
+delayed its steps. Executing again is the only exact option. It was put off on a **wrong guess**: that every caller of a runner would need
+the loop. All of them call `Session`, so the loop is there, and in `execute_plan` for a test without a runner.
+
+A probe now always ends its execution. If it passes, the runner returns `PassedProbes`, and the session starts a new task with them. That
+task repeats the messages before the probe, so the session skips as many as it has delivered. It withholds a probe's own messages, and runs
+the task once more if the probe fails and someone observes it. Buffering them instead would hold a control run's whole trace in memory.
+
+This deleted what resumed a plan: its delay in the scheduler and in every send, saved conditions and armed crashes, and repeated outages.
+An engine that passes probes pays for the repeated prefixes. The threshold doubles, so for steady activity they sum to less than twice the plan.
+A loop that proves to be a poll is probed once. An execution without a probe, or with a failing one, costs the same.
 
 ## Pairs and chains of faults
 

@@ -1,4 +1,4 @@
-//! The stages of an execution.
+//! The stages of an execution, and the probes that it skips.
 
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,37 @@ impl Stage {
             Oracle::Model | Oracle::EngineError | Oracle::Settlement | Oracle::Unknown(_) => {
                 Self::LAST
             }
+        }
+    }
+}
+
+/// The idle probes that earlier executions of a plan have passed. The next execution skips them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassedProbes {
+    /// Each probe needs twice the events of the previous one, so there are fewer than 64.
+    count: u32,
+    /// Has a bit for each probe that found a loop of messages and timers to be a poll.
+    polling_loop_mask: u64,
+}
+
+impl PassedProbes {
+    /// Returns true if these are the `previous` probes and one more.
+    pub fn follows(self, previous: Self) -> bool {
+        self.count < u64::BITS && self.count.checked_sub(1) == Some(previous.count)
+    }
+
+    pub(crate) fn contains(self, index: u32) -> bool {
+        index < self.count
+    }
+
+    pub(crate) fn has_polling_loop(self, index: u32) -> bool {
+        self.polling_loop_mask >> index & 1 != 0
+    }
+
+    pub(crate) fn add_probe(self, has_polling_loop: bool) -> Self {
+        Self {
+            count: self.count + 1,
+            polling_loop_mask: self.polling_loop_mask | u64::from(has_polling_loop) << self.count,
         }
     }
 }

@@ -152,7 +152,7 @@ impl Executor {
     /// Writes the runner and its input to `directory`, and returns the command line that executes
     /// `source` without a fork and raises `SIGTRAP` before the handler `event_index`.
     pub fn prepare_debugging(
-        &self,
+        &mut self,
         source: PlanSource<'_>,
         event_index: u64,
         directory: &Path,

@@ -13,7 +13,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::{EngineError, EngineOptions};
 use syncsim_core::id::Seed;
 use syncsim_core::result::ExecutionResult;
-use syncsim_core::stage::Stage;
+use syncsim_core::stage::{PassedProbes, Stage};
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
 use syncsim_generator::generate_plan;
@@ -123,6 +123,9 @@ pub struct TaskSettings {
     /// Ends the execution after this stage. A pass is then no verdict. Older runners run every stage.
     #[serde(default)]
     pub last_stage: Option<Stage>,
+    /// The session sets it.
+    #[serde(default)]
+    pub passed_probes: PassedProbes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -159,6 +162,8 @@ pub enum TaskMessage<'a> {
         index: u32,
         time: VirtualTime,
     },
+    /// The following observations are void if the output is [`TaskOutput::ProbePassed`].
+    ProbeStarted,
 }
 
 /// What a task yields.
@@ -171,6 +176,8 @@ pub enum TaskOutput {
         contract: Contract,
     },
     Result(ExecutionResult),
+    /// The plan must be executed again with these [`TaskSettings::passed_probes`].
+    ProbePassed(PassedProbes),
 }
 
 /// Why a runner could not do what was asked. It says nothing about the seed.

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
+use syncsim_core::stage::Stage;
 use syncsim_generator::scenario::Scenario;
 
 use super::layout::{Codec, ConversionError, Converted, UnknownMembers};
@@ -226,23 +227,58 @@ impl Session {
     pub fn execute_with_breakpoints(
         &mut self,
         source: PlanSource<'_>,
-        settings: TaskSettings,
+        mut settings: TaskSettings,
         breakpoints: &[u64],
         visit_message: MessageVisitor<'_>,
     ) -> Result<Option<Attempt>, RunnerError> {
-        let request = TaskRequest {
-            configuration: &self.configuration,
-            input: self.build_input(&self.description, source)?,
-            settings: TaskSettings {
-                handler_timeout_millis: Some(settings.limits.handler_timeout_millis),
-                ..settings
-            },
-            breakpoints: breakpoints.into(),
-        };
-        let ended_task = run_task(&mut *self.runner, request, visit_message)?;
-        self.total_cpu_micros =
-            (self.total_cpu_micros).saturating_add(ended_task.termination.cpu_micros);
+        let ended_task =
+            self.run_until_result(source, &mut settings, breakpoints, visit_message)?;
         Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
+    }
+
+    /// Runs a new task after each idle probe that passes, and adds that probe to `settings`. Each task
+    /// repeats the messages before the previous one's probe, so `visit_message` gets those of the last.
+    fn run_until_result(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: &mut TaskSettings,
+        breakpoints: &[u64],
+        visit_message: MessageVisitor<'_>,
+    ) -> Result<EndedTask, RunnerError> {
+        settings.handler_timeout_millis = Some(settings.limits.handler_timeout_millis);
+        let mut visited_count = 0_u64;
+        let mut has_probe_failed = false;
+        loop {
+            let request = TaskRequest {
+                configuration: &self.configuration,
+                input: self.build_input(&self.description, source)?,
+                settings: *settings,
+                breakpoints: breakpoints.into(),
+            };
+            let mut message_count = 0;
+            let mut is_withholding = false;
+            let ended_task = run_task(&mut *self.runner, request, &mut |message| {
+                if matches!(message, TaskMessage::ProbeStarted) {
+                    is_withholding = !has_probe_failed;
+                    return ControlFlow::Continue(());
+                }
+                message_count += 1;
+                if is_withholding || message_count <= visited_count {
+                    return ControlFlow::Continue(());
+                }
+                visited_count = message_count;
+                visit_message(message)
+            })?;
+            self.total_cpu_micros =
+                (self.total_cpu_micros).saturating_add(ended_task.termination.cpu_micros);
+            match ended_task.output {
+                Some(TaskOutput::ProbePassed(probes)) if probes.follows(settings.passed_probes) => {
+                    settings.passed_probes = probes;
+                }
+                _ if message_count > visited_count => has_probe_failed = true,
+                _ => return Ok(ended_task),
+            }
+        }
     }
 
     /// Executes with a visitor that cannot end the execution.
@@ -259,12 +295,22 @@ impl Session {
         Ok(attempt.expect("the visitor never breaks"))
     }
 
-    /// Returns the encoded `TaskRequest` that `execute` would send.
+    /// Returns the last encoded `TaskRequest` that `execute` would send. It executes the plan to
+    /// learn which idle probes pass.
     pub fn encode_request(
-        &self,
+        &mut self,
         source: PlanSource<'_>,
-        settings: TaskSettings,
+        mut settings: TaskSettings,
     ) -> Result<Vec<u8>, RunnerError> {
+        let mut probe_settings = TaskSettings {
+            breakpoint_event_index: None,
+            last_stage: Some(Stage::Plan),
+            ..settings
+        };
+        self.run_until_result(source, &mut probe_settings, &[], &mut |_| {
+            ControlFlow::Continue(())
+        })?;
+        settings.passed_probes = probe_settings.passed_probes;
         let request = TaskRequest {
             configuration: &self.configuration,
             input: self.build_input(&self.description, source)?,

@@ -18,6 +18,7 @@ use crate::index::{IndexedVec, ProcessIndex};
 use crate::model::view::ViewLog;
 use crate::plan::{Action, Plan};
 use crate::result::{HarnessError, HarnessErrorReason, Violation};
+use crate::stage::PassedProbes;
 use crate::time::VirtualTime;
 use crate::trace::{Handler, Observer, TraceEvent};
 use crate::world::World;
@@ -33,6 +34,8 @@ const FIRST_BACKLOG_CHECK_BYTES: u64 = 8 << 20;
 pub(crate) enum Abort {
     Violation(Box<Violation>),
     HarnessError(Box<HarnessError>),
+    /// The plan must be executed again without these probes.
+    ProbePassed(Box<PassedProbes>),
 }
 
 impl Abort {

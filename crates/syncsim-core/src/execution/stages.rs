@@ -9,17 +9,33 @@ use crate::plan::Plan;
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation,
 };
-use crate::stage::Stage;
+use crate::stage::{PassedProbes, Stage};
 use crate::time::VirtualDuration;
-use crate::trace::Observer;
+use crate::trace::{NullObserver, Observer};
 
 /// Executes `plan`, settles, and evaluates the oracles. A panic of the engine is not caught here.
+///
+/// After an idle probe has passed, `engine` executes the plan again; see [`Observer::restart_execution`].
 pub fn execute_plan<E: Engine>(
     engine: &E,
     plan: &Plan,
     observer: Box<dyn Observer>,
 ) -> ExecutionResult {
-    Execution::new(engine, plan, observer).run_through(Stage::LAST)
+    let mut execution = Execution::new(engine, plan, observer);
+    loop {
+        let result = execution.run_through(Stage::LAST);
+        let (Some(passed_probes), Some(progress)) =
+            (execution.find_passed_probes(), &mut execution.progress)
+        else {
+            return result;
+        };
+        let tracer = &mut progress.simulation.world.tracer;
+        let mut observer = std::mem::replace(&mut tracer.observer, Box::new(NullObserver));
+        drop(execution);
+        observer.restart_execution();
+        execution = Execution::new(engine, plan, observer);
+        execution.skip_probes(passed_probes);
+    }
 }
 
 /// One execution of a plan, which advances by one [`Stage`] at a time.
@@ -34,6 +50,7 @@ pub struct Execution<'a, E: Engine> {
 enum State {
     Before(Stage),
     Ended(Outcome),
+    ProbePassed(PassedProbes),
 }
 
 /// The simulation, and what one stage leaves for a later one.
@@ -74,11 +91,27 @@ impl<'a, E: Engine> Execution<'a, E> {
         }
     }
 
+    /// Call it before the first stage, with the result of [`Execution::find_passed_probes`].
+    pub fn skip_probes(&mut self, passed_probes: PassedProbes) {
+        if let Some(progress) = &mut self.progress {
+            progress.simulation.idle.passed_probes = passed_probes;
+        }
+    }
+
+    /// Returns the probes that a new execution must skip, if this one has ended in an idle probe that
+    /// passed. Its result is then a harness error.
+    pub fn find_passed_probes(&self) -> Option<PassedProbes> {
+        match self.state {
+            State::ProbePassed(passed_probes) => Some(passed_probes),
+            State::Before(_) | State::Ended(_) => None,
+        }
+    }
+
     /// Returns the stage that [`Execution::run_stage`] runs, or `None` once the execution has ended.
     pub fn get_next_stage(&self) -> Option<Stage> {
         match self.state {
             State::Before(stage) => Some(stage),
-            State::Ended(_) => None,
+            State::Ended(_) | State::ProbePassed(_) => None,
         }
     }
 
@@ -90,7 +123,7 @@ impl<'a, E: Engine> Execution<'a, E> {
         self.state = match progress.run_stage(stage) {
             Ok(()) => (Stage::ALL.into_iter().find(|&next| next > stage))
                 .map_or(State::Ended(Outcome::Pass), State::Before),
-            Err(abort) => State::Ended(progress.simulation.convert_abort(abort)),
+            Err(abort) => progress.simulation.convert_abort(abort),
         };
     }
 
@@ -105,6 +138,10 @@ impl<'a, E: Engine> Execution<'a, E> {
         let outcome = match &self.state {
             State::Before(_) => Outcome::Pass,
             State::Ended(outcome) => outcome.clone(),
+            State::ProbePassed(_) => Outcome::HarnessError(HarnessError {
+                reason: HarnessErrorReason::InternalError,
+                message: "the plan was not executed again after an idle probe passed".into(),
+            }),
         };
         match &self.progress {
             Some(progress) => progress.simulation.create_result(outcome),
@@ -182,12 +219,12 @@ impl<E: Engine> Simulation<'_, E> {
         })
     }
 
-    fn convert_abort(&self, abort: Abort) -> Outcome {
-        match (abort, &self.world.missing_api) {
+    fn convert_abort(&self, abort: Abort) -> State {
+        State::Ended(match (abort, &self.world.missing_api) {
+            (Abort::ProbePassed(passed_probes), _) => return State::ProbePassed(*passed_probes),
             (Abort::HarnessError(error), _) => Outcome::HarnessError(*error),
             (Abort::Violation(mut violation), None) => {
                 violation.complete_details();
-                violation.details.extend(self.describe_probe_faults());
                 Outcome::Fail(violation)
             }
             (Abort::Violation(violation), Some(message)) => Outcome::HarnessError(HarnessError {
@@ -197,7 +234,7 @@ impl<E: Engine> Simulation<'_, E> {
                     violation.oracle, violation.message
                 ),
             }),
-        }
+        })
     }
 
     fn create_result(&self, outcome: Outcome) -> ExecutionResult {

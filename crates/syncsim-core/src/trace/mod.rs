@@ -102,6 +102,12 @@ pub trait Observer {
     /// Called when the model or an oracle takes over from engine code, until the next handler.
     fn enter_model(&mut self) {}
 
+    /// Called when an idle probe ends the plan early.
+    fn begin_probe(&mut self) {}
+
+    /// Called by `execute_plan` after an idle probe has passed. All observations so far are void.
+    fn restart_execution(&mut self) {}
+
     fn record_trace(&mut self, _record: &TraceRecord<'_>) {}
 
     /// Receives the engine's log, which is not part of the trace hash, if `Interest::trace` is set.

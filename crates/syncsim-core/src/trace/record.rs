@@ -125,8 +125,7 @@ pub enum TraceEvent<'a> {
         name: Cow<'a, str>,
     },
     /// A phase of settlement began: `barrier`, `quiescence`, `drain`, `recovery`, `fresh_start` or
-    /// `leak_check`. Before the
-    /// barrier, `idle_probe` interrupts the plan and `plan` continues it.
+    /// `leak_check`. An `idle_probe` ends the plan early. In a saved build, `plan` may continue it.
     Phase {
         name: Cow<'a, str>,
     },

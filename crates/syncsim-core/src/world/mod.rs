@@ -126,11 +126,6 @@ impl World {
         &mut self.devices[self.processes[process].get_device()]
     }
 
-    /// Returns the current time as the plan's steps count it.
-    fn get_plan_time(&self) -> VirtualTime {
-        self.scheduler.to_plan_time(self.now)
-    }
-
     #[inline(always)]
     pub(crate) fn schedule_input(
         &mut self,

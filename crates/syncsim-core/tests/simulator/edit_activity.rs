@@ -10,7 +10,7 @@ use syncsim_core::id::NodeId;
 use syncsim_core::plan::{Action, action};
 use syncsim_core::trace::TraceEvent;
 
-use crate::idle::{ENDLESS_ACTIVITY, create_busy_plan, has_phase, send_pings};
+use crate::idle::{ENDLESS_ACTIVITY, create_busy_plan, send_pings};
 use crate::plans::*;
 use crate::scripted_engine::*;
 
@@ -216,7 +216,7 @@ fn timer_for_each_item_passes_without_a_wipe_and_one_for_each_own_edit_fails() {
 }
 
 #[test]
-fn suspension_and_outage_continue_after_a_probe() {
+fn probe_that_passes_ends_no_suspension_or_outage() {
     let duration = to_duration(30_000_000);
     let absences = [
         Action::Suspend(action::Suspend {
@@ -255,7 +255,7 @@ fn suspension_and_outage_continue_after_a_probe() {
             context.set_timer("tick", 0, Duration::from_millis(40));
         });
         assert_eq!(execution.describe_outcome(), "pass");
-        assert!(has_phase(&execution, "idle_probe"));
+        assert_ne!(execution.recording.restart_count, 0);
         let is_return = |event: &TraceEvent<'_>| {
             matches!(
                 event,
@@ -263,7 +263,7 @@ fn suspension_and_outage_continue_after_a_probe() {
             )
         };
         let return_times = execution.list_times(READER_NODE, is_return);
-        assert!(return_times.last() > Some(&30_000_000), "{return_times:?}");
+        assert_eq!(return_times, [30_000_000]);
     }
 }
 

@@ -190,7 +190,7 @@ fn livelock_fails_long_before_the_barrier_and_names_its_timer() {
 }
 
 #[test]
-fn plan_continues_after_a_probe_that_finds_no_livelock() {
+fn plan_runs_again_as_written_after_a_probe_that_finds_no_livelock() {
     let loss = create_condition(NetworkCondition::Loss(Probability::from_percent(10)));
     let last_edit_time = std::rc::Rc::new(Cell::new(Duration::ZERO));
     let edit_time = last_edit_time.clone();
@@ -214,15 +214,12 @@ fn plan_continues_after_a_probe_that_finds_no_livelock() {
         script(state, context, call);
     });
     assert_eq!(execution.describe_outcome(), "pass");
-    assert!(has_phase(&execution, "idle_probe"));
+    assert_ne!(execution.recording.restart_count, 0);
+    assert!(!has_phase(&execution, "idle_probe"));
     let is_edit = |event: &TraceEvent<'_>| matches!(event, TraceEvent::Edit { .. });
     let edit_times = execution.list_times(AUTHOR_NODE, is_edit);
-    assert_eq!(edit_times.len(), 40);
-    assert!(
-        edit_times
-            .windows(2)
-            .all(|pair| pair[1] - pair[0] >= 299_000)
-    );
+    let planned_times = plan.steps[1..].iter().map(|step| step.at.0 / 1_000);
+    assert_eq!(edit_times, Vec::from_iter(planned_times));
 }
 
 #[test]

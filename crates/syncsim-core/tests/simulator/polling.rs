@@ -155,7 +155,7 @@ fn no_probe_interrupts_the_plan_of_a_poll_or_a_resend() {
 }
 
 #[test]
-fn long_plan_continues_after_a_control_run_finds_that_a_loop_is_a_poll() {
+fn long_plan_runs_without_faults_after_a_control_run_finds_that_a_loop_is_a_poll() {
     let mut plan = create_busy_plan(create_edit(READER));
     plan.barrier = plan.steps.last().unwrap().at;
     for (condition, expected) in [
@@ -171,8 +171,17 @@ fn long_plan_continues_after_a_control_run_finds_that_a_loop_is_a_poll() {
         };
         let execution = execute_script(&plan, create_script(poll));
         assert_eq!(execution.describe_outcome(), expected);
-        assert!(has_phase(&execution, "idle_probe"));
-        assert_eq!(has_phase(&execution, "barrier"), expected == "pass");
+        let is_poll = expected == "pass";
+        assert_eq!(execution.recording.restart_count, u32::from(is_poll));
+        assert_eq!(has_phase(&execution, "idle_probe"), !is_poll);
+        assert_eq!(has_phase(&execution, "barrier"), is_poll);
+        let fault_times = execution.list_times(AUTHOR_NODE, |event| {
+            matches!(event, TraceEvent::Crashed | TraceEvent::Suspended)
+        });
+        let has_early_fault = fault_times
+            .iter()
+            .any(|&time| time < plan.barrier.0 / 1_000);
+        assert_eq!(has_early_fault, !is_poll);
     }
 }
 

@@ -298,6 +298,8 @@ pub fn create_contract(transport_mode: TransportMode) -> Contract {
 
 #[derive(Default)]
 pub struct Recording {
+    /// The number of idle probes that have passed.
+    pub restart_count: u32,
     pub records: Vec<TraceRecord<'static>>,
     pub frames: Vec<HandlerFrame>,
     pub fired_faults: Vec<FiredFault>,
@@ -311,6 +313,11 @@ impl Observer for Recorder {
             trace: true,
             fired_faults: true,
         }
+    }
+
+    fn restart_execution(&mut self) {
+        let restart_count = self.0.take().restart_count + 1;
+        self.0.borrow_mut().restart_count = restart_count;
     }
 
     fn enter_handler(&mut self, frame: &HandlerFrame) {

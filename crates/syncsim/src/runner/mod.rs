@@ -157,7 +157,9 @@ impl Task {
         };
         let observer = Box::new(TaskObserver::new(self.settings, plan.barrier));
         let mut execution = Execution::new(engine, &plan, observer);
+        execution.skip_probes(self.settings.passed_probes);
         let result = execution.run_through(self.settings.last_stage.unwrap_or(Stage::LAST));
+        let passed_probes = execution.find_passed_probes();
         std::mem::forget(execution);
         std::mem::forget(plan);
         if self.settings.breakpoint_event_index.is_some() {
@@ -166,7 +168,7 @@ impl Task {
                 result.trace_hash, result.outcome
             );
         }
-        Ok(TaskOutput::Result(result))
+        Ok(passed_probes.map_or(TaskOutput::Result(result), TaskOutput::ProbePassed))
     }
 }
 

@@ -88,6 +88,10 @@ impl Observer for TaskObserver {
         self.progress.enter_model();
     }
 
+    fn begin_probe(&mut self) {
+        run_on_observer_heap(&mut || write_message(&TaskMessage::ProbeStarted));
+    }
+
     fn record_trace(&mut self, record: &TraceRecord<'_>) {
         run_on_observer_heap(&mut || write_message(&TaskMessage::Trace(record.clone())));
     }

@@ -1,8 +1,7 @@
 //! The state of the search for livelocks.
 
-use std::ops::Range;
-
-use crate::execution::checkers::meters::timer::Overload;
+use crate::execution::checkers::meters::timer::{Overload, TimerClass};
+use crate::stage::PassedProbes;
 use crate::time::VirtualTime;
 
 /// What the simulation knows about activity above the idle budget.
@@ -17,8 +16,9 @@ pub(crate) struct IdleState {
     /// The time and the event count of the latest evaluation.
     pub(super) last_check: (VirtualTime, u64),
     pub(super) probe_count: u32,
-    /// The periods in which a probe has examined a loop.
-    pub(super) loop_checks: Vec<Range<VirtualTime>>,
+    pub(in crate::execution) passed_probes: PassedProbes,
+    /// The loops that start no further probe.
+    pub(super) probed_loops: Vec<TimerClass>,
     /// When the last delayed message or sync arrives. `None` while the plan runs.
     pub(super) fault_end: Option<VirtualTime>,
 }

@@ -2,7 +2,7 @@
 //!
 //! The timer meter compares each timer's activity with the contract's idle budget. Being above it is no
 //! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
-//! fault follows. Before the barrier that is tested by a probe, which interrupts the plan. Activity
+//! fault follows. Before the barrier that is tested by a probe, which ends the plan early. Activity
 //! that lasts may still be a poll, which `control` decides. The modules of leaks find what
 //! grows without an edit: connections, timers and storage.
 
@@ -250,6 +250,7 @@ impl<E: Engine> Simulation<'_, E> {
                 self.idle.fault_end.is_none()
                     && overload.is_loop
                     && !polling_timers.contains(&overload.class)
+                    && !self.idle.probed_loops.contains(&overload.class)
             }
             Excess::Unexplained => false,
         })

@@ -129,16 +129,6 @@ impl StepRunner<'_> {
         }
     }
 
-    /// Begins again the fault that the event `end`, an `Internal::EndFault`, has ended.
-    pub(super) fn repeat_fault(&mut self, end: &Pending) {
-        let PendingKind::Internal(Internal::EndFault(index)) = end.kind else {
-            unreachable!("the event is the end of a fault");
-        };
-        let step = &self.plan.steps[index as usize];
-        let cause = Cause::from_key(end.cause.key.derive(self.world.now.0));
-        (step.action.as_kind()).begin(&mut self.create_environment(step, index, cause));
-    }
-
     fn create_environment<'a>(
         &'a mut self,
         step: &'a Step,
@@ -162,7 +152,7 @@ impl StepRunner<'_> {
         self.world
             .processes
             .iter_mut()
-            .for_each(|process| _ = process.crashes.replace_armed(Default::default()));
+            .for_each(|process| process.crashes.disarm_all());
         // Ending a `Restore` step queues a downtime, which the second pass ends.
         for (time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {

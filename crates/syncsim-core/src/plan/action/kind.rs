@@ -47,7 +47,7 @@ pub trait ActionKind {
     fn get_name(&self) -> &'static str;
 
     /// Returns the node whose process or device the action changes. An action without one changes
-    /// conditions of the whole world, which an idle probe lifts and then restores.
+    /// conditions of the whole world.
     fn find_node(&self) -> Option<NodeId>;
 
     /// Returns the name of the backend's service that the action changes, unless that is the main one.

@@ -86,7 +86,6 @@ impl World {
             self.time_out_send(process, connection, cause.derive(3));
             return self.drop_message(process, peer, message, payload, DropCause::Disconnected);
         }
-        let plan_time = self.get_plan_time();
         let link = Link {
             sender: process,
             receiver: peer,
@@ -96,7 +95,7 @@ impl World {
         let delivery = self
             .faults
             .conditions
-            .decide_delivery(link, cause.key, plan_time);
+            .decide_delivery(link, cause.key, self.now);
         if self.tracer.get_interest().fired_faults {
             self.report_faults(process, connection, message, delivery);
         }
@@ -188,7 +187,7 @@ impl World {
         key: MessageKey,
         delivery: Delivery,
     ) {
-        let time = self.get_plan_time();
+        let time = self.now;
         let peer_end = self.get_ends(connection, process).1;
         if std::mem::replace(&mut peer_end.last_send_time, time) != time {
             peer_end.simultaneous_send_count = 0;

@@ -13,15 +13,12 @@ pub(crate) struct Crash {
     pub(crate) is_exit: bool,
 }
 
-/// Each trigger's count is the number of effects that remain.
-#[derive(Default)]
-pub(crate) struct ArmedCrashes(Vec<(CrashTrigger, Crash)>);
-
 #[derive(Default)]
 pub(crate) struct PendingCrashes {
     /// The process has crashed inside its current handler, whose further effects are discarded.
     triggered: Option<Crash>,
-    armed: ArmedCrashes,
+    /// Each trigger's count is the number of effects that remain.
+    armed: Vec<(CrashTrigger, Crash)>,
 }
 
 impl PendingCrashes {
@@ -32,7 +29,7 @@ impl PendingCrashes {
 
     #[inline(always)]
     pub(in crate::world) fn is_armed(&self) -> bool {
-        !self.armed.0.is_empty()
+        !self.armed.is_empty()
     }
 
     /// Makes `crash` due, in place of any other.
@@ -41,7 +38,7 @@ impl PendingCrashes {
     }
 
     pub(crate) fn arm_crash(&mut self, trigger: CrashTrigger, crash: Crash) {
-        self.armed.0.push((trigger, crash));
+        self.armed.push((trigger, crash));
     }
 
     #[inline(always)]
@@ -49,9 +46,8 @@ impl PendingCrashes {
         self.triggered.take()
     }
 
-    /// Returns the crashes that were armed before.
-    pub(crate) fn replace_armed(&mut self, armed: ArmedCrashes) -> ArmedCrashes {
-        std::mem::replace(&mut self.armed, armed)
+    pub(crate) fn disarm_all(&mut self) {
+        self.armed.clear();
     }
 
     /// Counts an effect of the process, which may trigger an armed crash.
@@ -65,7 +61,7 @@ impl PendingCrashes {
                 | EffectKind::SyncCompletion
         );
 
-        self.armed.0.retain_mut(|(trigger, crash)| {
+        self.armed.retain_mut(|(trigger, crash)| {
             let expected = trigger.after_effect;
             if expected == kind
                 || expected == EffectKind::Any

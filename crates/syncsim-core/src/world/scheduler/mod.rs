@@ -3,9 +3,9 @@
 pub(crate) mod pending;
 mod queue;
 
-use self::pending::{Internal, Pending, PendingKind};
+use self::pending::{Pending, PendingKind};
 use self::queue::EventQueue;
-use crate::time::{VirtualDuration, VirtualTime};
+use crate::time::VirtualTime;
 
 /// Events with their times, ascending.
 pub(crate) type TimedEvents = Vec<(VirtualTime, Pending)>;
@@ -14,8 +14,6 @@ pub(crate) struct Scheduler {
     queue: EventQueue<Pending>,
     /// While timeouts are stopped, the pending timers and transport timeouts. The queue then has none.
     stopped_timeouts: Option<TimedEvents>,
-    /// The total length of the idle probes, by which every later step is delayed.
-    plan_delay: VirtualDuration,
 }
 
 impl Scheduler {
@@ -23,7 +21,6 @@ impl Scheduler {
         Self {
             queue: EventQueue::new(),
             stopped_timeouts: None,
-            plan_delay: VirtualDuration::ZERO,
         }
     }
 
@@ -41,10 +38,9 @@ impl Scheduler {
         }
     }
 
-    /// Adds the plan's next step, which precedes all other events of its time. `at` is the time that
-    /// the plan states.
+    /// Adds the plan's next step, which precedes all other events of its time.
     pub(crate) fn push_step(&mut self, at: VirtualTime, event: Pending) {
-        self.queue.push_with_priority(at + self.plan_delay, event);
+        self.queue.push_with_priority(at, event);
     }
 
     #[inline(always)]
@@ -88,22 +84,5 @@ impl Scheduler {
         for (time, event) in self.stopped_timeouts.take().unwrap_or_default() {
             self.queue.push(time.max(now), event);
         }
-    }
-
-    /// Delays the rest of the plan by `delay`, and puts back its `events` that much later.
-    pub(crate) fn postpone_plan(&mut self, events: TimedEvents, delay: VirtualDuration) {
-        self.plan_delay = self.plan_delay + delay;
-        for (time, event) in events {
-            if matches!(event.kind, PendingKind::Internal(Internal::Step(_))) {
-                self.queue.push_with_priority(time + delay, event);
-            } else {
-                self.queue.push(time + delay, event);
-            }
-        }
-    }
-
-    /// Returns `now` as the plan's steps count it.
-    pub(super) fn to_plan_time(&self, now: VirtualTime) -> VirtualTime {
-        VirtualTime(now.0 - self.plan_delay.0)
     }
 }
