@@ -232,20 +232,6 @@ pub struct ConflictPolicy {
     pub deletion: DeletionPolicy,
 }
 
-impl ConflictPolicy {
-    pub(crate) fn uses_wall_clock(self) -> bool {
-        self.registers == RegisterPolicy::WallClock
-    }
-
-    /// Says why a write wins under the register policy.
-    pub(crate) fn describe_order(self) -> &'static str {
-        match self.registers {
-            RegisterPolicy::Causal => "causally later",
-            RegisterPolicy::WallClock => "at a later wall-clock time",
-        }
-    }
-}
-
 /// Which of several writes of a register must win.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -2,6 +2,7 @@
 //! agreed on. It shares no merge code with any engine.
 
 mod checker;
+pub(crate) mod conflict_rule;
 pub mod convergence;
 mod edit_kinds;
 mod field;

@@ -34,7 +34,7 @@ impl EditOrder for LedgerOrder<'_> {
     }
 
     fn may_be_reversed(&self, first: EditId, second: EditId) -> bool {
-        self.policy.uses_wall_clock() && !self.report.has_later_wall_clock(second, first)
+        (self.policy).may_reverse_order(|| self.report.has_later_wall_clock(second, first))
     }
 }
 

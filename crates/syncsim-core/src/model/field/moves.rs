@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Fields;
-use crate::contract::{ConflictPolicy, ConflictScope};
+use crate::contract::ConflictPolicy;
 use crate::id::{EditId, ItemId};
 use crate::model::history::{
     History, Lifetime, ReadSemantics, Register, Report, Write, WriteOrder,
@@ -118,7 +118,7 @@ impl<'a, I: Record> Moves<'a, I> {
         else {
             return true;
         };
-        let is_server_ordered = history.collection.policy.scope == ConflictScope::ServerWins;
+        let is_server_ordered = history.collection.policy.drops_stale_edits();
         // An author who read the parent writes it again with the whole item.
         let carrying_edits: BTreeSet<EditId> = self.orders[&item]
             .get_register()
@@ -294,8 +294,7 @@ impl<'a, I: Record> Moves<'a, I> {
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        (!self.orders[&item].get_register().policy.uses_wall_clock()
-            || report.has_later_wall_clock(edit, write.edit))
+        !(self.orders[&item].get_register().policy).may_reverse_order(|| report.has_later_wall_clock(edit, write.edit))
             // An engine may ignore the moves of a deleted item, and still follow its last parent.
             && !self.may_be_absent(item, write.edit, report)
             && !self.is_avoidable(item, write, report, depth + 1)

@@ -66,9 +66,11 @@ impl<F: FieldHistory> ItemHistory<F> {
         list_unseen_relation_edits: RelationQuery<'_, F::Item>,
         report: &Report<'_>,
     ) -> BTreeSet<EditId> {
-        let seen_item = deletion.seen_item.as_ref();
-        let Some(item) =
-            seen_item.filter(|_| self.collection.policy.scope != ConflictScope::ServerWins)
+        let policy = self.collection.policy;
+        let Some(item) = deletion
+            .seen_item
+            .as_ref()
+            .filter(|_| !policy.drops_stale_edits())
         else {
             return BTreeSet::new();
         };
@@ -83,34 +85,22 @@ impl<F: FieldHistory> ItemHistory<F> {
             None => self.fields.list_unseen_edits(deletion, item, report),
         };
         updates.extend(list_unseen_relation_edits(deletion, item, report));
-        let is_later = |update: EditId| {
-            if self.collection.policy.uses_wall_clock() {
-                report.has_later_wall_clock(update, deletion)
-            } else {
-                report.precedes_in_program_order(deletion, update)
-            }
-        };
-        match self.collection.policy.deletion {
-            DeletionPolicy::DeleteWins => updates.clear(),
-            // One client's edits may be ordered by an outbox that its reads do not show.
-            DeletionPolicy::UpdateWins => updates.retain(|&update| {
-                (!report.has_same_author(update, deletion)
-                    || report.precedes_in_program_order(deletion, update))
-                    && (!self.collection.policy.uses_wall_clock() || is_later(update))
-            }),
-            DeletionPolicy::LastWriterWins => {
-                let unconditional_updates =
-                    (self.updates.iter()).filter(|&&(edit, applicability)| {
-                        applicability == Applicability::Always && report.is_required(edit)
-                    });
-                updates.extend(
-                    unconditional_updates
-                        .map(|update| update.0)
-                        .chain([self.creation]),
-                );
-                updates.retain(|&update| is_later(update));
-            }
+        if policy.deletion == DeletionPolicy::LastWriterWins {
+            let unconditional_updates = (self.updates.iter()).filter(|&&(edit, applicability)| {
+                applicability == Applicability::Always && report.is_required(edit)
+            });
+            updates.extend(unconditional_updates.map(|update| update.0));
+            updates.insert(self.creation);
         }
+        updates.retain(|&update| {
+            let happens_after = || report.precedes_in_program_order(deletion, update);
+            policy.must_keep_item(
+                happens_after,
+                || report.has_later_wall_clock(update, deletion),
+                // One client's edits may be ordered by an outbox that its reads do not show.
+                || !report.has_same_author(update, deletion) || happens_after(),
+            )
+        });
         updates
     }
 
@@ -157,18 +147,16 @@ impl<F: FieldHistory> ItemHistory<F> {
             (None, Some(item)) => self.fields.list_known_edits(deletion.edit, item, report),
             (None, None) => BTreeSet::new(),
         };
-        let is_concurrent = |edit: EditId| {
-            edit != self.creation
-                && !known_edits.contains(&edit)
-                && !report.precedes_in_program_order(edit, deletion.edit)
+        let is_known = |edit: EditId| {
+            edit == self.creation
+                || known_edits.contains(&edit)
+                || report.precedes_in_program_order(edit, deletion.edit)
         };
         let may_win = |edit: EditId| {
-            if !self.collection.policy.uses_wall_clock() {
-                return is_concurrent(edit);
-            }
-            !report.has_later_wall_clock(deletion.edit, edit)
-                || (self.collection.policy.deletion == DeletionPolicy::UpdateWins
-                    && is_concurrent(edit))
+            !(self.collection.policy).must_delete_item(
+                || is_known(edit),
+                || report.has_later_wall_clock(deletion.edit, edit),
+            )
         };
         let edits = (self.updates.iter().map(|update| update.0)).chain([self.creation]);
         edits

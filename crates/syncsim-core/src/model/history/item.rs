@@ -122,7 +122,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             collection: collection.clone(),
             updates: Vec::new(),
             deletions: Vec::new(),
-            versions: (policy.scope != ConflictScope::PerField)
+            versions: (policy.keeps_whole_versions())
                 .then(|| Box::new(Versions::new(creation, fields.hash_fields(item), policy))),
             fields,
             existence: None,
@@ -169,7 +169,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             edit,
             is_redundant: seen.is_none(),
             seen_item: seen
-                .filter(|_| self.collection.policy.deletion != DeletionPolicy::DeleteWins)
+                .filter(|_| self.collection.policy.may_undo_deletion())
                 .cloned(),
         });
         if let Some(existence) = &mut self.existence {

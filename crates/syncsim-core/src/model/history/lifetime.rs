@@ -3,21 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::{Register, Report, WriteOrder};
-use crate::contract::{ConflictPolicy, ConflictScope, DeletionPolicy};
 use crate::id::EditId;
 
 /// The index of the first creation among the writes of an item's existence.
 pub(super) const FIRST_CREATION_INDEX: usize = 1;
-
-/// Returns false if a clock or a backend may order a creation before the deletion that its author saw.
-pub(super) fn is_causal(policy: ConflictPolicy) -> bool {
-    !policy.uses_wall_clock() && policy.scope != ConflictScope::ServerWins
-}
-
-/// Returns true if only a creation that is not before a deletion can undo it.
-pub(super) fn is_deletion_final(policy: ConflictPolicy) -> bool {
-    is_causal(policy) && policy.deletion == DeletionPolicy::DeleteWins
-}
 
 /// The last lifetime of a re-created item: from the creation that won to the final state.
 pub struct Lifetime<'a> {
@@ -38,14 +27,14 @@ impl<'a> Lifetime<'a> {
     /// Returns true if no creation or deletion may undo `edit`, which is an edit of the item.
     pub(super) fn contains_edit(&self, edit: EditId, report: &Report<'_>) -> bool {
         let has_read_winner = self.final_readers.contains(&edit);
-        (has_read_winner || is_deletion_final(self.order.get_register().policy))
+        (has_read_winner || self.order.get_register().policy.is_deletion_final())
             && self.follows_all_writes(edit, has_read_winner, report)
     }
 
     /// Returns true if the item exists from `edit` on, whose author read it.
     pub fn exists_since(&self, edit: EditId, report: &Report<'_>) -> bool {
         // Otherwise an update may restore the item, with its registers, after `edit`.
-        let has_read_winner = is_deletion_final(self.order.get_register().policy)
+        let has_read_winner = self.order.get_register().policy.is_deletion_final()
             && self.final_readers.contains(&edit);
         self.follows_all_writes(edit, has_read_winner, report)
     }
@@ -59,8 +48,8 @@ impl<'a> Lifetime<'a> {
         let writes = register.get_writes();
         let is_known = self.order.select_known_writes(edit, report);
         let has_earlier_clock = |index: usize, later: EditId| {
-            !register.policy.uses_wall_clock()
-                || report.has_later_wall_clock(later, writes[index].edit)
+            !(register.policy)
+                .may_reverse_order(|| report.has_later_wall_clock(later, writes[index].edit))
         };
         let precedes_known_creation = |index: usize| {
             (index..writes.len()).rev().any(|other| {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::lifetime::{FIRST_CREATION_INDEX, is_causal, is_deletion_final};
+use super::lifetime::FIRST_CREATION_INDEX;
 use super::{
     FailureKind, FieldHistory, ItemHistory, Lifetime, ReadSemantics, Register, Report, Resolution,
 };
@@ -96,7 +96,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         let has_all_creations = (existence.get_writes().iter())
             .all(|write| !write.value || report.is_required(write.edit));
         match order.resolve_value(&exists, report) {
-            _ if !exists && is_causal(policy) => {
+            _ if !exists && policy.is_causal() => {
                 // A creation may lose to any deletion that its author did not know.
                 let mut deletions = existence.list_write_indexes(&false).to_vec();
                 deletions.retain(|&index| {
@@ -111,7 +111,7 @@ impl<F: FieldHistory> ItemHistory<F> {
                 }
             }
             Resolution::Stale { superseding, .. }
-                if exists && is_deletion_final(policy) && has_all_creations =>
+                if exists && policy.is_deletion_final() && has_all_creations =>
             {
                 self.report_resurrection(superseding.edit, report);
             }

@@ -6,10 +6,9 @@
 use std::cell::OnceCell;
 
 use super::happens_before::HappensBefore;
-use super::lifetime::is_causal;
 use super::{FailureKind, ReadSemantics, Register, Report, Write, quote_text};
-use crate::contract::ConflictScope;
 use crate::id::EditId;
+use crate::model::conflict_rule::JudgedState;
 
 /// How the final value of a register relates to its writes.
 pub enum Resolution<'a, V> {
@@ -56,7 +55,7 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         self.relation.get_or_init(|| {
             HappensBefore::derive(&self.register.log, report, |index| {
                 let write = &self.register.writes[index];
-                is_causal(self.register.policy)
+                self.register.policy.is_causal()
                     && must_take_effect(write, report)
                     && (self.is_always_applied)(&write.value)
             })
@@ -90,16 +89,15 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
     /// Returns true if the write at `winner_index`, once applied, must win over that at `index`.
     pub fn supersedes(&self, winner_index: usize, index: usize, report: &Report<'_>) -> bool {
         let writes = &self.register.writes;
-        if self.register.policy.scope == ConflictScope::ServerWins {
-            // The backend drops a write to any version but its own, whatever the clocks say.
-            writes[winner_index].base_index == Some(index)
-                && self.precedes(index, winner_index, report)
-                && !self.may_follow_dropped_write(winner_index, index, report)
-        } else if self.register.policy.uses_wall_clock() {
-            report.has_later_wall_clock(writes[winner_index].edit, writes[index].edit)
-        } else {
-            self.precedes(index, winner_index, report)
-        }
+        self.register.policy.must_supersede(
+            JudgedState::Final,
+            || self.precedes(index, winner_index, report),
+            || report.has_later_wall_clock(writes[winner_index].edit, writes[index].edit),
+            || {
+                writes[winner_index].base_index == Some(index)
+                    && !self.may_follow_dropped_write(winner_index, index, report)
+            },
+        )
     }
 
     /// Returns true if the write at `index` may have been made on top of a pending write of its own

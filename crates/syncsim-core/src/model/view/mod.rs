@@ -23,7 +23,6 @@ use super::history::hash_value;
 use super::item_table::ItemTable;
 use super::operation::Operation;
 use super::{Model, NotebookState};
-use crate::contract::ConflictScope;
 use crate::contract::schema::Collection;
 use crate::id::{ItemId, NotebookId};
 use crate::ledger::EditRecord;
@@ -171,7 +170,7 @@ impl ViewLog {
         item.begin_edit(record, index);
         let field_cells = &mut self.layouts[item.layout_index].0;
         (schema.record_edit)(item, field_cells, operation, seen);
-        if policy.scope != ConflictScope::PerField {
+        if policy.keeps_whole_versions() {
             let version = hash_value(&(schema.apply_edit)(edit, seen.cloned()));
             item.record_version(hash_value(&seen), version, policy.uses_wall_clock());
         }
@@ -190,7 +189,7 @@ impl ViewLog {
         let id = self.edited_items.get(index as usize);
         if let Some(item) = id.and_then(|id| self.items.get_mut(*id))
             && item.collection.policy.uses_wall_clock()
-            && item.collection.policy.scope != ConflictScope::PerField
+            && item.collection.policy.keeps_whole_versions()
         {
             item.widen_wall_clock(record, index);
         }

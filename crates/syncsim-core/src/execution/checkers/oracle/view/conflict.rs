@@ -2,15 +2,16 @@
 //!
 //! Any edit that was made before the read counts, even if it is concurrent, optional or undelivered: a
 //! replica may apply the removal that an overwrite implies before its new value. An edit stops
-//! counting once the reader has rejected it.
+//! counting once the reader has rejected it. This file finds the evidence, and `model::conflict_rule`
+//! says what the policy requires with it.
 
 use std::collections::BTreeSet;
 
 use super::expectation::{Expectation, ShownWrite};
 use super::{DISPLAY_TIMEOUT, ReadContext};
-use crate::contract::{ConflictScope, DeletionPolicy, RegisterPolicy};
 use crate::excuse::ExcuseReason;
 use crate::id::ItemId;
+use crate::model::conflict_rule::JudgedState;
 use crate::model::view::{Cell, CellKind, ItemCells, Origin, PRESENCE_CELL, Value, Write};
 
 impl ReadContext<'_> {
@@ -27,11 +28,11 @@ impl ReadContext<'_> {
             return None;
         }
         let policy = self.item.collection.policy;
-        if policy.scope != ConflictScope::PerField {
+        if policy.keeps_whole_versions() {
             return Some(ExcuseReason::VersionConflict);
         }
         let mut later_writes = self.list_later_presence_writes();
-        let may_return = policy.deletion != DeletionPolicy::DeleteWins
+        let may_return = policy.may_undo_deletion()
             || (later_writes.clone()).any(|write| write.value == Value::PRESENT);
         // An engine may apply a deletion field by field.
         let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
@@ -67,7 +68,7 @@ impl ReadContext<'_> {
         }
         let is_isolated =
             (self.evidence).is_isolated(&self.reader, self.get_record(write).time, DISPLAY_TIMEOUT);
-        if policy.scope != ConflictScope::PerField {
+        if policy.keeps_whole_versions() {
             let last_edit = self.list_edits().filter(is_own).last();
             return is_isolated && last_edit.is_some_and(|last| last.index == write.origin.index);
         }
@@ -149,14 +150,19 @@ impl ReadContext<'_> {
         let Some(first_index) = indexes.clone().next() else {
             return false;
         };
-        let uses_wall_clock = self.item.get_policy(cell).uses_wall_clock();
+        let policy = self.item.get_policy(cell);
         let expected_record = self.get_record(&cell.writes[write_index]);
         let is_ancestor = cell.list_ancestors(first_index, write_index);
         indexes.any(|index| {
-            !is_ancestor[index - first_index]
-                || self.may_be_reordered(cell, index, write_index)
-                || (uses_wall_clock
-                    && !expected_record.has_later_wall_clock(self.get_record(&cell.writes[index])))
+            !policy.must_supersede(
+                JudgedState::Read,
+                || {
+                    is_ancestor[index - first_index]
+                        && !self.may_be_reordered(cell, index, write_index)
+                },
+                || expected_record.has_later_wall_clock(self.get_record(&cell.writes[index])),
+                || false,
+            )
         })
     }
 
@@ -177,25 +183,23 @@ impl ReadContext<'_> {
     /// Returns true if the policy lets an update keep the item in spite of `deletion`.
     pub(super) fn may_survive_deletion(&self, deletion: &Write) -> bool {
         let policy = self.item.collection.policy;
-        let is_final = policy.deletion == DeletionPolicy::DeleteWins
-            && policy.scope != ConflictScope::ServerWins;
-        let may_win = |update: Origin| {
-            let is_earlier_in_process = update.client == deletion.origin.client
+        let is_known = |update: Origin| {
+            update.client == deletion.origin.client
                 && update.start_count == deletion.origin.start_count
-                && update.index <= deletion.origin.index;
-            !is_earlier_in_process
-                || policy.registers == RegisterPolicy::WallClock
-                || self.find_loss(update).is_some()
-                || self.may_be_uploaded_again(update)
-                || self.get_record(deletion).replica_generation > update.index
+                && update.index <= deletion.origin.index
+                && self.find_loss(update).is_none()
+                && !self.may_be_uploaded_again(update)
+                && self.get_record(deletion).replica_generation <= update.index
         };
-        !is_final && self.list_edits().skip(1).any(may_win)
+        // The clocks are no evidence here, so a read under `wall_clock` may show any updated item.
+        (self.list_edits().skip(1))
+            .any(|update| !policy.must_delete_item(|| is_known(update), || false))
     }
 
     /// Returns true if the backend may have dropped `write` together with an earlier move of the item
     /// that it could not apply.
     pub(super) fn may_follow_dropped_move(&self, write: &Write) -> bool {
-        if self.item.collection.policy.scope != ConflictScope::ServerWins {
+        if !self.item.collection.policy.drops_stale_edits() {
             return false;
         }
         let cell = (self.item.cells.iter()).find(|cell| cell.kind == CellKind::Parent);

@@ -6,7 +6,7 @@
 use super::expectation::Expectation;
 use super::resync::ReplicaExcuse;
 use super::{Evidence, ReadContext};
-use crate::contract::{ConflictScope, RestorePolicy};
+use crate::contract::RestorePolicy;
 use crate::excuse::ExcuseReason;
 use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Reader, Value, Write};
 
@@ -56,7 +56,7 @@ impl ReadContext<'_> {
     ) -> Option<ExcuseReason> {
         let cell = &self.item.cells[index];
         let write = &cell.writes[expectation.get_write_index()];
-        let keeps_whole_versions = self.item.collection.policy.scope != ConflictScope::PerField;
+        let keeps_whole_versions = self.item.collection.policy.keeps_whole_versions();
         let destruction = if keeps_whole_versions && index != PRESENCE_CELL {
             (self.list_edits()).find_map(|origin| self.find_destruction(origin))
         } else {
