@@ -17,6 +17,7 @@
 mod codec;
 mod conversion;
 mod frozen;
+mod nesting;
 mod reader;
 mod tracer;
 mod unknown_members;
@@ -33,6 +34,7 @@ use syncsim_generator::scenario::Scenario;
 pub use self::codec::{Codec, Converted};
 pub use self::conversion::{ConversionError, Omission};
 pub use self::frozen::FrozenEncoding;
+use self::nesting::deserialize_nested;
 pub use self::unknown_members::UnknownMembers;
 use super::termination::TerminationCause;
 use crate::encoding::encode_value;
@@ -81,10 +83,13 @@ pub enum Shape {
     Signed,
     /// A string or a sequence of bytes.
     Bytes,
-    Option(Box<Shape>),
-    Sequence(Box<Shape>),
-    Map(Box<Shape>, Box<Shape>),
-    Tuple(Vec<Shape>),
+    Option(#[serde(deserialize_with = "deserialize_nested")] Box<Shape>),
+    Sequence(#[serde(deserialize_with = "deserialize_nested")] Box<Shape>),
+    Map(
+        #[serde(deserialize_with = "deserialize_nested")] Box<Shape>,
+        #[serde(deserialize_with = "deserialize_nested")] Box<Shape>,
+    ),
+    Tuple(#[serde(deserialize_with = "deserialize_nested")] Vec<Shape>),
     /// A key of [`Layout::definitions`].
     Named(String),
 }

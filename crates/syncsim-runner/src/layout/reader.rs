@@ -1,9 +1,8 @@
 //! Finds the boundaries of values in postcard bytes, given their layout.
 
+use super::nesting::MAX_DEPTH;
 use super::{ConversionError, Definition, Layout, Shape};
 
-/// The limit on the nesting of values. It bounds the recursion for a layout from a runner.
-pub(super) const MAX_DEPTH: usize = 64;
 /// The limit on the number of values for each byte, which units and empty structs would evade.
 const MAX_VALUES_PER_BYTE: usize = 64;
 const MIN_VALUE_LIMIT: usize = 1 << 16;

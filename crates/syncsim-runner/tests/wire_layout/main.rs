@@ -121,3 +121,14 @@ fn recursive_or_unbounded_layout_is_an_error() {
         assert!(result.is_err());
     }
 }
+
+#[test]
+fn deeply_nested_layout_is_an_error_and_no_stack_overflow() {
+    let negotiate_layout = |depth: usize| {
+        // One enum with one variant, both without a name, whose content is `depth` options around an unsigned integer.
+        let bytes = [&[1, 0, 1, 1, 0][..], &vec![4; depth], &[1]].concat();
+        Codec::negotiate_layout(2, || Ok(bytes))
+    };
+    assert!(negotiate_layout(1_000_000).is_err());
+    assert!(negotiate_layout(8).is_ok());
+}
