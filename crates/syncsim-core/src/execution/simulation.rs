@@ -257,6 +257,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 .enter_handler(process, Handler::Stop, Cause::from_key(key), 0);
             drop(instance);
             self.world.exit_handler();
+            self.interrupt_read(process);
         }
     }
 

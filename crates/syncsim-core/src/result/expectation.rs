@@ -120,6 +120,7 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         "duplicated_value" => "{edit} takes effect once",
         "endless_activity" => "an idle system stays within the contract's `idle_budget`",
         "endless_messages" => "each message causes a bounded amount of further traffic",
+        "endless_restarts" => "a process keeps running once the faults have ended",
         "foreign_item" => "{item} is absent from this notebook",
         "impossible_acknowledgement" => {
             "{edit} is stored or delivered before the acknowledgement that says so"

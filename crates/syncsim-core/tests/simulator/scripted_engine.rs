@@ -112,6 +112,8 @@ pub struct State {
     pub connections: BTreeSet<ConnectionId>,
     /// The connection of a forwarding service to the next one.
     pub upstream: Option<ConnectionId>,
+    /// It runs in each read of the list of items.
+    pub on_read: Option<fn(&mut Context<'_>)>,
 }
 
 type Script = Rc<dyn Fn(&mut State, &mut Context<'_>, Call<'_>)>;
@@ -205,8 +207,15 @@ impl Client<SetModel> for ScriptedNode {
         Ok(())
     }
 
-    fn list_items(&mut self, _: &mut Context<'_>, _: NotebookId) -> EngineResult<Vec<ItemId>> {
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        _: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
         assert_is_in_model(false);
+        if let Some(on_read) = self.1.on_read {
+            on_read(context);
+        }
         Ok(self
             .1
             .items

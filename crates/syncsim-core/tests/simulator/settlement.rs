@@ -201,3 +201,53 @@ fn timeout_starts_when_the_last_delayed_message_has_arrived() {
     );
     assert_eq!(execution.describe_outcome(), "pass");
 }
+
+/// Runs the correct engine, and `on_start` in each start of the reader before `end_seconds`. The timer `reload` restarts it.
+fn execute_with_reloads(end_seconds: u64, on_start: fn(&mut State, &mut Context<'_>)) -> String {
+    let execution = execute_script(&create_one_edit_plan(), move |state, context, call| {
+        run_correct_engine(state, context, call);
+        let is_active = context.get_monotonic_time().as_secs() < end_seconds;
+        match call {
+            Call::Start if is_active && context.get_node_id() == READER_NODE => {
+                on_start(state, context)
+            }
+            Call::Event(Event::Timer { name: "reload", .. }) => context.restart_process(),
+            _ => {}
+        }
+    });
+    let mut events = execution.list_events(READER_NODE);
+    assert!(events.any(|(_, event)| *event == TraceEvent::Exited));
+    execution.describe_outcome()
+}
+
+#[test]
+fn client_that_reloads_just_before_the_timeout_passes() {
+    let outcome = execute_with_reloads(1, |_, context| {
+        context.set_timer("reload", 0, Duration::from_millis(699_500));
+    });
+    assert_eq!(outcome, "pass");
+}
+
+#[test]
+fn client_that_reloads_during_a_deferred_read_passes() {
+    let outcome = execute_with_reloads(1, |state, context| {
+        context.set_timer("reload", 0, Duration::from_secs(705));
+        state.on_read = Some(|context| context.defer_operation("a read"));
+    });
+    assert_eq!(outcome, "pass");
+}
+
+#[test]
+fn client_that_reloads_in_a_read_or_a_start_fails_only_if_it_always_does() {
+    let scripts: [fn(&mut State, &mut Context<'_>); 2] = [
+        |state, _| state.on_read = Some(|context| context.restart_process()),
+        |_, context| context.restart_process(),
+    ];
+    for on_start in scripts {
+        assert_eq!(execute_with_reloads(1, on_start), "pass");
+        assert_eq!(
+            execute_with_reloads(u64::MAX, on_start),
+            "settlement/endless_restarts"
+        );
+    }
+}

@@ -2,6 +2,7 @@
 
 use super::continuation::Continuation;
 use crate::engine::Engine;
+use crate::execution::checkers::oracle::settlement::report_endless_restarts;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::index::ProcessIndex;
 use crate::result::HarnessErrorReason;
@@ -13,6 +14,8 @@ use crate::world::scheduler::pending::{Input, OperationEvent, Pending, PendingKi
 
 /// How often an oracle looks whether an operation of the plan has ended.
 const POLL_INTERVAL: VirtualDuration = VirtualDuration::from_millis(10);
+/// A process fails if one read of an oracle finds it stopped this often.
+const MAX_RESTART_COUNT: u64 = 8;
 
 impl<E: Engine> Simulation<'_, E> {
     /// Handles an `Input::Operation`, unless the operation `id` has ended. The input comes from the
@@ -69,7 +72,13 @@ impl<E: Engine> Simulation<'_, E> {
             self.resume_timers();
             self.run_until(self.world.now + POLL_INTERVAL)?;
         }
+        let mut restart_count = 0;
         loop {
+            if !self.world.processes[process].is_running() {
+                restart_count += 1;
+                self.wait_for_restart(process, restart_count)?;
+                continue;
+            }
             if let Some(value) = read(self)? {
                 if self.world.processes[process].operation.is_some() {
                     self.world.end_operation(process);
@@ -79,8 +88,37 @@ impl<E: Engine> Simulation<'_, E> {
             }
             self.set_continuation(process, Continuation::Observe);
             self.resume_timers();
+            if self.world.processes[process].crashes.is_triggered() {
+                self.advance_device(process)?;
+            }
             self.run_events()?;
         }
+    }
+
+    /// Gives a process that has ended itself as much time as one that the `recovery` oracle restarts. The delay grows
+    /// with `restart_count`, so that no period of restarts matches it.
+    #[cold]
+    fn wait_for_restart(&mut self, process: ProcessIndex, restart_count: u64) -> Result<(), Abort> {
+        if restart_count == MAX_RESTART_COUNT {
+            let client = self.world.get_client_id(process);
+            return Err(report_endless_restarts(client, restart_count).into());
+        }
+        self.resume_timers();
+        let delay = VirtualDuration::from_secs(restart_count * restart_count);
+        self.run_until(self.world.now + delay + self.get_settlement_timeout())?;
+        self.wait_for_operations()
+    }
+
+    /// Returns from the event loop if an oracle waits for a read of `process`, which has stopped.
+    pub(in crate::execution) fn interrupt_read(&mut self, process: ProcessIndex) {
+        if let Some(Continuation::Observe) = self.continuations[process].take() {
+            self.return_to_oracle();
+        }
+    }
+
+    fn return_to_oracle(&mut self) {
+        let deadline = Pending::from_kind(PendingKind::Deadline);
+        self.world.scheduler.push(self.world.now, deadline);
     }
 
     /// Call it after a deferred call.
@@ -107,8 +145,7 @@ impl<E: Engine> Simulation<'_, E> {
                 self.record_reads(process, notebooks, is_step)?;
             }
             Continuation::Observe => {
-                let deadline = Pending::from_kind(PendingKind::Deadline);
-                self.world.scheduler.push(self.world.now, deadline);
+                self.return_to_oracle();
                 return Ok(());
             }
         }

@@ -65,6 +65,15 @@ pub(crate) fn report_endless_drain(event_count: u64, activity: &str) -> Box<Viol
     Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message)
 }
 
+pub(crate) fn report_endless_restarts(client: ClientId, attempt_count: u64) -> Box<Violation> {
+    let message = format!(
+        "{client} keeps ending its own process without a fault: it was stopped at each of {attempt_count} attempts to read it"
+    );
+    let mut violation = Violation::new(Oracle::Settlement, "endless_restarts", message);
+    violation.witness.clients.push(client);
+    violation
+}
+
 pub(crate) fn report_flood(
     time: VirtualTime,
     message_count: u64,
