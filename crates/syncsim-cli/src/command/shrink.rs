@@ -84,7 +84,10 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         violation,
         trace_hash,
         shrunk_failure: Some(shrunk),
-        problem_members: Default::default(),
+        problem_members: (subject.saved_failure.as_ref())
+            .filter(|_| subject.is_saved_build() == Some(true))
+            .map(|(_, saved)| saved.problem_members.clone())
+            .unwrap_or_default(),
     };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();

@@ -106,6 +106,20 @@ fn shrink_creates_the_directory_of_its_output() {
 }
 
 #[test]
+fn shrink_keeps_the_members_that_a_file_covers() {
+    let workspace = Workspace::new();
+    let summary = workspace.run_json_command(FAILING_RUN, 1);
+    let path = format!(
+        "out/{}",
+        summary["problems"][0]["failure_file"].as_str().unwrap()
+    );
+    let members = workspace.read_json(&path)["problem_members"].take();
+    assert!(!members.as_array().unwrap().is_empty());
+    workspace.run_command(&format!("shrink {path}"), 0);
+    assert_eq!(workspace.read_json(&path)["problem_members"], members);
+}
+
+#[test]
 fn altered_failure_is_a_harness_error() {
     let workspace = Workspace::new();
     let failure = workspace.read_json(&workspace.create_failure_file());
