@@ -18,7 +18,7 @@ use crate::campaign::{
     get_state_name,
 };
 use crate::error::{CliResult, ExitStatus};
-use crate::gate::Gate;
+use crate::gate::{Gate, check_gate_paths};
 use crate::output::{Analysis, CampaignRecord, OutputDirectory, print_summary};
 use crate::terminal::{print_result, print_warning};
 
@@ -218,6 +218,7 @@ async fn export_results(
         Some(config.farm.cluster_id),
         Some(target.campaign),
     );
+    check_gate_paths(gate_arguments, path, &record, should_overwrite)?;
     let directory = OutputDirectory::claim(path, record, should_overwrite)?;
     directory.prepare_inputs(&input.build, &input.scenario)()?;
     let farm = client.clone().with_retry_timeout(WAITING_RETRY_TIMEOUT);

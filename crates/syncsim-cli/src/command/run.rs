@@ -15,7 +15,7 @@ use crate::campaign::{
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::gate::Gate;
+use crate::gate::{Gate, check_gate_paths};
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
     Analysis, BackgroundTasks, CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME,
@@ -65,11 +65,14 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     drop(watchdog);
     let gate = gate.as_ref();
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
-    let directory = OutputDirectory::claim(
-        arguments.output_directory.as_deref(),
-        record,
+    let requested_path = arguments.output_directory.as_deref();
+    check_gate_paths(
+        &arguments.gate,
+        requested_path,
+        &record,
         arguments.overwrite,
     )?;
+    let directory = OutputDirectory::claim(requested_path, record, arguments.overwrite)?;
     input.spec.name.clone_from(&directory.record.name);
     let output_path = directory.path.clone();
     let farm_path = output_path.join(FARM_DIRECTORY_NAME);

@@ -30,6 +30,7 @@ use super::saved_build::save_build;
 use crate::error::{CliError, CliResult};
 
 pub const DEFAULT_PARENT_DIRECTORY: &str = "syncsim-output";
+pub const LATEST_LINK_NAME: &str = "latest";
 
 /// A directory that holds one campaign and that this process has locked.
 pub struct OutputDirectory {
@@ -187,7 +188,7 @@ fn check_no_foreign_results(path: &Path) -> CliResult<()> {
 
 /// The link is a convenience, so a file system without symbolic links is not an error.
 fn link_latest_directory(name: &str) {
-    let link = Path::new(DEFAULT_PARENT_DIRECTORY).join("latest");
+    let link = Path::new(DEFAULT_PARENT_DIRECTORY).join(LATEST_LINK_NAME);
     if link.is_symlink() {
         _ = std::fs::remove_file(&link);
     }

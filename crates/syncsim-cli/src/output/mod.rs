@@ -25,7 +25,7 @@ mod summary_text;
 mod verdicts;
 
 pub use self::analysis::{Analysis, BackgroundTasks};
-pub use self::directory::{DEFAULT_PARENT_DIRECTORY, OutputDirectory};
+pub use self::directory::{DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME, OutputDirectory};
 pub use self::export::export_single_failure;
 pub use self::file::{
     AtomicFile, TEMPORARY_FILE_PREFIX, remove_path, sync_tree, try_lock_exclusively,

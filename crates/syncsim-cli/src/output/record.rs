@@ -119,7 +119,7 @@ impl CampaignRecord {
     }
 
     /// Returns the name and value of everything that makes it a different campaign.
-    fn list_properties(&self) -> [(&'static str, String); 10] {
+    fn list_properties(&self) -> [(&'static str, String); 11] {
         let Environment {
             platform,
             containment_level,
@@ -152,6 +152,10 @@ impl CampaignRecord {
                 self.farm
                     .map_or("local".to_owned(), |farm| farm.to_string()),
             ),
+            (
+                "handler timeout",
+                format!("{}ms", self.limits.handler_timeout_millis),
+            ),
         ]
     }
 
@@ -170,8 +174,13 @@ impl CampaignRecord {
         (saved != requested).then(|| format!("its campaign ID is {saved}, not {requested}"))
     }
 
-    pub(super) fn get_default_directory_name(&self) -> String {
-        let identity = format!("{:?} {:?}", self.list_properties(), self.campaign_id);
+    pub fn get_default_directory_name(&self) -> String {
+        let mut properties = self.list_properties().to_vec();
+        // The names of earlier releases omit the last property.
+        if self.limits.handler_timeout_millis == ExecutionLimits::default().handler_timeout_millis {
+            properties.pop();
+        }
+        let identity = format!("{properties:?} {:?}", self.campaign_id);
         Digest::from_content(identity.as_bytes()).to_string()[..12].to_owned()
     }
 }

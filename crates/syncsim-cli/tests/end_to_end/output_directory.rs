@@ -22,6 +22,10 @@ fn another_campaign_is_refused_unless_it_overwrites() {
             format!("{FAILING_RUN} --execution-count 1"),
             "execution count is 2, not 1",
         ),
+        (
+            format!("{FAILING_RUN} --handler-timeout 5m"),
+            "ms, not 300000ms",
+        ),
     ] {
         assert_contains(&workspace.run_command(&command, 2).stderr, difference);
     }
@@ -104,6 +108,36 @@ fn each_campaign_gets_its_own_default_directory() {
         );
     }
     assert_eq!(workspace.list_directory("syncsim-output").len(), 3);
+    workspace.run_command(&format!("{RUN} --seed-count 3 --handler-timeout 5m"), 0);
+    assert_eq!(workspace.list_directory("syncsim-output").len(), 4);
+}
+
+#[test]
+fn repeated_command_never_judges_a_campaign_by_its_own_results() {
+    let workspace = Workspace::new();
+    let passing_run = format!("{RUN} --seed-count 6");
+    let failing_run = format!("{passing_run} --engine-option bug=duplicate_applied");
+    let assert_refused = |options: &str, expected: &str| {
+        let output = workspace.run_command(&format!("{failing_run} {options}"), 2);
+        assert_contains(&output.stderr, expected);
+    };
+    workspace.write_file("known/.keep", "");
+    workspace.run_command(&passing_run, 0);
+    assert_refused(
+        "--known-failures known --baseline ./syncsim-output/latest/",
+        "points that link",
+    );
+    let options = "--known-failures syncsim-output/latest/failures";
+    workspace.run_command(&format!("{failing_run} {options}"), 1);
+    assert_refused(options, "points that link");
+
+    workspace.run_command(&format!("{passing_run} --output-directory out"), 0);
+    let summary = workspace.read_text("out/summary.json");
+    for inputs in ["known --baseline out", "out", "out/failures"] {
+        let options = format!("--output-directory out --overwrite --known-failures {inputs}");
+        assert_refused(&options, "--overwrite replaces it");
+    }
+    assert_eq!(workspace.read_text("out/summary.json"), summary);
 }
 
 #[test]
