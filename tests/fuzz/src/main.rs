@@ -5,6 +5,7 @@
 
 #![no_main]
 
+mod framing;
 mod mutator;
 mod peer_recording;
 mod samples;
@@ -18,11 +19,28 @@ mod build;
 #[path = "../../../hosts/stdio/src/declared_calls.rs"]
 #[allow(dead_code)]
 mod declared_calls;
+#[path = "../../../crates/syncsim-executor/src/fixed_address.rs"]
+#[allow(dead_code)]
+mod fixed_address;
+#[path = "../../../crates/syncsim-core/src/http.rs"]
+mod http;
+#[path = "../../../crates/syncsim-core/src/world/network/http_cache.rs"]
+mod http_cache;
+#[path = "../../../crates/syncsim-core/src/world/network/http_framing.rs"]
+mod http_framing;
+#[path = "../../../crates/syncsim-executor/src/project/process/instruction_patch.rs"]
+mod instruction_patch;
+#[path = "../../../crates/syncsim-core/src/execution/checkers/oracle/isolation/decoding.rs"]
+#[allow(dead_code)]
+mod leak_decoding;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
 #[path = "../../../hosts/stdio/src/protocol/mod.rs"]
 #[allow(dead_code)]
 mod stdio_protocol;
+#[path = "../../../crates/syncsim-core/src/execution/checkers/oracle/isolation/suffix.rs"]
+#[allow(dead_code)]
+mod suffix;
 
 // The disk in memory of the farm simulation, and the modules that it uses.
 #[path = "../../farm-simulation/src/disk/mod.rs"]
@@ -39,6 +57,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::{env, fs};
 
+use syncsim_core::{engine, id, time};
 use syncsim_runner::protocol::RunnerError as ExecutorError;
 
 use self::declared_calls::{JsonParameter, JsonResult};

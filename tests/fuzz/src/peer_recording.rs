@@ -27,7 +27,7 @@ struct Network {
 }
 
 #[derive(Clone, Default)]
-struct Farm(Arc<Mutex<Network>>);
+pub struct Farm(Arc<Mutex<Network>>);
 
 struct Endpoint(Farm, StoreId);
 
@@ -75,34 +75,41 @@ impl Farm {
     }
 
     /// Starts a node on an empty disk, which supersedes an earlier one with that ID.
-    async fn start_node(&self, node_id: StoreId, unix_millis: u64) {
+    pub async fn start_node(&self, node_id: StoreId, unix_millis: u64) {
         let transport = Arc::new(Endpoint(self.clone(), node_id));
         let is_bootstrap = node_id != 1 && unix_millis == 1;
         let node = open_node(node_id, unix_millis, is_bootstrap, transport).await;
         self.0.lock().unwrap().nodes.insert(node_id, node.clone());
-        tokio::spawn(async move { node.run(std::future::pending()).await });
+        tokio::spawn(async move {
+            node.run(std::future::pending())
+                .await
+                .expect("no request stops a node")
+        });
+    }
+
+    /// Each node holds the farm through its transport, so neither is freed without this.
+    pub fn remove_nodes(&self) {
+        self.0.lock().unwrap().nodes.clear();
     }
 
     fn set_partition(&self, peers: &[StoreId]) {
         self.0.lock().unwrap().partitioned_peers = peers.iter().copied().collect();
     }
 
-    /// Waits until a node other than node 1 leads.
-    async fn wait_for_leader(&self) -> (StoreId, Arc<Node>) {
+    /// Waits until a node whose ID is at least `min_node_id` leads.
+    pub async fn wait_for_leader(&self, min_node_id: StoreId) -> (StoreId, Arc<Node>) {
         loop {
             sleep(Duration::from_millis(10)).await;
-            let nodes = self.0.lock().unwrap().nodes.clone();
-            let mut peers = nodes.into_iter().skip(1);
-            if let Some(leader) =
-                peers.find(|peer| peer.1.get_node_status().role == NodeRole::Leader)
-            {
+            let nodes = self.0.lock().unwrap().nodes.clone().split_off(&min_node_id);
+            let is_leader = |node: &Node| node.get_node_status().role == NodeRole::Leader;
+            if let Some(leader) = nodes.into_iter().find(|(_, node)| is_leader(node)) {
                 return leader;
             }
         }
     }
 
     async fn run_workload(&self) {
-        let (_, leader) = self.wait_for_leader().await;
+        let (_, leader) = self.wait_for_leader(2).await;
         for mut request in list_farm_requests() {
             remove_documents(&mut request);
             let identity = match request {
@@ -123,8 +130,8 @@ impl Farm {
     }
 }
 
-/// The store does not parse documents, so their bytes would only dilute the mutations.
-fn remove_documents(request: &mut Request) {
+/// The state machine does not parse documents, so their bytes would only dilute the mutations.
+pub fn remove_documents(request: &mut Request) {
     let empty_document = || Document::from_value(&());
     match request {
         Request::SubmitCampaign { spec, .. } => {
@@ -164,7 +171,7 @@ pub fn list_inputs() -> Vec<Vec<u8>> {
         farm.run_workload().await;
         inputs.push(farm.take_input().await);
         // Recovery by a blank entry.
-        let (leader_id, _) = farm.wait_for_leader().await;
+        let (leader_id, _) = farm.wait_for_leader(2).await;
         farm.set_partition(&[if leader_id == 2 { 3 } else { 2 }]);
         farm.start_node(1, 3).await;
         inputs.push(farm.take_input().await);

@@ -10,12 +10,11 @@ use syncsim_store::{
 };
 
 use crate::disk::MemoryDisk;
+use crate::framing::{join_frames, split_frames};
 use crate::process::Process;
 use crate::random::Random;
 
 pub const NODE_COUNT: u64 = 3;
-/// Unlike a length prefix, a separator survives the insertion or deletion of bytes.
-const FRAME_SEPARATOR: &[u8] = b"\n-frame-";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
@@ -51,21 +50,19 @@ pub fn encode_frames(frames: &[Frame]) -> Vec<u8> {
         ]
         .concat()
     };
-    Vec::from_iter(frames.iter().map(encode_frame)).join(FRAME_SEPARATOR)
+    join_frames(&Vec::from_iter(frames.iter().map(encode_frame)))
 }
 
 pub fn decode_frames(input: &[u8]) -> Vec<Frame> {
-    let ends = memchr::memmem::find_iter(input, FRAME_SEPARATOR).chain([input.len()]);
-    let mut start = 0;
-    ends.filter_map(|end| {
-        let frame = &input[std::mem::replace(&mut start, end + FRAME_SEPARATOR.len())..end];
-        let (&origin_index, message) = frame.split_first()?;
-        Some(Frame {
-            origin: ORIGINS[usize::from(origin_index) % ORIGINS.len()],
-            message: Bytes::copy_from_slice(message),
+    split_frames(input)
+        .filter_map(|frame| {
+            let (&origin_index, message) = frame.split_first()?;
+            Some(Frame {
+                origin: ORIGINS[usize::from(origin_index) % ORIGINS.len()],
+                message: Bytes::copy_from_slice(message),
+            })
         })
-    })
-    .collect()
+        .collect()
 }
 
 pub fn run_in_virtual_time<T>(future: impl Future<Output = T>) -> T {

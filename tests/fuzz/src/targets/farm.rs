@@ -1,10 +1,11 @@
 //! Farm requests and replies, with the validation that their receiver runs.
 
+use syncsim_blob::{BlobId, BlobList};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
-use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::id::{CampaignId, Digest, ExecutionId, MachineId, SeedRange};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::*;
 use syncsim_farm::record::{RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
@@ -28,12 +29,20 @@ pub fn check_json(input: &[u8]) {
 }
 
 pub fn check_postcard(input: &[u8]) {
-    postcard::from_bytes(input)
-        .into_iter()
-        .for_each(check_request);
-    postcard::from_bytes(input)
-        .into_iter()
-        .for_each(check_reply);
+    for version in ProtocolVersion::list_known() {
+        version.decode(input).into_iter().for_each(check_request);
+        version.decode(input).into_iter().for_each(check_reply);
+    }
+}
+
+/// The input or output of a task. Other targets have the JSON of its plan, scenario and failure.
+pub fn check_payload(input: &[u8]) {
+    _ = Payload(input.to_vec().into()).decode::<serde::de::IgnoredAny>();
+}
+
+pub fn list_payloads() -> Vec<Vec<u8>> {
+    let encode_plan = |plan| Payload::encode(plan).expect("the plan is small").0.into();
+    samples::list_plans().iter().map(encode_plan).collect()
 }
 
 fn check_request(request: Request) {
@@ -48,6 +57,8 @@ fn check_request(request: Request) {
         }
         Request::PutBuildChunk { chunk, .. } => drop(chunk.decompress()),
         Request::CommitBuild(manifest) => drop(manifest.validate()),
+        Request::CommitBlobList(list) => drop(list.validate()),
+        Request::ExchangeTasks(request) => drop(request.validate()),
         Request::SubmitCampaign { spec, .. } => check_spec(&spec),
         _ => {}
     }
@@ -92,7 +103,7 @@ fn check_spec(spec: &CampaignSpec) {
 }
 
 pub fn list_json_inputs() -> Vec<Vec<u8>> {
-    let requests = list_requests();
+    let requests = [list_requests(), list_version_3_requests().concat()].concat();
     let replies = list_replies();
     let requests = requests.iter().map(samples::encode_json);
     requests
@@ -101,7 +112,7 @@ pub fn list_json_inputs() -> Vec<Vec<u8>> {
 }
 
 pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
-    let requests = list_requests();
+    let requests = [list_requests(), list_version_3_requests().concat()].concat();
     let replies = list_replies();
     requests
         .iter()
@@ -112,7 +123,7 @@ pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
 
 /// A store accepts the requests in this order.
 pub fn list_requests() -> Vec<Request> {
-    let content = &samples::FAILURE_FILE.as_bytes()[..256];
+    let content = get_build_content();
     let manifest = BuildManifest::from_content(content);
     let build = manifest.digest;
     let campaign = CampaignId(1);
@@ -148,6 +159,124 @@ pub fn list_requests() -> Vec<Request> {
             max_count: 10,
         },
     ]
+}
+
+/// After those of [`list_requests`], a store accepts each of these sequences.
+pub fn list_version_3_requests() -> [Vec<Request>; 3] {
+    [
+        list_blob_requests(),
+        list_task_requests(),
+        list_revision_requests(),
+    ]
+}
+
+fn list_blob_requests() -> Vec<Request> {
+    let list = BlobList(vec![BlobId::from_content(b"content")]);
+    let upload_blob = |content: &[u8]| {
+        let manifest = BuildManifest::from_content(content);
+        let request = Request::PutBuildChunk {
+            build: manifest.digest,
+            index: 0,
+            chunk: BuildChunk::compress(content),
+        };
+        vec![request, Request::SaveBlob(manifest)]
+    };
+    [
+        upload_blob(b"content"),
+        upload_blob(&list.encode()),
+        vec![Request::CommitBlobList(list)],
+    ]
+    .concat()
+}
+
+fn list_task_requests() -> Vec<Request> {
+    let key = BuildKey {
+        digest: BuildManifest::from_content(get_build_content()).digest,
+        environment: create_spec().environment,
+    };
+    let payload = Payload::encode(&()).expect("it is small");
+    let exchange_tasks = |new_indexes: &[u32], released_tasks: &[u32], is_closing| {
+        Request::ExchangeTasks(Box::new(TaskRequest {
+            queue_key: 1,
+            build: key.clone(),
+            new_tasks: new_indexes
+                .iter()
+                .map(|&index| (index, payload.clone()))
+                .collect(),
+            released_tasks: released_tasks.into(),
+            wait_millis: 1,
+            is_closing,
+        }))
+    };
+    let exchange_batches = |sequence, batches| {
+        let worker = WorkerState {
+            sequence,
+            job_count: 4,
+            idle_job_count: 4,
+            builds: vec![HeldBuild {
+                key: key.clone(),
+                state: BuildState::Ready,
+            }],
+            protocol_version: ProtocolVersion::CURRENT,
+            ..WorkerState::default()
+        };
+        Request::Exchange(Box::new(ExchangeRequest { batches, worker }))
+    };
+    let mut batch = RecordBatch::new(CampaignId(2), Default::default());
+    batch.outputs.push((0, payload.clone()));
+    vec![
+        exchange_tasks(&[0, 1], &[], false),
+        exchange_batches(1, Vec::new()),
+        exchange_batches(2, vec![batch]),
+        exchange_tasks(&[2], &[1], false),
+        exchange_tasks(&[], &[0], true),
+    ]
+}
+
+fn list_revision_requests() -> Vec<Request> {
+    let campaign = CampaignId(1);
+    let first = samples::get_failure().seed;
+    let mut batch = RecordBatch {
+        machine: MachineId::from_name("a"),
+        machine_name: Some("a".into()),
+        ..create_batch()
+    };
+    batch.results[0].execution_id = ExecutionId(1);
+    let worker = WorkerState {
+        job_count: 1,
+        ..WorkerState::default()
+    };
+    let entries = vec![ConclusionEntry {
+        seed: first,
+        key: Digest::from_content(b""),
+        conclusion: Document::from_value(&"cleared"),
+    }];
+    vec![
+        Request::Exchange(Box::new(ExchangeRequest {
+            batches: vec![batch],
+            worker,
+        })),
+        Request::SaveConclusions { campaign, entries },
+        Request::ListConclusions { campaign, first },
+        Request::ListFailures {
+            campaign,
+            first,
+            max_count: 10,
+        },
+        Request::ListMachines { campaign, first },
+        Request::DiscardResults {
+            idempotency_key: "key".into(),
+            machine: "a".into(),
+        },
+        Request::ListRevisions { campaign, first },
+        Request::GetFarmStatus,
+        Request::CancelCampaign { campaign },
+        Request::DeleteCampaign { campaign },
+    ]
+}
+
+fn get_build_content() -> &'static [u8] {
+    &samples::FAILURE_FILE.as_bytes()[..256]
 }
 
 fn list_replies() -> Vec<Reply> {

@@ -1,13 +1,20 @@
 //! The fuzz targets. A target panics on a finding, and ignores an input that is rejected with an error.
 
 mod build_file;
+mod executable;
 mod failure_file;
 mod farm;
+mod http;
+mod layout;
 mod peer;
 mod plan;
+mod progress;
+mod remote;
 mod runner;
 mod scenario;
+mod schema;
 mod stdio;
+mod store;
 
 pub use self::farm::list_requests as list_farm_requests;
 
@@ -28,7 +35,7 @@ macro_rules! define_targets {
     };
 }
 
-pub const TARGETS: [Target; 11] = define_targets! {
+pub const TARGETS: [Target; 21] = define_targets! {
     scenario_toml: scenario::check_toml, scenario::list_toml_inputs;
     scenario_postcard: scenario::check_postcard, scenario::list_postcard_inputs;
     plan_json: plan::check_json, plan::list_json_inputs;
@@ -40,4 +47,14 @@ pub const TARGETS: [Target; 11] = define_targets! {
     farm_json: farm::check_json, farm::list_json_inputs;
     farm_postcard: farm::check_postcard, farm::list_postcard_inputs;
     peer_messages: peer::check_input, crate::peer_recording::list_inputs;
+    store_requests: store::check_input, store::list_inputs;
+    task_payload: farm::check_payload, farm::list_payloads;
+    stdio_binary: stdio::check_binary, stdio::list_binary_inputs;
+    remote_calls: remote::check_input, remote::list_inputs;
+    runner_layout: layout::check_input, layout::list_inputs;
+    stream_bytes: http::check_input, http::list_inputs;
+    shrink_state: progress::check_shrink_state, progress::list_shrink_states;
+    gate_conclusion: progress::check_conclusion, progress::list_conclusions;
+    schema_toml: schema::check_input, schema::list_inputs;
+    executable: executable::check_input, executable::list_inputs;
 };
