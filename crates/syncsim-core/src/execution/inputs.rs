@@ -251,7 +251,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     #[cold]
-    fn report_exceeded_limit(&self, process: ProcessIndex, cause: Cause) -> Abort {
+    pub(super) fn report_exceeded_limit(&self, process: ProcessIndex, cause: Cause) -> Abort {
         let node = self.world.get_node_id(process);
         let now = self.world.now;
         let activity = self.describe_activity(&Default::default());

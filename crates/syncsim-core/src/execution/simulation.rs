@@ -262,6 +262,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     fn start_instance(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        // A process that ends itself in each start never gets an input.
+        if self.world.event_count >= self.event_limit {
+            return Err(self.report_exceeded_limit(process, Cause::default()));
+        }
         let world = &mut self.world;
         let start_count = world.get_device_mut(process).count_start();
         let state = &mut world.processes[process];

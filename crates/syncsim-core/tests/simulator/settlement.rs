@@ -251,3 +251,12 @@ fn client_that_reloads_in_a_read_or_a_start_fails_only_if_it_always_does() {
         );
     }
 }
+
+#[test]
+fn restarts_alone_reach_the_event_limit() {
+    let mut plan = create_plan([]);
+    plan.event_limit = 20;
+    let execution = execute_script(&plan, |_, context, _| context.restart_process());
+    assert_eq!(execution.describe_outcome(), "event_limit");
+    assert_eq!(execution.result.event_count, 20);
+}

@@ -238,6 +238,19 @@ fn write_after_the_peers_close_causes_a_reset() {
 }
 
 #[test]
+fn connection_for_messages_is_no_stream() {
+    let log = run_streams([(1_000, create_edit(AUTHOR))], |context, _, call| {
+        matches!(call, Call::Edit(_)).then(|| {
+            let connection = context.connect(NodeId::Backend);
+            // Only a remote engine can confuse the two.
+            let stream = postcard::from_bytes(&postcard::to_stdvec(&connection).unwrap()).unwrap();
+            format!("{:?}", context.close_stream(stream))
+        })
+    });
+    assert_log(&log, &[(1_000, "Err(BadStream)")]);
+}
+
+#[test]
 fn close_with_unread_bytes_resets_and_earlier_bytes_stay_readable() {
     let log = run_streams(
         [(1_000, create_edit(AUTHOR))],

@@ -162,7 +162,7 @@ impl WorldContext<'_> {
                 .as_ref()
                 .is_some_and(|state| state.error.is_some());
             let is_in_use = matches!(end.state, EndState::Opening | EndState::Open);
-            end.process == process && (is_in_use || has_failed)
+            end.process == process && end.stream.is_some() && (is_in_use || has_failed)
         })
         .ok_or(StreamError::BadStream)
     }
