@@ -39,6 +39,8 @@ test_template() {
   expect_campaign 1 "1 shrunk" template 4 unsynced --engine-option synchronous=off
   expect_output 1 "^[1-9] failure files?: 0 passed" replay "$directory/unsynced"
   expect_output 0 'POST /push' trace --engine "$directory/template.build" --scenario "$scenario" --seed 0
+  env --block-signal "$syncsim" replay --engine "$directory/template.build" --scenario "$scenario" --seed 0 \
+    --timeout 10m >/dev/null
 }
 
 test_taskchampion() {

@@ -21,6 +21,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 fn main() -> ExitCode {
+    syncsim_executor::reset_inherited_signals();
     let status =
         command::run_command(arguments::Arguments::parse().command).unwrap_or_else(|error| {
             terminal::print_error(&error);

@@ -30,6 +30,12 @@ pub use self::runtime_paths::RUNTIME_PATHS_VARIABLE;
 /// The environment variables that a confined process inherits. They locate its runtime.
 pub const INHERITED_VARIABLES: [&str; 3] = ["HOME", "LD_LIBRARY_PATH", "PATH"];
 
+/// Undoes what `exec` keeps of a parent's signal settings: a blocked signal is never handled, and no child has an exit
+/// status while `SIGCHLD` is ignored. Other ignored signals stay so, as `nohup` expects. Call it before any thread starts.
+pub fn reset_inherited_signals() {
+    platform::reset_inherited_signals();
+}
+
 /// Makes `command` start confined by `policy`, with the mechanisms that `support` lists.
 ///
 /// The process also gets a new process group, so the caller must not set one. If a listed mechanism

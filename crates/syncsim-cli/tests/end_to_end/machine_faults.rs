@@ -49,6 +49,18 @@ fn hard_limit_is_refused_by_name_and_soft_limit_is_raised() {
 }
 
 #[test]
+fn ignored_and_blocked_signals_of_the_parent_change_no_result() {
+    let workspace = Workspace::new();
+    let program = env!("CARGO_BIN_EXE_syncsim");
+    let command = "replay --seed 0 --scenario small.toml --engine-option leak=thread";
+    let expected = workspace.run_json_command(command, 3);
+    for option in ["--ignore-signal", "--block-signal"] {
+        let machine = use_shell_setup(&workspace, &format!("exec env {option} '{program}' \"$@\""));
+        assert_eq!(machine.run_json_command(command, 3), expected, "{option}");
+    }
+}
+
+#[test]
 fn worker_replaces_deleted_build_files_and_leaves_none_after_sigterm() {
     let workspace = Workspace::new();
     let _guard = start_store(&workspace);

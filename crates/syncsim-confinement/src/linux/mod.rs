@@ -24,6 +24,7 @@ const MAX_MARKED_DESCRIPTOR: u64 = 1 << 20;
 /// `CAP_DAC_OVERRIDE` lets root use a runtime in another user's directory. Landlock still applies.
 const RETAINED_CAPABILITY: c_long = 1;
 const MAX_CAPABILITY_COUNT: c_long = 64;
+const MAX_SIGNAL: i32 = 64;
 
 /// Converts the return value of a libc function that sets `errno`.
 fn check_status(status: impl Into<c_long>) -> io::Result<c_long> {
@@ -70,6 +71,7 @@ pub(crate) fn confine_process(
     let supervisor = needs_supervisor.then(SignalSupervisor::start).transpose()?;
     let confine_child = move || {
         close_descriptors_on_exec();
+        reset_signals(1..=MAX_SIGNAL);
         raise_out_of_memory_score();
         drop_capabilities();
         if filters.is_some() || ruleset.is_some() {
@@ -92,6 +94,21 @@ pub(crate) fn confine_process(
     // SAFETY: the closure only makes system calls. It neither allocates nor locks.
     unsafe { command.pre_exec(confine_child) };
     Ok(())
+}
+
+pub(crate) fn reset_inherited_signals() {
+    reset_signals([libc::SIGCHLD]);
+}
+
+/// Gives `signals` their default actions, and unblocks every signal for the calling thread.
+fn reset_signals(signals: impl IntoIterator<Item = i32>) {
+    // SAFETY: no handler is installed, and all zeros is the empty set. A signal that cannot be changed is an error.
+    unsafe {
+        for signal in signals {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        libc::pthread_sigmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
+    }
 }
 
 /// They stay open until then, because one of them reports a failed `exec` to the parent.
