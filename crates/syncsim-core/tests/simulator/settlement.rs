@@ -212,6 +212,12 @@ fn execute_with_reloads(end_seconds: u64, on_start: fn(&mut State, &mut Context<
                 on_start(state, context)
             }
             Call::Event(Event::Timer { name: "reload", .. }) => context.restart_process(),
+            // An empty queue would end any wait of an oracle.
+            Call::Start | Call::Event(Event::Timer { .. })
+                if context.get_node_id() == NodeId::Backend =>
+            {
+                context.set_timer("tick", 0, Duration::from_secs(30));
+            }
             _ => {}
         }
     });

@@ -31,6 +31,7 @@ pub fn check_toml(input: &[u8]) {
 pub fn check_postcard(input: &[u8]) {
     if let Ok((scenario, contract, seed)) = decode_value::<(Scenario, Contract, Seed)>(input)
         && scenario.validate().is_ok()
+        && contract.check_deployment().is_ok()
     {
         check_generation(&scenario, &contract, seed);
     }
