@@ -18,8 +18,6 @@ use super::state::{Execution, Symptom, hash_plan};
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
 const WORK_PER_STEP: u64 = 4;
-/// A runner or a saved state may give any count. No execution reaches this one, and no budget overflows with it.
-const MAX_EVENT_COUNT: u64 = 1 << 48;
 /// The budget is this multiple of the original plan's work, plus `BASE_WORK_BUDGET`.
 const WORK_BUDGET_FACTOR: u64 = 50;
 const BASE_WORK_BUDGET: u64 = 40_000_000;
@@ -374,5 +372,5 @@ fn find_unused_step_id(plan: &Plan) -> u32 {
 }
 
 fn compute_work(plan: &Plan, event_count: u64) -> u64 {
-    WORK_PER_EXECUTION + WORK_PER_STEP * plan.steps.len() as u64 + event_count.min(MAX_EVENT_COUNT)
+    WORK_PER_EXECUTION + WORK_PER_STEP * plan.steps.len() as u64 + event_count
 }

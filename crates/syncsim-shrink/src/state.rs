@@ -13,6 +13,8 @@ use crate::recording::Recording;
 
 /// Rises when the encoding of [`ShrinkState`] changes.
 const STATE_VERSION: u32 = 1;
+/// A runner may report any count. No execution reaches this one, and no budget or limit overflows with it.
+const MAX_EVENT_COUNT: u64 = 1 << 48;
 
 /// Identifies a plan within one release.
 pub fn hash_plan(plan: &Plan) -> u128 {
@@ -62,7 +64,7 @@ impl Execution {
             _ => None,
         });
         Self {
-            event_count: result.map(|result| result.event_count),
+            event_count: result.map(|result| result.event_count.min(MAX_EVENT_COUNT)),
             symptom,
             recording,
         }
@@ -105,9 +107,10 @@ impl ShrinkState {
         let (STATE_VERSION, content) = postcard::take_from_bytes(content).ok()? else {
             return None;
         };
-        Some(Self {
-            executions: postcard::from_bytes(content).ok()?,
-        })
+        let executions: Vec<(u128, Execution)> = postcard::from_bytes(content).ok()?;
+        let is_valid = (executions.iter())
+            .all(|(_, execution)| execution.event_count <= Some(MAX_EVENT_COUNT));
+        is_valid.then_some(Self { executions })
     }
 
     pub(crate) fn get_execution(&self, index: usize) -> &Execution {
@@ -124,5 +127,27 @@ impl ShrinkState {
     pub(crate) fn set_execution(&mut self, index: usize, plan_hash: u128, execution: Execution) {
         self.executions.truncate(index);
         self.executions.push((plan_hash, execution));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_with_an_impossible_event_count_is_refused() {
+        for (event_count, is_valid) in [(MAX_EVENT_COUNT, true), (u64::MAX, false)] {
+            let execution = Execution {
+                event_count: Some(event_count),
+                ..Execution::new(None, None)
+            };
+            let state = ShrinkState {
+                executions: vec![(0, execution)],
+            };
+            assert_eq!(
+                ShrinkState::from_bytes(&state.to_bytes()),
+                is_valid.then_some(state)
+            );
+        }
     }
 }
