@@ -30,6 +30,7 @@ run_mypy scripts/benchmark-builds
 run_mypy scripts/benchmark-gate
 run_mypy scripts/benchmark-night
 run_mypy scripts/benchmark-problems
+run_mypy scripts/benchmark-process-host scripts/checkout_comparison.py
 run_mypy scripts/benchmark-shrink
-run_mypy scripts/benchmark-typescript
+run_mypy scripts/benchmark-typescript scripts/checkout_comparison.py
 run_mypy tests/platform/cpython
