@@ -16,6 +16,9 @@ use crate::{Build, ExecutorError};
 /// How the dynamic loader, a shell and most runtimes describe `EACCES` and a missing library.
 const DENIAL_TEXTS: [&str; 3] = ["Permission denied", "EACCES", "shared libraries"];
 
+/// If the runner's `memcpy` used the AVX-512 registers, the process host would reset them after each system call.
+const PROCESS_HOST_TUNABLES: &str = "glibc.cpu.hwcaps=-AVX512F,-AVX512VL";
+
 /// Checks that this host confines native builds fully. Otherwise they run with what it has.
 pub fn check_confinement() -> Result<(), UnsupportedHost> {
     HostSupport::get_current().check_completeness()
@@ -68,6 +71,11 @@ pub(crate) fn create_runner_command(
     command.current_dir(extraction.get_files_directory());
     confine_command(&mut command, &policy, HostSupport::get_current())
         .map_err(|error| ExecutorError::Host(format!("cannot confine the runner: {error}")))?;
+    let mut parts = (find_composition(build).into_iter()).flat_map(|composition| composition.parts);
+    if is_process_build(build.get_metadata()) || parts.any(|part| is_process_build(&part.metadata))
+    {
+        command.env("GLIBC_TUNABLES", PROCESS_HOST_TUNABLES);
+    }
     Ok(command)
 }
 

@@ -22,6 +22,7 @@ use self::part::StartedPart;
 
 /// Loads what every task of the build in the current directory needs.
 pub fn prepare_server() -> std::io::Result<()> {
+    syncsim_process::prepare_server()?;
     remote::load_runners()
 }
 

@@ -18,7 +18,7 @@ mod part;
 mod unsupported;
 
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
-pub use self::linux::{ProcessEngine, ProcessNode, run_task, run_with_guests};
+pub use self::linux::{ProcessEngine, ProcessNode, prepare_server, run_task, run_with_guests};
 pub use self::part::ProcessPart;
 #[cfg(not(all(target_os = "linux", target_arch = "x86_64")))]
-pub use self::unsupported::run_task;
+pub use self::unsupported::{prepare_server, run_task};

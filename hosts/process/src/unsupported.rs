@@ -2,6 +2,11 @@
 
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 
+/// Does nothing.
+pub fn prepare_server() -> std::io::Result<()> {
+    Ok(())
+}
+
 /// Refuses the task.
 pub fn run_task(_task: Task) -> Result<TaskOutput, RunnerError> {
     Err(RunnerError::IncompatibleHost(

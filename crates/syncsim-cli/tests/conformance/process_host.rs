@@ -164,6 +164,23 @@ fn children_signals_and_shared_memory_work_in_every_order() {
 }
 
 #[test]
+fn no_state_of_a_process_or_thread_reaches_another() {
+    for (action, expected) in [
+        // The last child reads an address that only the earlier ones have mapped.
+        ("repeated_fork", "[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11]"),
+        ("repeated_execution", "identities=6 code=Some(127)"),
+        ("regrown_heap", "0"),
+        ("registers", "0"),
+    ] {
+        let mut executor = start_action(action);
+        for seed in 0..3 {
+            let observation = observe_seed(&mut executor, seed);
+            assert_eq!(observation, expected, "{action}, seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn crash_names_its_source_line() {
     for (action, expected_cause, expected_line) in [
         ("panic", "died of signal 6", find_line("\"panic\"")),

@@ -25,7 +25,7 @@ const GUARD_BYTES: usize = 1 << 20;
 const STACK_ADDRESS: usize = 0x20_0000_0000;
 /// The C heap starts below a huge page, because most Rust engines allocate only a few bytes there.
 const C_HEAP_ADDRESS: usize = 0x30_0000_0000 - (256 << 10);
-const MAX_HEAP_BYTES: u64 = 60 << 30;
+pub const MAX_HEAP_BYTES: u64 = 60 << 30;
 /// The stack and both heaps are within this range.
 #[cfg(target_os = "linux")]
 pub const ENGINE_ADDRESSES: Range<usize> = STACK_ADDRESS..C_HEAP_ADDRESS + MAX_HEAP_BYTES as usize;
@@ -53,6 +53,9 @@ static mut C_HEAP: Heap = unsafe { Heap::new(|byte_count| C_ARENA.grow(byte_coun
 static IS_ENGINE_HEAP_SELECTED: AtomicBool = AtomicBool::new(false);
 /// True once every new block, even the observer's, comes from a Rust heap in shared memory.
 static IS_HEAP_SHARED: AtomicBool = AtomicBool::new(false);
+/// The shared heap maps this many of its first bytes as it grows, which is cheaper than a fault for each page.
+#[cfg(target_os = "linux")]
+static POPULATED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The limit of both arenas together.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 static STACK_START: AtomicUsize = AtomicUsize::new(0);
@@ -86,6 +89,11 @@ impl Arena {
         let stale_bytes = self.stale_bytes.load(Relaxed).saturating_sub(offset);
         // SAFETY: the range is within the mapping, and no one has received it yet.
         unsafe { clear_memory(start, stale_bytes.min(byte_count)) };
+        #[cfg(target_os = "linux")]
+        if offset + byte_count <= POPULATED_BYTES.load(Relaxed) {
+            // SAFETY: the advice changes no content. Linux before 5.14 refuses it.
+            unsafe { libc::madvise(start.cast(), byte_count, libc::MADV_POPULATE_READ) };
+        }
         (start, byte_count)
     }
 }
@@ -252,14 +260,13 @@ pub unsafe fn select_simulator_heap(limit_bytes: u64) -> io::Result<()> {
 /// # Safety
 ///
 /// The task must be uncontained, and only one thread of it and its forks may allocate at a time.
+/// `start` must be that of an unused shared mapping of `limit_bytes`.
 #[cfg(target_os = "linux")]
-pub unsafe fn select_shared_heap(limit_bytes: u64) -> io::Result<()> {
-    let limit_bytes = limit_bytes.min(MAX_HEAP_BYTES) as usize;
-    let start = map_memory(0, limit_bytes, libc::MAP_SHARED | libc::MAP_NORESERVE)?;
+pub unsafe fn select_shared_heap(start: *mut u8, limit_bytes: usize, populated_bytes: usize) {
+    POPULATED_BYTES.store(populated_bytes, Relaxed);
     LIMIT_BYTES.store(limit_bytes, Relaxed);
     RUST_ARENA.start.store(start.expose_provenance(), Relaxed);
     IS_HEAP_SHARED.store(true, Relaxed);
-    Ok(())
 }
 
 #[inline]

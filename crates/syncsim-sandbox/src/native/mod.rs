@@ -41,7 +41,7 @@ pub use self::platform::overrides;
 pub use self::platform::read_cpu_micros;
 #[cfg(target_os = "linux")]
 pub use self::platform::shared_memory::{
-    report_guest_cpu_micros, report_guest_memory_bytes, run_in_shared_memory,
+    report_guest_cpu_micros, report_guest_memory_bytes, reserve_reused_heap, run_in_shared_memory,
 };
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::remote_channel::{RemoteChannel, find_remote_channel};

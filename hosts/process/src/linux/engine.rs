@@ -16,6 +16,7 @@ use syncsim_core::model::Model;
 use crate::linux::driver::Notification;
 use crate::linux::image::Image;
 use crate::linux::kernel::address::{get_node_address, get_service_address};
+use crate::linux::kernel::loading::Templates;
 use crate::linux::kernel::lock_wait::LockWaits;
 use crate::linux::kernel::network::DEFAULT_SEND_TIMEOUT;
 use crate::linux::kernel::state::{MappedFiles, NodeSettings};
@@ -29,6 +30,7 @@ pub struct ProcessEngine<M> {
     manifest: Manifest,
     contract: Contract,
     image: Rc<Image>,
+    templates: Rc<Templates>,
     mapped_files: Rc<MappedFiles>,
     lock_waits: Rc<LockWaits>,
     device_tokens: RefCell<BTreeMap<DeviceIndex, Weak<()>>>,
@@ -42,6 +44,7 @@ impl<M: Model> ProcessEngine<M> {
             manifest: part.manifest,
             contract: part.contract,
             image: Rc::new(Image::new(part.root_directory)),
+            templates: Rc::default(),
             mapped_files: Rc::default(),
             lock_waits: Rc::default(),
             device_tokens: RefCell::default(),
@@ -74,6 +77,7 @@ impl<M: Model> ProcessEngine<M> {
         variables.insert("host_name".into(), host_name.clone());
         let settings = NodeSettings {
             image: self.image.clone(),
+            templates: self.templates.clone(),
             mapped_files: self.mapped_files.clone(),
             lock_waits: self.lock_waits.clone(),
             device: plan.device,

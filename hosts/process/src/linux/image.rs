@@ -30,7 +30,17 @@ pub struct ImageFile {
     pub path: String,
     pub real_path: PathBuf,
     pub length: u64,
+    /// By the offset after a `syscall` instruction, its traps in all processes of the execution.
+    pub call_sites: RefCell<BTreeMap<u64, CallSite>>,
     file: OnceCell<File>,
+}
+
+/// The traps of one `syscall` instruction of a file.
+#[derive(Clone, Copy, Default)]
+pub struct CallSite {
+    pub trap_count: u32,
+    /// The number of the latest call.
+    pub number: u32,
 }
 
 impl Image {
@@ -59,6 +69,7 @@ impl Image {
                     path: path.to_owned(),
                     real_path,
                     length: metadata.len(),
+                    call_sites: RefCell::default(),
                     file: OnceCell::new(),
                 })),
             }),
@@ -97,6 +108,11 @@ impl Image {
 }
 
 impl ImageFile {
+    /// Returns a number that is unique within the execution, because its `Image` keeps every file.
+    pub fn get_id(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
+
     pub fn get_file(&self) -> &File {
         (self.file).get_or_init(|| require_success("open the build", File::open(&self.real_path)))
     }

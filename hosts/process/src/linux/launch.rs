@@ -10,11 +10,10 @@ use crate::linux::image::ImageEntry;
 use crate::linux::kernel::description::{Channel, DescriptionId, Device, Object, Peer, Socket};
 use crate::linux::kernel::error::CallResult;
 use crate::linux::kernel::file_tree::{VOLATILE_DIRECTORIES, create_durable_directory, get_parent};
-use crate::linux::kernel::loader::Invocation;
+use crate::linux::kernel::loading::Invocation;
 use crate::linux::kernel::process::{Descriptor, Process};
 use crate::linux::kernel::state::Kernel;
 use crate::linux::kernel::synthetic_file::HOME_DIRECTORY;
-use crate::linux::kernel::thread::Thread;
 use crate::manifest::{PROJECT_DIRECTORY, Program, normalize_path};
 
 const DEFAULT_ENVIRONMENT: [(&str, &str); 8] = [
@@ -77,6 +76,7 @@ impl Kernel {
     /// Returns the socket that the process has as descriptor 3.
     pub fn launch_program(
         &mut self,
+        context: &Context<'_>,
         program: &Program,
         variables: &BTreeMap<String, String>,
     ) -> CallResult<DescriptionId> {
@@ -88,12 +88,17 @@ impl Kernel {
             .iter()
             .map(|(name, value)| format!("{name}={value}"));
         let expand = |text: &str| expand_variables(text, variables).into_bytes();
-        let loaded = self.load_program(Invocation {
-            path: program.command[0].clone(),
-            arguments: program.command.iter().map(|word| expand(word)).collect(),
-            environment: assignments.map(|assignment| expand(&assignment)).collect(),
-        })?;
         let process_id = self.allocate_process_id();
+        let loaded = self.load_program(
+            context,
+            process_id,
+            Invocation {
+                working_directory: PROJECT_DIRECTORY.into(),
+                path: program.command[0].clone(),
+                arguments: program.command.iter().map(|word| expand(word)).collect(),
+                environment: assignments.map(|assignment| expand(&assignment)).collect(),
+            },
+        )?;
         let mut process = Process::new(loaded.memory, process_id, PROJECT_DIRECTORY.into());
         process.executable_path = loaded.executable_path;
         let ids = [
@@ -120,7 +125,7 @@ impl Kernel {
             }));
         }
         self.processes.insert(process_id, process);
-        self.add_thread(process_id, Thread::new(process_id, loaded.state, 0));
+        self.add_thread(process_id, loaded.thread);
         Ok(ids[3])
     }
 

@@ -29,6 +29,11 @@ pub use crate::linux::node::ProcessNode;
 use crate::linux::refusal::report_refusals;
 use crate::part::ProcessPart;
 
+/// Reserves what the tasks of a runner reuse. Call it before the first one.
+pub fn prepare_server() -> std::io::Result<()> {
+    syncsim_sandbox::reserve_reused_heap()
+}
+
 /// Runs `task` on the programs of its build.
 pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     run_with_guests(task.get_memory_limit_bytes(), false, || {

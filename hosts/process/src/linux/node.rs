@@ -56,13 +56,14 @@ impl ProcessNode {
         kernel.begin_handler(context);
         kernel.clear_volatile_directories(context);
         let result = kernel.install_initial_files(context, program);
-        let driver_socket = (result.and_then(|()| kernel.launch_program(program, variables)))
-            .unwrap_or_else(|error| {
-                report_unsupported_call(&format!(
-                    "the process host cannot start {}: {error}",
-                    program.command[0]
-                ))
-            });
+        let driver_socket = (result
+            .and_then(|()| kernel.launch_program(context, program, variables)))
+        .unwrap_or_else(|error| {
+            report_unsupported_call(&format!(
+                "the process host cannot start {}: {error}",
+                program.command[0]
+            ))
+        });
         let mut node = Self {
             kernel,
             driver_socket,

@@ -9,6 +9,7 @@ use crate::linux::calls::call::Call;
 use crate::linux::instruction::PAUSE_NAME;
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallError, CallResult};
+use crate::linux::kernel::loading::Loading;
 use crate::linux::kernel::state::{Kernel, TimerOwner};
 use crate::linux::kernel::thread::{PendingCall, Signal};
 use crate::linux::kernel::timer::get_simulator_time;
@@ -79,6 +80,9 @@ impl Call<'_, '_> {
                 self.kernel.wake_spinning_threads();
                 self.deliver_signal(signal)?;
             }
+            if self.get_thread().loading.skip_step() {
+                return Ok(());
+            }
             match self.run_guest_code() {
                 Exit::SystemCall => {}
                 Exit::Fault {
@@ -93,6 +97,7 @@ impl Call<'_, '_> {
             }
             self.begin_call();
         }
+        let number = self.get_thread().state.registers.rax;
         let result = match self.get_pending_call().result {
             Some(0) => Ok(self.get_pending_call().transferred_bytes),
             Some(value) => Ok(value as u64),
@@ -111,6 +116,10 @@ impl Call<'_, '_> {
             .saved_signal_mask
             .take()
             .unwrap_or(thread.signal_mask);
+        if matches!(thread.loading, Loading::Recording(_)) {
+            self.kernel
+                .record_loader_call(self.context, self.thread_id, number);
+        }
         Ok(())
     }
 
@@ -257,6 +266,7 @@ impl Call<'_, '_> {
         let operation = operation.trim_end();
         (self.context).log(format_args!("syncsim does not simulate {operation}"));
         self.record_refusal(operation);
+        self.get_thread().loading = Loading::Finished;
         if self.get_thread().call.is_none() {
             report_refusals();
         }

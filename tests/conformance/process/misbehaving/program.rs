@@ -1,6 +1,8 @@
 //! A program that does what its argument says. If that ends, it reports what it has observed as the
 //! `kind` of an error on the driver protocol.
 
+mod reuse;
+
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::io::Write;
@@ -227,6 +229,11 @@ fn main() {
         "leak" => observation = leak_environment(),
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),
+        "repeated_fork" => observation = reuse::fork_repeatedly(),
+        "repeated_execution" => observation = reuse::execute_repeatedly(),
+        "identity" => reuse::print_identity(),
+        "regrown_heap" => observation = reuse::regrow_heap(),
+        "registers" => observation = reuse::count_changed_registers(),
         "pipeline" => observation = run_pipeline(),
         "spin_for_thread" => observation = spin_for_thread(),
         "count_while_spinning" => count_while_spinning(),

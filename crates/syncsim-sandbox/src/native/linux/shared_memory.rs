@@ -3,6 +3,7 @@
 use std::ffi::{c_int, c_void};
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::native::shared::get_shared_state;
@@ -10,6 +11,18 @@ use crate::native::{allocator, check_status, interception, map_memory};
 
 const PAGE_BYTES: usize = 4096;
 const STACK_BYTES: usize = 8 << 20;
+/// This much of the shared heap stays allocated between tasks, because a new page of shared memory costs
+/// eight times as much as mapping an existing one.
+const REUSED_HEAP_BYTES: usize = 64 << 20;
+
+static REUSED_HEAP: AtomicPtr<u8> = AtomicPtr::new(std::ptr::null_mut());
+
+/// Call it in the fork server, so that the shared heaps of all its tasks begin with the same pages.
+pub fn reserve_reused_heap() -> io::Result<()> {
+    let flags = libc::MAP_SHARED | libc::MAP_NORESERVE;
+    REUSED_HEAP.store(map_memory(0, REUSED_HEAP_BYTES, flags)?, Relaxed);
+    Ok(())
+}
 
 /// Runs `body` so that the runner's statics, its stack and all that it allocates are shared with the
 /// processes that are forked from now on. Older allocations and thread-local variables stay private.
@@ -26,7 +39,13 @@ pub fn run_in_shared_memory<T>(limit_bytes: u64, body: impl FnOnce() -> T) -> io
         for range in list_static_ranges() {
             share_range(range)?;
         }
-        allocator::select_shared_heap(limit_bytes)?;
+        let heap_bytes = limit_bytes.min(allocator::MAX_HEAP_BYTES) as usize;
+        let heap = map_memory(0, heap_bytes.max(REUSED_HEAP_BYTES), flags)?;
+        let reused_heap = REUSED_HEAP.swap(std::ptr::null_mut(), Relaxed);
+        if !reused_heap.is_null() {
+            move_mapping(reused_heap, heap, REUSED_HEAP_BYTES)?;
+        }
+        allocator::select_shared_heap(heap, heap_bytes, REUSED_HEAP_BYTES);
         Ok(psm::on_stack(stack, STACK_BYTES, body))
     }
 }
@@ -73,12 +92,18 @@ fn list_static_ranges() -> Vec<Range<usize>> {
 unsafe fn share_range(range: Range<usize>) -> io::Result<()> {
     let copy = map_memory(0, range.len(), libc::MAP_SHARED)?;
     let original = std::ptr::with_exposed_provenance_mut::<u8>(range.start);
-    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
     // SAFETY: both ranges have this length, and the content stays the same.
-    let address = unsafe {
+    unsafe {
         copy.copy_from_nonoverlapping(original, range.len());
-        libc::mremap(copy.cast(), range.len(), range.len(), flags, original)
-    };
+        move_mapping(copy, original, range.len())
+    }
+}
+
+/// Replaces the pages at `target` by those at `source`, which nothing may use.
+unsafe fn move_mapping(source: *mut u8, target: *mut u8, byte_count: usize) -> io::Result<()> {
+    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+    // SAFETY: the caller guarantees both ranges.
+    let address = unsafe { libc::mremap(source.cast(), byte_count, byte_count, flags, target) };
     if address == libc::MAP_FAILED {
         return Err(io::Error::last_os_error());
     }

@@ -8,7 +8,7 @@ use super::call::Call;
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, reject_value, require};
 use crate::linux::kernel::exit::create_child_signal;
 use crate::linux::kernel::file_tree::Entry;
-use crate::linux::kernel::loader::Invocation;
+use crate::linux::kernel::loading::Invocation;
 use crate::linux::kernel::process::Process;
 use crate::linux::kernel::signal::IGNORING_HANDLER;
 use crate::linux::kernel::thread::{Thread, WaitKey};
@@ -111,12 +111,16 @@ impl Call<'_, '_> {
                 path.text
             )));
         }
-        let program = self.kernel.load_program(Invocation {
+        let invocation = Invocation {
+            working_directory: self.get_process().working_directory.clone(),
             path: path.text,
             arguments: self.read_strings(arguments)?,
             environment: self.read_strings(environment)?,
-        })?;
+        };
         let process_id = self.process_id;
+        let program = self
+            .kernel
+            .load_program(self.context, process_id, invocation)?;
         self.kernel
             .remove_other_threads(process_id, Some(self.thread_id));
         (self.kernel).close_descriptors(self.context, process_id, |_, descriptor| {
@@ -131,7 +135,8 @@ impl Call<'_, '_> {
             .signal_actions
             .retain(|_, action| action[0] == IGNORING_HANDLER);
         let previous = self.get_thread();
-        let mut thread = Thread::new(process_id, program.state, previous.signal_mask);
+        let mut thread = program.thread;
+        thread.signal_mask = previous.signal_mask;
         thread.pending_signals = std::mem::take(&mut previous.pending_signals);
         self.kernel.remove_thread(self.thread_id);
         self.kernel.add_thread(process_id, thread);
@@ -234,9 +239,8 @@ impl Call<'_, '_> {
             }
             return Ok(Some((id, zombie.status)));
         }
-        let mut processes = self.kernel.processes.iter();
         require(
-            processes.any(|(&id, process)| is_selected(id, process.parent_id)),
+            (self.kernel.processes.iter()).any(|(&id, process)| is_selected(id, process.parent_id)),
             ECHILD,
         )?;
         match options & libc::WNOHANG {

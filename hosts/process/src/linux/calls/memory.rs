@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use libc::{EACCES, EEXIST, EINVAL, ENODEV, ENOENT, ENOMEM, PROT_EXEC, PROT_READ, PROT_WRITE};
+use libc::{EACCES, EEXIST, EINVAL, ENODEV, ENOENT, ENOMEM, PROT_EXEC, PROT_WRITE};
 
 use super::call::Call;
 use crate::linux::kernel::description::{Device, Object};
@@ -11,12 +11,13 @@ use crate::linux::kernel::error::{
     CallError, CallResult, check_flags, fail_with, reject_value, require,
 };
 use crate::linux::kernel::process::USER_ID;
-use crate::linux::machine::address_space::{BREAK_AREA, CODE_AREA, GUEST_AREA, MAPPING_AREA};
+use crate::linux::machine::address_space::{
+    BREAK_AREA, CODE_AREA, GUEST_AREA, MAPPING_AREA, READ_WRITE,
+};
 use crate::linux::machine::platform::PAGE_BYTES;
 use crate::linux::machine::region::{Backing, Region};
 use crate::linux::machine::shared_object::SharedObject;
 
-const READ_WRITE: i32 = PROT_READ | PROT_WRITE;
 const MAPPING_FLAGS: i32 = libc::MAP_SHARED
     | libc::MAP_PRIVATE
     | libc::MAP_FIXED
@@ -27,8 +28,8 @@ const MAPPING_FLAGS: i32 = libc::MAP_SHARED
     | libc::MAP_POPULATE
     | libc::MAP_STACK
     | libc::MAP_LOCKED;
-/// An allocator soon uses this much of the memory that `brk` adds.
-const MAX_POPULATED_BYTES: u64 = 160 << 10;
+/// The memory of `brk` is mapped in huge pages, of which one costs as much as 25 page faults.
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// The flag of the mappings for glibc's `getrandom` in the vDSO and for Go's, which fall back.
 const MAP_DROPPABLE: i32 = 8;
 /// Advice that changes neither the content of memory nor what a child inherits of it.
@@ -62,12 +63,7 @@ impl Call<'_, '_> {
         require(is_shared || flags & libc::MAP_PRIVATE != 0, EINVAL)?;
         require(length > 0 && offset.is_multiple_of(PAGE_BYTES), EINVAL)?;
         let range = self.choose_range(address, length, flags)?;
-        let mut region = Region {
-            range: range.clone(),
-            protection,
-            backing: Backing::Anonymous,
-            offset: 0,
-        };
+        let mut region = Region::new(range.clone(), protection, Backing::Anonymous, 0);
         if flags & libc::MAP_ANONYMOUS == 0 {
             region.offset = offset;
             self.attach_file(&mut region, number, is_shared)?;
@@ -185,17 +181,18 @@ impl Call<'_, '_> {
 
     pub fn set_program_break(&mut self, address: u64) -> CallResult {
         if BREAK_AREA.contains(&address) {
-            let old_end = self
-                .memory
-                .program_break
-                .replace(address)
-                .next_multiple_of(PAGE_BYTES);
-            let new_end = address.next_multiple_of(PAGE_BYTES);
+            let breaks = [self.memory.program_break.replace(address), address];
+            let [old_end, new_end] = breaks.map(|end| end.next_multiple_of(HUGE_PAGE_BYTES));
             if new_end > old_end {
                 self.memory.map_anonymous(old_end..new_end, READ_WRITE);
-                (self.memory).populate_range(old_end..new_end.min(old_end + MAX_POPULATED_BYTES));
             } else if new_end < old_end {
                 self.memory.unmap_range(new_end..old_end);
+            }
+            let [old_page, new_page] = breaks.map(|end| end.next_multiple_of(PAGE_BYTES));
+            let released = new_page..old_page.min(new_end);
+            // The guest may have changed the protection of these pages.
+            if !released.is_empty() && self.memory.clear_range(released.clone()).is_err() {
+                self.memory.map_anonymous(released, READ_WRITE);
             }
         }
         Ok(self.memory.program_break.get())
@@ -230,12 +227,8 @@ impl Call<'_, '_> {
             libc::MAP_FIXED_NOREPLACE
         };
         let range = self.choose_range(address, length, flags)?;
-        self.memory.map_region(Region {
-            range: range.clone(),
-            protection: READ_WRITE,
-            backing: Backing::Shared(object),
-            offset: 0,
-        });
+        let region = Region::new(range.clone(), READ_WRITE, Backing::Shared(object), 0);
+        self.memory.map_region(region);
         Ok(range.start)
     }
 

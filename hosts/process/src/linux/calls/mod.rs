@@ -23,6 +23,8 @@ mod time;
 mod transfer;
 mod watch;
 
+use std::sync::LazyLock;
+
 use libc::{
     AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW, CLOCK_MONOTONIC, O_CREAT, O_TRUNC, O_WRONLY,
 };
@@ -55,6 +57,12 @@ const ABSENT_CALLS: [S; 16] = [
     S::set_mempolicy,
 ];
 
+/// Each call with its name, by its number. Both conversions of `Sysno` are slow branches.
+static CALLS: LazyLock<Vec<Option<(S, &str)>>> = LazyLock::new(|| {
+    let calls = (0..=S::last().id() as usize).map(S::new);
+    Vec::from_iter(calls.map(|call| call.map(|call| (call, call.name()))))
+});
+
 /// The arguments of a call, both as they were passed and as C's `int`.
 #[derive(Clone, Copy)]
 struct Arguments([u64; 6], [i32; 6]);
@@ -73,11 +81,11 @@ impl Call<'_, '_> {
         ];
         let arguments = Arguments(words, words.map(|word| word as i32));
         let number = registers.rax as u32;
-        let Some(call) = S::new(number as usize) else {
+        let Some(&Some((call, name))) = CALLS.get(number as usize) else {
             self.name = "unknown";
             return Err(CallError::Unsupported(format!("with the number {number}")));
         };
-        self.name = call.name();
+        self.name = name;
         self.execute_descriptor_call(call, arguments)
     }
 

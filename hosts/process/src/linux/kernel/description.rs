@@ -13,8 +13,14 @@ use super::watch_queue::WatchQueue;
 use crate::linux::image::ImageFile;
 
 /// IDs are never reused, so a stale one finds nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DescriptionId(pub u32);
+
+impl From<DescriptionId> for u32 {
+    fn from(id: DescriptionId) -> Self {
+        id.0
+    }
+}
 
 pub struct Description {
     pub object: Object,

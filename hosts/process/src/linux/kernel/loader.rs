@@ -2,17 +2,20 @@
 //!
 //! Without a vDSO, a guest reads its clocks with system calls.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use libc::{EACCES, ENOENT, ENOEXEC, ENOMEM, PROT_EXEC, PROT_READ, PROT_WRITE};
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::FileHeader;
+use syncsim_core::engine::Context;
 
 use super::error::{CallError, CallResult, fail_with, require};
-
+use super::loading::{ENTROPY_BYTES, Invocation, Loading, Recording};
 use super::process::USER_ID;
 use super::state::Kernel;
+use super::thread::Thread;
 use crate::linux::image::{Image, ImageEntry, ImageFile};
 use crate::linux::machine::address_space::{AddressSpace, CODE_AREA, GUEST_AREA, STACK_AREA};
 use crate::linux::machine::cpu::ThreadState;
@@ -26,18 +29,10 @@ const HEADER_BYTES: u64 = 4096;
 const AT_MINSIGSTKSZ: u64 = 51;
 const MIN_SIGNAL_STACK_BYTES: u64 = 3632;
 
-/// The arguments of `execve`.
-pub struct Invocation {
-    /// An absolute path.
-    pub path: String,
-    pub arguments: Vec<Vec<u8>>,
-    pub environment: Vec<Vec<u8>>,
-}
-
 pub struct LoadedProgram {
     pub executable_path: String,
     pub memory: Rc<AddressSpace>,
-    pub state: Box<ThreadState>,
+    pub thread: Thread,
 }
 
 struct ElfFile {
@@ -85,8 +80,8 @@ impl ElfFile {
         Self::parse(file, &prefix).map(Some)
     }
 
-    /// Returns what is added to the file's addresses.
-    fn map_segments(&self, memory: &AddressSpace) -> CallResult<u64> {
+    /// Returns the range from what is added to the file's addresses to the end of its segments.
+    fn map_segments(&self, memory: &AddressSpace) -> CallResult<Range<u64>> {
         let ends = (self.list_segments(elf::PT_LOAD)).map(|segment| {
             segment
                 .p_vaddr
@@ -103,7 +98,7 @@ impl ElfFile {
         for segment in self.list_segments(elf::PT_LOAD) {
             self.map_segment(memory, base, segment)?;
         }
-        Ok(base)
+        Ok(base..base + length)
     }
 
     fn map_segment(
@@ -130,12 +125,13 @@ impl ElfFile {
             let offset = segment.p_offset.get(LE);
             let range = mapped_end..file_end.next_multiple_of(PAGE_BYTES);
             mapped_end = range.end;
-            memory.map_region(Region {
+            let backing = Backing::Image(self.file.clone());
+            memory.map_region(Region::new(
                 range,
                 protection,
-                backing: Backing::Image(self.file.clone()),
-                offset: offset - offset % PAGE_BYTES,
-            });
+                backing,
+                offset - offset % PAGE_BYTES,
+            ));
             if end > file_end && protection & PROT_WRITE != 0 {
                 memory.write_bytes(file_end, &vec![0; (mapped_end - file_end) as usize])?;
             }
@@ -187,24 +183,33 @@ fn open_executable(image: &Image, invocation: &mut Invocation) -> CallResult<Elf
 }
 
 impl Kernel {
-    pub fn load_program(&mut self, mut invocation: Invocation) -> CallResult<LoadedProgram> {
+    pub fn load_program(
+        &mut self,
+        context: &Context<'_>,
+        process_id: u32,
+        original_invocation: Invocation,
+    ) -> CallResult<LoadedProgram> {
+        if let Some(program) = self.fork_template(context, process_id, &original_invocation) {
+            return Ok(program);
+        }
+        let mut invocation = original_invocation.clone();
         let executable = open_executable(&self.settings.image, &mut invocation)?;
         let interpreter = executable.open_interpreter(&self.settings.image)?;
-        let memory = AddressSpace::spawn();
-        let base = executable.map_segments(&memory)?;
+        let memory = AddressSpace::spawn(&executable.file);
+        let base = executable.map_segments(&memory)?.start;
         let entry = base + executable.header.e_entry(LE);
-        let (interpreter_base, start_address) = match interpreter {
+        let (start_address, loader_range) = match interpreter {
             Some(interpreter) => {
-                let base = interpreter.map_segments(&memory)?;
-                (base, base + interpreter.header.e_entry(LE))
+                let range = interpreter.map_segments(&memory)?;
+                (range.start + interpreter.header.e_entry(LE), range)
             }
-            None => (0, entry),
+            None => (entry, 0..0),
         };
         let auxiliary_values = [
             [libc::AT_PHDR, base + executable.find_header_address()],
             [libc::AT_PHENT, size_of::<ProgramHeader64<LE>>() as u64],
             [libc::AT_PHNUM, executable.segments.len() as u64],
-            [libc::AT_BASE, interpreter_base],
+            [libc::AT_BASE, loader_range.start],
             [libc::AT_ENTRY, entry],
             [libc::AT_PAGESZ, PAGE_BYTES],
             [libc::AT_HWCAP, BASIC_FEATURES_EDX.into()],
@@ -213,10 +218,26 @@ impl Kernel {
             [AT_MINSIGSTKSZ, MIN_SIGNAL_STACK_BYTES],
         ];
         let stack_pointer = self.write_stack(&memory, &invocation, &auxiliary_values)?;
+        let mut thread = Thread::new(
+            process_id,
+            ThreadState::new(start_address, stack_pointer),
+            0,
+        );
+        if !loader_range.is_empty() {
+            thread.loading = Loading::Recording(Box::new(Recording {
+                invocation: original_invocation,
+                loader_range,
+                // These bytes are the last string on the stack.
+                entropy_address: STACK_AREA.end - (ENTROPY_BYTES + 1) as u64,
+                step_count: 0,
+                open_file_count: 0,
+                absent_paths: Vec::new(),
+            }));
+        }
         Ok(LoadedProgram {
             executable_path: executable.file.path.clone(),
             memory: Rc::new(memory),
-            state: ThreadState::new(start_address, stack_pointer),
+            thread,
         })
     }
 
@@ -227,7 +248,7 @@ impl Kernel {
         invocation: &Invocation,
         auxiliary_values: &[[u64; 2]],
     ) -> CallResult<u64> {
-        let entropy = self.generate_entropy(16);
+        let entropy = self.generate_entropy(ENTROPY_BYTES);
         let own_strings = [invocation.path.as_bytes(), b"x86_64", &entropy];
         let guest_strings = invocation.arguments.iter().chain(&invocation.environment);
         let strings = Vec::from_iter(guest_strings.map(Vec::as_slice).chain(own_strings));

@@ -12,7 +12,7 @@ use syncsim_core::engine::{Context, FileId};
 use super::description::DiskFile;
 use super::error::CallResult;
 use super::state::Kernel;
-use crate::linux::machine::platform::PAGE_BYTES;
+use crate::linux::machine::platform::{PAGE_BYTES, ZERO_PAGE};
 use crate::linux::machine::region::{Backing, Region};
 use crate::linux::machine::shared_object::SharedObject;
 
@@ -38,7 +38,7 @@ impl Kernel {
         let content = context.read_handle(opened.handle, 0, usize::MAX)?;
         let object = Rc::new(SharedObject::new(Some(opened.file), content.len() as u64));
         for (offset, page) in list_pages(content) {
-            if page.iter().any(|&byte| byte != 0) {
+            if !ZERO_PAGE.starts_with(page) {
                 object.write_bytes(offset, page);
             }
         }

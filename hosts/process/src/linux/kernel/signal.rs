@@ -74,8 +74,7 @@ impl Kernel {
             return;
         };
         let bit = get_signal_bit(signal.number);
-        let mut threads = self.threads.iter();
-        let receiver = threads
+        let receiver = (self.threads.iter())
             .find(|(_, thread)| thread.process_id == process_id && thread.signal_mask & bit == 0);
         let receiver = receiver.map(|(&thread_id, _)| thread_id);
         if receiver.is_none() || !process.is_ignoring(signal.number) {

@@ -1,11 +1,14 @@
 //! The tables of one node's kernel.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use syncsim_core::engine::file_system::FileHandle;
 use syncsim_core::engine::stream::StreamId;
 use syncsim_core::engine::{FileId, TimerId};
@@ -14,6 +17,8 @@ use syncsim_core::random::RandomKey;
 
 use super::clock::Deadline;
 use super::description::{Description, DescriptionId, Object};
+use super::id_map::IdMap;
+use super::loading::Templates;
 use super::lock_wait::LockWaits;
 use super::process::{Process, Zombie};
 use super::thread::{Thread, WaitKey};
@@ -32,6 +37,7 @@ pub type MappedFiles = RefCell<BTreeMap<(DeviceIndex, FileId), Weak<SharedObject
 /// What a node's kernel knows from its start.
 pub struct NodeSettings {
     pub image: Rc<Image>,
+    pub templates: Rc<Templates>,
     pub mapped_files: Rc<MappedFiles>,
     pub lock_waits: Rc<LockWaits>,
     pub device: DeviceIndex,
@@ -79,17 +85,17 @@ pub struct Kernel {
     pub settings: NodeSettings,
     pub main_process_id: u32,
     pub ending: Option<Ending>,
-    pub processes: BTreeMap<u32, Process>,
+    pub processes: IdMap<u32, Process>,
     pub zombies: BTreeMap<u32, Zombie>,
-    pub threads: BTreeMap<u32, Thread>,
+    pub threads: IdMap<u32, Thread>,
     pub runnable_threads: Vec<u32>,
     /// The threads that spin on memory which has not changed since they last ran.
     pub spinning_threads: Vec<u32>,
     /// How often a thread has been woken.
     pub wake_count: u64,
-    /// The `wait_keys` of all threads, each with its thread.
-    waiters: BTreeSet<(WaitKey, u32)>,
-    pub descriptions: BTreeMap<DescriptionId, Description>,
+    /// The `wait_keys` of all threads, each with its threads by ascending ID.
+    waiters: FxHashMap<WaitKey, SmallVec<[u32; 4]>>,
+    pub descriptions: IdMap<DescriptionId, Description>,
     /// The socket of each stream of the simulated network.
     pub streams: BTreeMap<StreamId, DescriptionId>,
     pub bound_sockets: Vec<DescriptionId>,
@@ -134,14 +140,14 @@ impl Kernel {
             settings,
             main_process_id,
             ending: None,
-            processes: BTreeMap::new(),
+            processes: IdMap::new(),
             zombies: BTreeMap::new(),
-            threads: BTreeMap::new(),
+            threads: IdMap::new(),
             runnable_threads: Vec::new(),
             spinning_threads: Vec::new(),
             wake_count: 0,
-            waiters: BTreeSet::new(),
-            descriptions: BTreeMap::new(),
+            waiters: FxHashMap::default(),
+            descriptions: IdMap::new(),
             streams: BTreeMap::new(),
             bound_sockets: Vec::new(),
             flock_handles: BTreeMap::new(),
@@ -256,21 +262,30 @@ impl Kernel {
     pub fn set_wait_keys(&mut self, thread_id: u32, keys: impl IntoIterator<Item = WaitKey>) {
         let thread = self.threads.get_mut(&thread_id).expect("the thread exists");
         for key in thread.wait_keys.drain(..) {
-            self.waiters.remove(&(key, thread_id));
+            if let Entry::Occupied(mut entry) = self.waiters.entry(key) {
+                entry.get_mut().retain(|other| *other != thread_id);
+                if entry.get().is_empty() {
+                    entry.remove();
+                }
+            }
         }
-        thread.wait_keys.extend(keys);
-        (self.waiters).extend(thread.wait_keys.iter().map(|&key| (key, thread_id)));
+        for key in keys {
+            let waiters = self.waiters.entry(key).or_default();
+            if let Err(index) = waiters.binary_search(&thread_id) {
+                waiters.insert(index, thread_id);
+                thread.wait_keys.push(key);
+            }
+        }
     }
 
     /// Returns the threads that wait for `key`, by ascending ID.
     pub fn list_waiters(&self, key: WaitKey) -> impl Iterator<Item = u32> {
-        let waiters = self.waiters.range((key, 0)..);
-        waiters.map_while(move |&(other_key, thread_id)| (other_key == key).then_some(thread_id))
+        self.waiters.get(&key).into_iter().flatten().copied()
     }
 
     /// Wakes each thread that waits for `key`. See `wake_thread`.
     pub fn wake_waiters(&mut self, key: WaitKey, result: Option<i64>) {
-        for thread_id in Vec::from_iter(self.list_waiters(key)) {
+        for thread_id in self.waiters.get(&key).cloned().into_iter().flatten() {
             self.wake_thread(thread_id, result);
         }
     }

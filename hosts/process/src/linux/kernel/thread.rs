@@ -7,11 +7,12 @@ use syncsim_core::engine::SyncId;
 
 use super::clock::Deadline;
 use super::description::DescriptionId;
+use super::loading::Loading;
 use super::lock_wait::LockWait;
 use crate::linux::machine::cpu::ThreadState;
 
 /// What a blocked thread waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum WaitKey {
     Description(DescriptionId),
     Futex(FutexKey),
@@ -24,7 +25,7 @@ pub enum WaitKey {
     Lock,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum FutexKey {
     Private { process_id: u32, address: u64 },
     Shared { object_id: u64, offset: u64 },
@@ -61,6 +62,7 @@ pub struct Signal {
 pub struct Thread {
     pub process_id: u32,
     pub state: Box<ThreadState>,
+    pub loading: Loading,
     pub call: Option<PendingCall>,
     pub is_blocked: bool,
     /// Set while the thread spins. From this time on, its loop counts as a hang.
@@ -95,6 +97,7 @@ impl Thread {
         Self {
             process_id,
             state,
+            loading: Loading::Finished,
             call: None,
             is_blocked: false,
             spin_deadline: None,

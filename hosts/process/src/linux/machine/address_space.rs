@@ -4,7 +4,6 @@ use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::c_void;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 
 use bytemuck::Pod;
 use libc::{PROT_READ, PROT_WRITE};
@@ -12,7 +11,8 @@ use libc::{PROT_READ, PROT_WRITE};
 use super::platform::{GUEST_ADDRESS_LIMIT, PAGE_BYTES, check_status, require_success};
 use super::process::RealProcess;
 use super::region::{Backing, Region, RegionTable};
-use super::store_tracking::StoreTracker;
+use super::store_tracker::StoreTracker;
+use crate::linux::image::ImageFile;
 
 /// Executables and libraries are loaded here, within reach of a 32-bit jump to `STUB_AREA`.
 pub const CODE_AREA: Range<u64> = 0x4000_0000..0x7000_0000;
@@ -27,35 +27,31 @@ pub const MAPPING_AREA: Range<u64> = 0x100_0000_0000..0x1000_0000_0000;
 /// The addresses at which a guest may ask for a mapping.
 pub const GUEST_AREA: Range<u64> = 0x1_0000..GUEST_ADDRESS_LIMIT;
 
+pub const READ_WRITE: i32 = PROT_READ | PROT_WRITE;
+
 /// An access to memory that is not mapped with the needed protection.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryFault;
 
 pub struct AddressSpace {
-    process: RealProcess,
+    pub(super) process: RealProcess,
     regions: RefCell<RegionTable>,
     pub program_break: Cell<u64>,
     /// The number of bytes of `STUB_AREA` that are in use.
     pub(super) stub_bytes: Cell<u64>,
-    /// The sites of system calls that have trapped, by the address after them.
-    pub(super) call_sites: RefCell<BTreeMap<u64, CallSite>>,
+    /// By the address after a system call: where a thread that has trapped there continues, or `None` if the
+    /// site cannot be patched.
+    pub(super) call_sites: RefCell<BTreeMap<u64, Option<u64>>>,
     /// By the address of a `pause` that still traps.
     pub(super) useless_pause_counts: RefCell<BTreeMap<u64, u32>>,
     pub(super) stores: StoreTracker,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct CallSite {
-    pub trap_count: u32,
-    /// Where a thread that has trapped here continues, once the site is patched.
-    pub resume_address: Option<u64>,
-}
-
-fn get_pointer(address: u64) -> *mut c_void {
+pub(super) fn get_pointer(address: u64) -> *mut c_void {
     std::ptr::with_exposed_provenance_mut(address as usize)
 }
 
-fn get_length(range: &Range<u64>) -> usize {
+pub(super) fn get_length(range: &Range<u64>) -> usize {
     assert!(
         range.start <= range.end && range.end <= GUEST_ADDRESS_LIMIT,
         "{range:x?} is not a range of a guest's addresses"
@@ -65,10 +61,10 @@ fn get_length(range: &Range<u64>) -> usize {
 
 /// Mappings. Each range must consist of whole pages.
 impl AddressSpace {
-    /// Returns an address space without a mapping.
-    pub fn spawn() -> Self {
+    /// Returns an address space without a mapping, in which `executable` is to run.
+    pub fn spawn(executable: &ImageFile) -> Self {
         Self {
-            process: RealProcess::spawn(),
+            process: RealProcess::spawn(executable.get_id()),
             regions: RefCell::default(),
             program_break: Cell::new(BREAK_AREA.start),
             stub_bytes: Cell::new(0),
@@ -80,14 +76,15 @@ impl AddressSpace {
 
     /// Returns a copy that shares only the shared mappings.
     pub fn fork(&self) -> Self {
+        self.patch_frequent_call_sites();
         Self {
-            process: self.process.fork(),
+            process: self.fork_process(),
             regions: self.regions.clone(),
             program_break: self.program_break.clone(),
             stub_bytes: self.stub_bytes.clone(),
             call_sites: self.call_sites.clone(),
             useless_pause_counts: self.useless_pause_counts.clone(),
-            stores: self.stores.clone(),
+            stores: StoreTracker::default(),
         }
     }
 
@@ -102,36 +99,13 @@ impl AddressSpace {
 
     /// Replaces whatever overlaps `region`.
     pub fn map_region(&self, region: Region) {
-        let (flags, descriptor) = match &region.backing {
-            Backing::Anonymous => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1),
-            Backing::Image(file) => (libc::MAP_PRIVATE, file.get_file().as_raw_fd()),
-            Backing::Private(object) => (libc::MAP_PRIVATE, object.pages.as_raw_fd()),
-            Backing::Shared(object) => (libc::MAP_SHARED, object.pages.as_raw_fd()),
-        };
-        self.process.activate();
-        // SAFETY: `get_length` checks that the range is a guest's, where the simulator has no data.
-        let address = unsafe {
-            libc::mmap(
-                get_pointer(region.range.start),
-                get_length(&region.range),
-                region.get_real_protection(),
-                flags | libc::MAP_FIXED | libc::MAP_NORESERVE,
-                descriptor,
-                region.offset as i64,
-            )
-        };
-        require_success("map memory", check_status(address.addr() as i64));
+        self.process.map_region(&region);
         self.stores.forget_range(region.range.clone());
         self.regions.borrow_mut().insert_region(region);
     }
 
     pub fn map_anonymous(&self, range: Range<u64>, protection: i32) {
-        self.map_region(Region {
-            range,
-            protection,
-            backing: Backing::Anonymous,
-            offset: 0,
-        });
+        self.map_region(Region::new(range, protection, Backing::Anonymous, 0));
     }
 
     /// Moves the pages of `old_range`, which is within one region, to the start of `region`.
@@ -147,7 +121,7 @@ impl AddressSpace {
         while offset < old_length {
             let source = get_pointer(old_range.start + offset as u64);
             let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
-            // SAFETY: as in `map_region`.
+            // SAFETY: both ranges are a guest's, where the simulator has no data.
             let address =
                 unsafe { libc::mremap(source, length, length, flags, target.wrapping_add(offset)) };
             let result = check_status(address.addr() as i64);
@@ -160,7 +134,7 @@ impl AddressSpace {
             length = old_length - offset;
         }
         if tracks_stores {
-            self.set_real_protection(&new_range, protection);
+            self.process.protect_range(&new_range, protection);
         }
         self.stores.forget_range(old_range.clone());
         self.regions.borrow_mut().remove_range(old_range);
@@ -168,10 +142,7 @@ impl AddressSpace {
 
     /// Returns what was mapped.
     pub fn unmap_range(&self, range: Range<u64>) -> Vec<Region> {
-        self.process.activate();
-        // SAFETY: as in `map_region`.
-        let status = unsafe { libc::munmap(get_pointer(range.start), get_length(&range)) };
-        require_success("unmap memory", check_status(status));
+        self.process.unmap_range(&range);
         (self.call_sites.borrow_mut())
             .extract_if(range.clone(), |_, _| true)
             .for_each(drop);
@@ -185,40 +156,19 @@ impl AddressSpace {
         let mut regions = self.regions.borrow_mut();
         for mut region in regions.remove_range(range) {
             region.protection = protection;
-            self.set_real_protection(&region.range, region.get_real_protection());
+            self.process
+                .protect_range(&region.range, region.get_real_protection());
             regions.insert_region(region);
         }
         Ok(())
     }
 
-    /// Allocates the pages of a writable `range` in one call, which is cheaper than a fault for each.
-    pub fn populate_range(&self, range: Range<u64>) {
-        self.process.activate();
-        // SAFETY: as in `map_region`. Before Linux 5.14 the call fails, and changes nothing.
-        unsafe {
-            libc::madvise(
-                get_pointer(range.start),
-                get_length(&range),
-                libc::MADV_POPULATE_WRITE,
-            )
-        };
-    }
-
     /// Returns private pages to their initial content, like `MADV_DONTNEED`.
     pub fn discard_range(&self, range: Range<u64>) -> Result<(), MemoryFault> {
-        let pointer = self.check_access(range.start, range.end - range.start, 0)?;
-        // SAFETY: as in `map_region`.
-        let status = unsafe { libc::madvise(pointer, get_length(&range), libc::MADV_DONTNEED) };
-        require_success("discard memory", check_status(status));
+        self.check_access(range.start, range.end - range.start, 0)?;
+        self.process.discard_range(&range);
+        self.regions.borrow_mut().update_versions(range);
         Ok(())
-    }
-
-    pub(super) fn set_real_protection(&self, range: &Range<u64>, protection: i32) {
-        self.process.activate();
-        let pointer = get_pointer(range.start);
-        // SAFETY: as in `map_region`.
-        let status = unsafe { libc::mprotect(pointer, get_length(range), protection) };
-        require_success("protect memory", check_status(status));
     }
 }
 
@@ -233,21 +183,40 @@ impl AddressSpace {
         protection: i32,
     ) -> Result<*mut c_void, MemoryFault> {
         let end = address.checked_add(length).ok_or(MemoryFault)?;
-        let mut is_tracked = false;
-        let record_region =
-            |region: &Region| is_tracked |= protection & PROT_WRITE != 0 && region.tracks_stores();
-        if !self
-            .get_regions()
-            .visit_accessible(address..end, protection, record_region)
-        {
-            return Err(MemoryFault);
-        } else if is_tracked {
-            let pages = (address - address % PAGE_BYTES..end).step_by(PAGE_BYTES as usize);
-            pages.for_each(|page| _ = self.allow_store(page));
+        let [cached_start, cached_end] = self.get_regions().get_cached_range(address).get();
+        if address < cached_start || end > cached_end {
+            self.check_regions(address..end, protection)?;
         }
         self.process.activate();
         // A slice must not be null, even if it is empty.
         Ok(get_pointer(address.max(1)))
+    }
+
+    fn check_regions(&self, range: Range<u64>, protection: i32) -> Result<(), MemoryFault> {
+        let regions = self.get_regions();
+        let mut is_tracked = false;
+        let record_region = |region: &Region| {
+            is_tracked |= protection & PROT_WRITE != 0 && region.tracks_stores();
+            if region.get_real_protection() & READ_WRITE == READ_WRITE {
+                let bounds = [region.range.start, region.range.end];
+                regions.get_cached_range(range.start).set(bounds);
+            }
+        };
+        if !regions.visit_accessible(range.clone(), protection, record_region) {
+            return Err(MemoryFault);
+        } else if is_tracked {
+            let pages = range.start - range.start % PAGE_BYTES..range.end;
+            (pages.step_by(PAGE_BYTES as usize)).for_each(|page| _ = self.allow_store(page));
+        }
+        Ok(())
+    }
+
+    /// Fills `range` with zeros.
+    pub fn clear_range(&self, range: Range<u64>) -> Result<(), MemoryFault> {
+        let pointer = self.check_access(range.start, range.end - range.start, PROT_WRITE)?;
+        // SAFETY: the range is writable.
+        unsafe { pointer.write_bytes(0, get_length(&range)) };
+        Ok(())
     }
 
     #[inline]
@@ -289,16 +258,6 @@ impl AddressSpace {
         Ok(())
     }
 
-    /// Passes the page at `address`, which must be mapped, to `inspect`, which must not migrate.
-    #[inline]
-    pub(super) fn inspect_page<T>(&self, address: u64, inspect: impl FnOnce(&[u8]) -> T) -> T {
-        self.process.activate();
-        // SAFETY: a writable page is readable, and no guest runs while the slice exists.
-        inspect(unsafe {
-            std::slice::from_raw_parts(get_pointer(address).cast(), PAGE_BYTES as usize)
-        })
-    }
-
     pub fn read_bytes(&self, address: u64, length: u64) -> Result<Vec<u8>, MemoryFault> {
         let mut bytes = Vec::new();
         self.append_bytes(address, length, &mut bytes)?;
@@ -328,17 +287,13 @@ impl AddressSpace {
         }
     }
 
-    /// Overwrites code. The bytes must be within one region, whose protection is `protection`.
-    pub(super) fn write_code(&self, address: u64, bytes: &[u8], protection: i32) {
-        let end = (address + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
-        let pages = address - address % PAGE_BYTES..end;
-        let pointer = self.check_access(address, bytes.len() as u64, 0);
-        let pointer = pointer
-            .expect("the caller has found the region")
-            .cast::<u8>();
-        self.set_real_protection(&pages, protection | PROT_WRITE);
-        // SAFETY: the target is now writable, and `bytes` is in the simulator's memory.
-        unsafe { pointer.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
-        self.set_real_protection(&pages, protection);
+    /// Overwrites code in `region`. `patches` has each address with its bytes, in ascending order.
+    pub(super) fn write_code(&self, region: &Region, patches: &[(u64, impl AsRef<[u8]>)]) {
+        if !patches.is_empty() {
+            self.process.write_protected_bytes(region, patches);
+            self.regions
+                .borrow_mut()
+                .update_versions(region.range.clone());
+        }
     }
 }

@@ -11,12 +11,12 @@ use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use super::address_space::{AddressSpace, CODE_AREA, STUB_AREA};
 use super::cpu::{Exit, ThreadState, get_call_entry};
 use super::debugger::stop_if_requested;
-use super::region::Backing;
+use super::region::{Backing, Region};
 
 /// The length of `syscall`.
 pub const CALL_BYTES: u64 = 2;
-/// A site is patched once it has trapped this often, because patching costs several traps.
-const PATCH_THRESHOLD: u32 = 16;
+/// A site is patched once it has trapped this often in the execution, because patching costs several traps.
+const PATCH_THRESHOLD: u32 = 6;
 const JUMP_BYTES: u64 = 5;
 const STUB_BYTES: u64 = 64;
 /// Where a stub keeps the address after the original `syscall`.
@@ -45,7 +45,7 @@ impl AddressSpace {
         if state.is_trapped() {
             // A jump may have overwritten the instruction at which the thread would continue.
             let site = self.call_sites.borrow().get(&state.registers.rip).copied();
-            let resume_address = site.and_then(|site| site.resume_address);
+            let resume_address = site.flatten();
             state.registers.rip = resume_address.unwrap_or(state.registers.rip);
         }
         stop_if_requested(self, state.registers.rip);
@@ -53,24 +53,69 @@ impl AddressSpace {
         self.stores.is_stale.set(true);
         let exit = run(state);
         if state.is_trapped() {
-            let mut sites = self.call_sites.borrow_mut();
-            let site = sites.entry(state.registers.rip).or_default();
-            site.trap_count = site.trap_count.saturating_add(1);
-            if site.trap_count == PATCH_THRESHOLD {
-                site.resume_address =
-                    self.patch_call_site(state.registers.rip, state.registers.rax as u32);
-            }
+            self.record_trap(state.registers.rip, state.registers.rax as u32);
         }
         exit
     }
 
-    /// Patches the call that returns to `return_address`, if its code has a known form. Returns the
-    /// address at which the threads that are in this call must continue.
-    fn patch_call_site(&self, return_address: u64, number: u32) -> Option<u64> {
+    #[cold]
+    fn record_trap(&self, return_address: u64, number: u32) {
+        let region = self.get_regions().find_region(return_address).cloned();
+        if let Some(region) = region
+            && let Backing::Image(file) = &region.backing
+            && !self.call_sites.borrow().contains_key(&return_address)
+        {
+            let offset = region.offset + (return_address - region.range.start);
+            let mut sites = file.call_sites.borrow_mut();
+            let site = sites.entry(offset).or_default();
+            site.trap_count = site.trap_count.saturating_add(1);
+            site.number = number;
+            if site.trap_count >= PATCH_THRESHOLD {
+                drop(sites);
+                self.patch_region(&region);
+            }
+        }
+    }
+
+    /// Call it before a fork, so that the children need not patch the same sites again.
+    pub(super) fn patch_frequent_call_sites(&self) {
+        let is_code = |region: &&Region| region.protection & PROT_EXEC != 0;
+        let regions = Vec::from_iter(self.get_regions().list_regions().filter(is_code).cloned());
+        regions.iter().for_each(|region| self.patch_region(region));
+    }
+
+    /// Patches all sites in `region` that have reached `PATCH_THRESHOLD`.
+    fn patch_region(&self, region: &Region) {
+        let Backing::Image(file) = &region.backing else {
+            return;
+        };
+        let offsets = region.offset..region.offset + (region.range.end - region.range.start);
+        let mut jumps: Vec<(u64, [u8; 5])> = Vec::new();
+        for (offset, site) in file.call_sites.borrow().range(offsets) {
+            let return_address = region.range.start + (offset - region.offset);
+            if site.trap_count >= PATCH_THRESHOLD
+                && !self.call_sites.borrow().contains_key(&return_address)
+            {
+                let resume_address =
+                    self.write_stub(region, return_address, site.number, &mut jumps);
+                (self.call_sites.borrow_mut()).insert(return_address, resume_address);
+            }
+        }
+        self.write_code(region, &jumps);
+    }
+
+    /// Writes the stub of the call that returns to `return_address`, if its code has a known form, and adds
+    /// the jump to it to `jumps`. Returns the address at which the threads that are in this call must continue.
+    fn write_stub(
+        &self,
+        region: &Region,
+        return_address: u64,
+        number: u32,
+        jumps: &mut Vec<(u64, [u8; 5])>,
+    ) -> Option<u64> {
         let stub_address = STUB_AREA.start + self.stub_bytes.get();
         let replaced = self.find_replaceable_code(return_address, number)?;
-        let region = self.get_regions().find_region(replaced.start)?.clone();
-        if !matches!(region.backing, Backing::Image(_))
+        if replaced.start < region.range.start
             || replaced.end > region.range.end.min(CODE_AREA.end)
             || !STUB_AREA.contains(&stub_address)
         {
@@ -95,8 +140,7 @@ impl AddressSpace {
         }
         self.write_bytes(stub_address, &stub).ok()?;
         self.stub_bytes.update(|byte_count| byte_count + STUB_BYTES);
-        let jump = encode_jump(replaced.start, stub_address);
-        self.write_code(replaced.start, &jump, region.protection);
+        jumps.push((replaced.start, encode_jump(replaced.start, stub_address)));
         Some(resume_address)
     }
 
@@ -111,7 +155,7 @@ impl AddressSpace {
             .unwrap_or(address)
     }
 
-    /// Recognizes `mov eax, number` or `mov rax, number` before the call, or `cmp rax` after it.
+    /// Recognizes `mov eax, number` or `mov rax, number` before the call, or `cmp rax` or `cmp eax` after it.
     fn find_replaceable_code(&self, return_address: u64, number: u32) -> Option<Range<u64>> {
         let call_address = return_address - CALL_BYTES;
         // A call of the `vsyscall` page traps too, but after a `call` instruction.
@@ -126,6 +170,7 @@ impl AddressSpace {
             }
             ([0x48, 0xc7, 0xc0, ..], _) if has_number => Some(call_address - 7..return_address),
             (_, [0x48, 0x3d]) => Some(call_address..return_address + COMPARISON_BYTES),
+            (_, [0x3d, _]) => Some(call_address..return_address + COMPARISON_BYTES - 1),
             _ => None,
         }
     }

@@ -1,6 +1,7 @@
 //! Runs a guest thread's instructions until its next system call or fault.
 
 use std::arch::naked_asm;
+use std::arch::x86_64::__cpuid_count;
 use std::ffi::c_void;
 use std::io;
 use std::mem::offset_of;
@@ -24,9 +25,18 @@ const FAULT_SIGNALS: [i32; 6] = [
 const VECTOR_COMPONENTS: u32 = 0xe7;
 /// Enough for those components, in the compacted format of `xsavec`.
 const VECTOR_STATE_BYTES: usize = 2496;
+const X87_COMPONENT: u8 = 1;
+const SSE_COMPONENT: u32 = 2;
+/// The control, status and tag words of an x87 unit that holds no value.
+const INITIAL_X87_BYTES: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
+const MXCSR_OFFSET: usize = 24;
+const SSE_REGISTERS_OFFSET: usize = 160;
+/// Where the state says which components differ from their initial values.
+const USED_COMPONENTS_OFFSET: usize = 512;
 /// Where the state says which format it has.
 const FORMAT_OFFSET: usize = 520;
-const COMPACTED_FORMAT: u64 = 1 << 63;
+/// With room for the x87 and SSE registers, which `leave_guest` may store without `xsavec`.
+const COMPACTED_FORMAT: u64 = 1 << 63 | 3;
 const HWCAP2_FSGSBASE: u64 = 2;
 /// The interrupt flag, and the bit that is always set.
 pub const INITIAL_FLAGS: u64 = 0x202;
@@ -196,6 +206,13 @@ impl ThreadState {
         // SAFETY: the guest's code reaches the simulator only through `leave_guest`, which restores
         // all that the C ABI requires. Its addresses are far from the simulator's.
         unsafe { enter_guest(self) };
+        let bytes = &mut self.vector_state.0;
+        // A signal marks the x87 unit as used, which would make all later calls take the slow path.
+        if bytes[USED_COMPONENTS_OFFSET] & X87_COMPONENT != 0
+            && bytes.starts_with(&INITIAL_X87_BYTES)
+        {
+            bytes[USED_COMPONENTS_OFFSET] &= !X87_COMPONENT;
+        }
         let [signal, code, address] = self.exit;
         if signal as i32 != INTERRUPT_SIGNAL {
             BUSY_TICK_COUNT.store(0, Relaxed);
@@ -219,6 +236,7 @@ pub fn find_missing_feature() -> Option<&'static str> {
     let features = [
         ("fsgsbase", capabilities & HWCAP2_FSGSBASE != 0),
         ("xsavec", is_x86_feature_detected!("xsavec")),
+        ("xgetbv1", __cpuid_count(0xd, 1).eax & 4 != 0),
         ("avx2", is_x86_feature_detected!("avx2")),
         ("bmi2", is_x86_feature_detected!("bmi2")),
         ("fma", is_x86_feature_detected!("fma")),
@@ -319,13 +337,22 @@ fn call_host_handler(signal: i32, details: *mut libc::siginfo_t, context: *mut c
     }
 }
 
+/// `xrstor` and `xsavec` cost as much as a whole simple call. So while only the SSE registers are in use, as
+/// `xgetbv` reports, this function and `leave_guest` move them individually.
 #[unsafe(naked)]
 unsafe extern "C" fn enter_guest(state: &mut ThreadState) {
     naked_asm!(
         "push rbp; push rbx; push r12; push r13; push r14; push r15",
         "mov [rip + {stack_pointer}], rsp",
         "rdfsbase rax; mov [rip + {host_fs_base}], rax",
-        "mov eax, {components}; xor edx, edx; xrstor64 [rdi + {vector_state}]",
+        "cmp dword ptr [rdi + {vector_state} + {used_components}], {sse}; jne 2f",
+        "mov ecx, 1; xgetbv; test eax, {components} - {sse}; jnz 2f",
+        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        r"movaps xmm\index, [rdi + {vector_state} + {sse_registers} + 16 * \index]",
+        ".endr",
+        "ldmxcsr [rdi + {vector_state} + {mxcsr}]; jmp 3f",
+        "2: mov eax, {components}; xor edx, edx; xrstor64 [rdi + {vector_state}]",
+        "3:",
         "mov rax, [rdi + {fs_base}]; wrfsbase rax",
         "mov [rip + {running}], rdi",
         "mov rax, [rdi + 128]; mov [rip + {resume_address}], rax",
@@ -341,6 +368,10 @@ unsafe extern "C" fn enter_guest(state: &mut ThreadState) {
         resume_address = sym RESUME_ADDRESS,
         components = const VECTOR_COMPONENTS,
         vector_state = const offset_of!(ThreadState, vector_state),
+        sse = const SSE_COMPONENT,
+        mxcsr = const MXCSR_OFFSET,
+        sse_registers = const SSE_REGISTERS_OFFSET,
+        used_components = const USED_COMPONENTS_OFFSET,
         fs_base = const offset_of!(ThreadState, fs_base),
     )
 }
@@ -370,8 +401,15 @@ unsafe extern "C" fn enter_from_call_site() {
 unsafe extern "C" fn leave_guest() {
     naked_asm!(
         "mov qword ptr [rip + {running}], 0",
-        "mov eax, {components}; xor edx, edx; xsavec64 [r11 + {vector_state}]",
+        "mov ecx, 1; xgetbv; test eax, {components} - {sse}; jnz 2f",
+        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        r"movaps [r11 + {vector_state} + {sse_registers} + 16 * \index], xmm\index",
+        ".endr",
+        "stmxcsr [r11 + {vector_state} + {mxcsr}]",
+        "mov dword ptr [r11 + {vector_state} + {used_components}], {sse}; jmp 3f",
+        "2: mov eax, {components}; xor edx, edx; xsavec64 [r11 + {vector_state}]",
         "vzeroupper",
+        "3:",
         "mov rax, [rip + {host_fs_base}]; wrfsbase rax",
         "mov rsp, [rip + {stack_pointer}]",
         "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
@@ -381,5 +419,9 @@ unsafe extern "C" fn leave_guest() {
         host_fs_base = sym HOST_FS_BASE,
         components = const VECTOR_COMPONENTS,
         vector_state = const offset_of!(ThreadState, vector_state),
+        sse = const SSE_COMPONENT,
+        mxcsr = const MXCSR_OFFSET,
+        sse_registers = const SSE_REGISTERS_OFFSET,
+        used_components = const USED_COMPONENTS_OFFSET,
     )
 }

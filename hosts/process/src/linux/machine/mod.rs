@@ -11,14 +11,18 @@ pub mod call_site;
 pub mod cpu;
 pub mod cpuid;
 mod debugger;
+mod fork;
+mod mapping;
 pub mod monitor;
 mod pause_site;
 pub mod platform;
 pub mod process;
 pub mod region;
+mod retained_mapping;
 pub mod shared_object;
 mod slot;
 mod spin;
+mod store_tracker;
 mod store_tracking;
 mod vsyscall;
 

@@ -98,7 +98,7 @@ fn watch_active_process(index: usize, process_id: Pid) {
 }
 
 fn measure_usage() {
-    let cpu_micros = list_guest_process_ids().filter_map(syncsim_sandbox::read_cpu_micros);
+    let cpu_micros = list_guest_process_ids(true).filter_map(syncsim_sandbox::read_cpu_micros);
     let total_micros = REAPED_CPU_MICROS.load(Relaxed) + cpu_micros.sum::<u64>();
     syncsim_sandbox::report_guest_cpu_micros(total_micros);
     if TICK_COUNT.fetch_add(1, Relaxed) % TICKS_PER_MEMORY_CHECK == TICKS_PER_MEMORY_CHECK - 1 {
@@ -107,7 +107,7 @@ fn measure_usage() {
 }
 
 fn measure_memory() {
-    let byte_count = list_guest_process_ids()
+    let byte_count = list_guest_process_ids(false)
         .filter_map(read_private_bytes)
         .sum();
     syncsim_sandbox::report_guest_memory_bytes(byte_count);

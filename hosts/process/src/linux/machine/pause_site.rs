@@ -27,7 +27,7 @@ impl AddressSpace {
                 .read_value::<[u8; 2]>(address)
                 .is_ok_and(|bytes| bytes == instruction.get_replacement())
         {
-            self.write_code(address, instruction.get_encoding(), region.protection);
+            self.write_code(&region, &[(address, instruction.get_encoding())]);
         }
     }
 }

@@ -6,6 +6,7 @@ use syncsim::runner::{abandon_execution, report_child_memory_limit};
 
 /// The size of a page.
 pub const PAGE_BYTES: u64 = 4096;
+pub static ZERO_PAGE: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
 /// A guest's addresses are below this one, and those of the runner are above it. TCMalloc needs addresses
 /// that have bit 44 set.
 pub const GUEST_ADDRESS_LIMIT: u64 = 0x2000_0000_0000;

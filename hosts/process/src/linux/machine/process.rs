@@ -1,6 +1,8 @@
 //! The real processes, and the migration of the simulator between them.
 
 use std::arch::naked_asm;
+use std::cell::OnceCell;
+use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -12,6 +14,7 @@ use rustix::thread::futex;
 use syncsim::runner::abandon_execution;
 
 use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
+use super::retained_mapping::RetainedMapping;
 use super::slot::{
     ACTIVE_INDEX, REAPED_CPU_MICROS, SLOT_COUNT, SLOTS, Slot, TASK_PROCESS_INDEX, USED_SLOT_COUNT,
 };
@@ -21,7 +24,7 @@ const PRIVATE_STACK_BYTES: usize = 64 << 10;
 /// Only the task's own process can reap, so a guest that forks goes there once for this many.
 const MAX_UNREAPED_COUNT: usize = 16;
 /// An idle process keeps the simulator's pages mapped, which a new one would fault in again.
-const MAX_IDLE_COUNT: usize = 16;
+const MAX_IDLE_COUNT: usize = 32;
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const DISPATCH_OFF: u64 = 0;
 const DISPATCH_ON: u64 = 1;
@@ -35,27 +38,54 @@ static HAS_OTHER_HOSTS: AtomicBool = AtomicBool::new(false);
 /// The processes that were killed and that the task's own process has yet to reap.
 static KILLED_PROCESS_IDS: Mutex<Vec<i32>> = Mutex::new(Vec::new());
 
-/// The slots of the processes that have no guest, and that the next guests take.
-static IDLE_INDEXES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+/// The processes that have no guest, and that the next guests take. The latest is last.
+static IDLE_PROCESSES: Mutex<Vec<RealProcess>> = Mutex::new(Vec::new());
 
 /// A fork of the task whose addresses below `GUEST_ADDRESS_LIMIT` belong to one guest.
 pub struct RealProcess {
     index: usize,
+    /// The executable of its current or last guest.
+    executable_id: u64,
+    /// What an idle process has kept of its last guest's mappings, in ascending order.
+    pub(super) retained_mappings: Vec<RetainedMapping>,
+    /// The process's `/proc/self/pagemap`, if that can be opened.
+    pub(super) page_map: OnceCell<Option<File>>,
 }
 
 impl RealProcess {
     /// Starts a process without a guest's mappings, and migrates to it.
-    pub fn spawn() -> Self {
-        let idle_index = lock_idle_indexes().pop();
-        if let Some(index) = idle_index {
-            migrate_to(index);
-            return Self { index };
+    pub fn spawn(executable_id: u64) -> Self {
+        if let Some(mut process) = Self::take_idle(executable_id) {
+            process.retained_mappings.clear();
+            process.unmap_range(&(0..GUEST_ADDRESS_LIMIT));
+            return process;
         }
         switch_to_task_process();
         reap_killed_processes();
-        let process = Self::fork_active_process(0);
-        require_success("trap the vsyscall page", trap_vsyscalls());
-        process
+        Self::fork_active_process(executable_id, 0)
+    }
+
+    /// Returns the idle process that is most likely to have the mappings of this one.
+    pub(super) fn take_similar_process(&self) -> Option<Self> {
+        Self::take_idle(self.executable_id)
+    }
+
+    /// Returns the latest idle process of `executable_id`. Those of other executables are taken only if
+    /// there are many.
+    fn take_idle(executable_id: u64) -> Option<Self> {
+        let mut processes = lock_idle_processes();
+        let index = (processes.iter()).rposition(|process| process.executable_id == executable_id);
+        let index = index.or((processes.len() > MAX_IDLE_COUNT * 3 / 4).then_some(0))?;
+        let mut process = processes.remove(index);
+        process.executable_id = executable_id;
+        SLOTS[process.index].is_idle.store(false, Relaxed);
+        Some(process)
+    }
+
+    /// Returns true if dropping this value keeps the process for another guest.
+    pub(super) fn can_become_idle(&self) -> bool {
+        lock_idle_processes().len() < MAX_IDLE_COUNT
+            && SLOTS[self.index].process_id.load(Relaxed) != 0
     }
 
     /// Starts a copy of this process, and migrates to it.
@@ -65,7 +95,15 @@ impl RealProcess {
             reap_killed_processes();
         }
         self.activate();
-        Self::fork_active_process(libc::CLONE_PARENT)
+        Self::fork_active_process(self.executable_id, libc::CLONE_PARENT)
+    }
+
+    /// Ends the process, which then cannot become idle.
+    pub(super) fn kill(&mut self) {
+        if ACTIVE_INDEX.load(Relaxed) == self.index {
+            switch_to_task_process();
+        }
+        kill_process(self.index);
     }
 
     /// Continues the simulator in this process.
@@ -74,7 +112,7 @@ impl RealProcess {
         migrate_to(self.index);
     }
 
-    fn fork_active_process(flags: i32) -> Self {
+    fn fork_active_process(executable_id: u64, flags: i32) -> Self {
         let is_free = |slot: &Slot| slot.process_id.load(Relaxed) == 0;
         let Some(index) = SLOTS.iter().position(is_free) else {
             abandon_execution(&format!("more than {SLOT_COUNT} processes run at once"));
@@ -98,27 +136,28 @@ impl RealProcess {
             raise_limit(Resource::Data),
         );
         require_success("trap system calls", set_call_dispatch(DISPATCH_ON));
-        Self { index }
+        Self {
+            index,
+            executable_id,
+            retained_mappings: Vec::new(),
+            page_map: OnceCell::new(),
+        }
     }
 }
 
 impl Drop for RealProcess {
     fn drop(&mut self) {
-        if lock_idle_indexes().len() < MAX_IDLE_COUNT
-            && SLOTS[self.index].process_id.load(Relaxed) != 0
-        {
-            self.activate();
-            // SAFETY: the simulator has no data at a guest's addresses.
-            let result =
-                unsafe { rustix::mm::munmap(std::ptr::null_mut(), GUEST_ADDRESS_LIMIT as usize) };
-            require_success("unmap memory", result);
-            lock_idle_indexes().push(self.index);
+        if self.can_become_idle() {
+            SLOTS[self.index].is_idle.store(true, Relaxed);
+            lock_idle_processes().push(Self {
+                index: self.index,
+                executable_id: self.executable_id,
+                retained_mappings: std::mem::take(&mut self.retained_mappings),
+                page_map: std::mem::take(&mut self.page_map),
+            });
             return end_handler();
         }
-        if ACTIVE_INDEX.load(Relaxed) == self.index {
-            switch_to_task_process();
-        }
-        kill_process(self.index);
+        self.kill();
     }
 }
 
@@ -181,7 +220,7 @@ pub(super) fn prepare_task_process(has_other_hosts: bool) -> io::Result<()> {
         .store(process_id, Relaxed);
     raise_limit(Resource::Nofile)?;
     syncsim_stdio::pin_to_current_core();
-    Ok(())
+    trap_vsyscalls()
 }
 
 fn raise_limit(resource: Resource) -> rustix::io::Result<()> {
@@ -209,8 +248,8 @@ fn lock_killed_process_ids() -> MutexGuard<'static, Vec<i32>> {
     KILLED_PROCESS_IDS.lock().expect("no holder panicked")
 }
 
-fn lock_idle_indexes() -> MutexGuard<'static, Vec<usize>> {
-    IDLE_INDEXES.lock().expect("no holder panicked")
+fn lock_idle_processes() -> MutexGuard<'static, Vec<RealProcess>> {
+    IDLE_PROCESSES.lock().expect("no holder panicked")
 }
 
 fn reap_killed_processes() {

@@ -41,7 +41,10 @@ impl AddressSpace {
         })?;
         let mut pages = written_pages.into_iter();
         if !state.has_equal_vectors(&start_state)
-            || pages.any(|(page, content)| self.inspect_page(page, |current| current != content))
+            || pages.any(|(page, content)| {
+                self.process
+                    .inspect_page(page, |current| current != content)
+            })
         {
             return Err(Exit::Interrupt);
         }
@@ -89,10 +92,8 @@ impl AddressSpace {
     fn forbid_stores(&self) {
         for region in self.get_regions().list_regions() {
             if region.protection & PROT_WRITE != 0 {
-                self.set_real_protection(
-                    &region.range,
-                    region.protection & !PROT_WRITE | PROT_READ,
-                );
+                self.process
+                    .protect_range(&region.range, region.protection & !PROT_WRITE | PROT_READ);
             }
         }
     }
@@ -100,9 +101,11 @@ impl AddressSpace {
     fn restore_protection(&self) {
         for region in self.get_regions().list_regions() {
             if region.protection & PROT_WRITE != 0 {
-                self.set_real_protection(&region.range, region.get_real_protection());
+                self.process
+                    .protect_range(&region.range, region.get_real_protection());
                 for page in self.stores.list_writable_pages(region.range.clone()) {
-                    self.set_real_protection(&(page..page + PAGE_BYTES), region.protection);
+                    self.process
+                        .protect_range(&(page..page + PAGE_BYTES), region.protection);
                 }
             }
         }
@@ -119,8 +122,9 @@ impl AddressSpace {
         }) else {
             return false;
         };
-        pages.insert(page, self.inspect_page(page, <[u8]>::to_vec));
-        self.set_real_protection(&(page..page + PAGE_BYTES), region.protection);
+        pages.insert(page, self.process.inspect_page(page, <[u8]>::to_vec));
+        self.process
+            .protect_range(&(page..page + PAGE_BYTES), region.protection);
         true
     }
 }

@@ -3,63 +3,16 @@
 //! Such a mapping is read-only on the real machine. The first store into a page faults, and makes that
 //! page writable. So only the recently written pages need to be compared with the simulated disk.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::ops::Range;
-
-use libc::{PROT_READ, PROT_WRITE};
 use syncsim_core::engine::FileId;
 
 use super::address_space::AddressSpace;
 use super::platform::PAGE_BYTES;
-use super::region::{Backing, Region};
+use super::region::Backing;
 
 /// A page is protected again after this many comparisons without a change, which cost about as much as a fault.
 const MAX_UNCHANGED_COUNT: u8 = 32;
 /// Each writable page can be a mapping of the real kernel, which allows 65,530.
 const MAX_WRITABLE_PAGE_COUNT: usize = 16_384;
-
-#[derive(Clone, Default)]
-pub(super) struct StoreTracker {
-    /// The writable pages by address, each with its number of comparisons since its last change.
-    unchanged_counts: RefCell<BTreeMap<u64, u8>>,
-    /// Whether the memory may have been written since the last comparison.
-    pub(super) is_stale: Cell<bool>,
-}
-
-impl StoreTracker {
-    pub(super) fn list_writable_pages(&self, range: Range<u64>) -> Vec<u64> {
-        Vec::from_iter(
-            self.unchanged_counts
-                .borrow()
-                .range(range)
-                .map(|(&page, _)| page),
-        )
-    }
-
-    /// Call it when the real protection of `range` is reset. Its stores must have been visited.
-    pub(super) fn forget_range(&self, range: Range<u64>) {
-        let mut counts = self.unchanged_counts.borrow_mut();
-        counts.extract_if(range, |_, _| true).for_each(drop);
-    }
-}
-
-impl Region {
-    /// Returns true for a writable shared mapping of a file.
-    #[inline]
-    pub(super) fn tracks_stores(&self) -> bool {
-        matches!(&self.backing, Backing::Shared(object) if object.file.is_some())
-            && self.protection & PROT_WRITE != 0
-    }
-
-    /// Returns the protection that the region's pages have on the real machine until a store.
-    pub(super) fn get_real_protection(&self) -> i32 {
-        match self.tracks_stores() {
-            true => self.protection & !PROT_WRITE | PROT_READ,
-            false => self.protection,
-        }
-    }
-}
 
 impl AddressSpace {
     /// Makes the page at `address` writable. Returns false unless tracking was what protected it.
@@ -79,7 +32,8 @@ impl AddressSpace {
             .insert(page, 0)
             .is_none();
         if is_new {
-            self.set_real_protection(&(page..page + PAGE_BYTES), region.protection);
+            self.process
+                .protect_range(&(page..page + PAGE_BYTES), region.protection);
         }
         self.stores.is_stale.set(true);
         is_new
@@ -112,14 +66,16 @@ impl AddressSpace {
                 // An access after the end of the file would fault.
                 Backing::Shared(object) if offset < object.get_length() => {
                     object.file.is_some_and(|file| {
-                        self.inspect_page(page, |content| store_page(file, offset, content))
+                        self.process
+                            .inspect_page(page, |content| store_page(file, offset, content))
                     })
                 }
                 _ => false,
             };
             *unchanged_count = if has_changed { 0 } else { *unchanged_count + 1 };
             if *unchanged_count >= max_count {
-                self.set_real_protection(&(page..page + PAGE_BYTES), region.get_real_protection());
+                self.process
+                    .protect_range(&(page..page + PAGE_BYTES), region.get_real_protection());
             }
             *unchanged_count < max_count
         });

@@ -11,19 +11,25 @@ use super::platform::check_status;
 
 /// Makes each such call of this process and its forks raise `SIGSYS`, at the call's return address.
 pub(super) fn trap_vsyscalls() -> io::Result<()> {
-    let encode = |code: u32, k, jf| sock_filter {
+    let encode = |code: u32, k, [jt, jf]: [u8; 2]| sock_filter {
         code: code as u16,
-        jt: 0,
+        jt,
         jf,
         k,
     };
-    // seccompiler has no condition on the address of a call. Only this page has all high bits set.
-    let high_address_offset = offset_of!(libc::seccomp_data, instruction_pointer) as u32 + 4;
+    let load = |offset: usize| encode(BPF_LD | BPF_W | BPF_ABS, offset as u32, [0, 0]);
+    let compare = |value: i64, jumps| encode(BPF_JMP | BPF_JEQ | BPF_K, value as u32, jumps);
     let mut instructions = [
-        encode(BPF_LD | BPF_W | BPF_ABS, high_address_offset, 0),
-        encode(BPF_JMP | BPF_JEQ | BPF_K, u32::MAX, 1),
-        encode(BPF_RET | BPF_K, libc::SECCOMP_RET_TRAP, 0),
-        encode(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
+        // The kernel skips all filters for a call that they allow by its number alone.
+        load(offset_of!(libc::seccomp_data, nr)),
+        compare(libc::SYS_gettimeofday, [2, 0]),
+        compare(libc::SYS_time, [1, 0]),
+        compare(libc::SYS_getcpu, [0, 3]),
+        // seccompiler has no condition on the address of a call. Only this page has all high bits set.
+        load(offset_of!(libc::seccomp_data, instruction_pointer) + 4),
+        compare(-1, [0, 1]),
+        encode(BPF_RET | BPF_K, libc::SECCOMP_RET_TRAP, [0, 0]),
+        encode(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, [0, 0]),
     ];
     let program = libc::sock_fprog {
         len: instructions.len() as u16,
