@@ -17,6 +17,7 @@ from .client import Client
 from .evidence import Evidence
 from .figures import format_figures
 from .history import History
+from .host_workloads import build_host_engines, create_host_workloads, select_hosts
 from .local_farm import LocalFarm
 from .operations.recording import record_operations
 from .preparation import record_undisturbed_runs
@@ -80,6 +81,15 @@ def parse_arguments() -> argparse.Namespace:
         metavar="PROGRAM",
         help="with --operations: start the farm with this released `syncsim`, and upgrade it first",
     )
+    add(
+        "--extra-build",
+        type=Path,
+        action="append",
+        default=[],
+        metavar="FILE",
+        help="a file of `syncsim build` that the teams submit too, such as a wasm build; its "
+        "engine may have bugs, but must be deterministic",
+    )
     add("--keep", action="store_true", help="keep the evidence of a passing local run")
     arguments = parser.parse_args()
     if arguments.worker_history and not (arguments.farm or arguments.check):
@@ -88,6 +98,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--upgrade-from requires --operations")
     if arguments.operations and arguments.farm:
         parser.error("--operations starts its own farm, so it excludes --farm")
+    if arguments.operations and arguments.extra_build:
+        parser.error("--operations has its own workloads, so it excludes --extra-build")
     return arguments
 
 
@@ -113,6 +125,11 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     directory = evidence.directory
     build_audit_engine(directory / "engine.build")
     workloads = create_workloads(arguments.seed, arguments.duration, directory / "engine.build")
+    hosts = select_hosts(arguments.seed, arguments.duration)
+    build_host_engines(hosts, directory)
+    workloads |= create_host_workloads(
+        hosts, arguments.extra_build, workloads["correct"].seeds, arguments.duration, directory
+    )
     record_undisturbed_runs(workloads, evidence, arguments.duration)
     store_count = get_store_count(arguments.seed)
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)

@@ -42,6 +42,18 @@ class Disk:
             with contextlib.suppress(FileNotFoundError):
                 corrupt_file(path, generator)
 
+    def damage_extracted_builds(self, generator: random.Random) -> None:
+        """Deletes or corrupts one file in each directory of a running worker's builds."""
+        for directory, _, names in os.walk(self.directory / "extracted"):
+            for name in generator.sample(names, min(len(names), 1)):
+                path = Path(directory, name)
+                # The worker may delete the file, or be executing it. A link may leave the cache.
+                with contextlib.suppress(OSError):
+                    if path.is_symlink() or generator.random() < 0.5:
+                        path.unlink()
+                    else:
+                        corrupt_file(path, generator)
+
 
 def corrupt_file(
     path: Path,

@@ -10,6 +10,7 @@ from .history import (
     Export,
     Fault,
     History,
+    Judgment,
     Probe,
     Replay,
     Restore,
@@ -31,6 +32,7 @@ class Evidence:
         self.replays = EventLog(directory / "replays.jsonl", Replay)
         self.probes = EventLog(directory / "probes.jsonl", Probe)
         self.traces = EventLog(directory / "traces.jsonl", Trace)
+        self.judgments = EventLog(directory / "judgments.jsonl", Judgment)
         self.exports = EventLog(directory / "exports.jsonl", Export)
         self.credential_calls = EventLog(directory / "credential_calls.jsonl", Call)
         self.revocations = EventLog(directory / "revocations.jsonl", Revocation)
@@ -63,6 +65,7 @@ class Evidence:
             is_local=is_local,
             probes=list(self.probes),
             traces=list(self.traces),
+            judgments=list(self.judgments),
             exports=list(self.exports),
             credential_calls=list(self.credential_calls),
             revocations=list(self.revocations),

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import signal
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -85,6 +86,8 @@ class FaultInjector:
             "block_worker_replies": partial(self._isolate_nodes, workers, False, True),
             "corrupt_worker_caches": partial(self._restart_nodes, workers, self._corrupt_disk),
             "kill_runners": self._kill_runners,
+            "pause_runners": self._pause_runners,
+            "damage_extracted_builds": self._damage_extracted_builds,
             "corrupt_stopped_minority": partial(stopping.corrupt_disks, minority, False),
             "corrupt_running_minority": partial(stopping.corrupt_disks, minority, True),
             "fill_minority": partial(stopping.fill_disks, minority, False),
@@ -199,5 +202,19 @@ class FaultInjector:
     def _kill_runners(self) -> None:
         names = self._pick_workers()
         for name in names:
-            self._farm.get_process(name).kill_descendants()
+            self._farm.get_process(name).signal_descendants(signal.SIGKILL)
+        self._hold_fault(names, [])
+
+    def _pause_runners(self) -> None:
+        names = self._pick_workers()
+        for name in names:
+            self._farm.get_process(name).signal_descendants(signal.SIGSTOP)
+        self._hold_fault(names, [])
+        for name in names:
+            self._farm.get_process(name).signal_descendants(signal.SIGCONT)
+
+    def _damage_extracted_builds(self) -> None:
+        names = self._pick_workers()
+        for name in names:
+            self._farm.get_disk(name).damage_extracted_builds(random.Random(self._random.random()))
         self._hold_fault(names, [])

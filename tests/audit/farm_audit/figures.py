@@ -22,8 +22,13 @@ def format_figures(history: History) -> Iterator[str]:
     }
     yield f"verdicts revised to nondeterminism: {sum(revisions.values())}"
     yield f"traces: {dict(Counter(trace.verdict for trace in history.traces))}"
+    yield from _format_judgments(history)
+    if step_counts := sorted(replay.step_count for replay in history.replays if replay.step_count):
+        median = step_counts[len(step_counts) // 2]
+        yield f"steps of {len(step_counts)} shrunk plans: median {median}, max {step_counts[-1]}"
     statuses = Counter(export.exit_status for export in history.exports)
     yield f"output directories by exit status: {dict(sorted(statuses.items()))}"
+    yield f"faults: {len(history.faults)} of {len({item.kind for item in history.faults})} kinds"
     yield f"probes: {dict(Counter(probe.topic for probe in history.probes))}"
     yield f"requests: {dict(Counter(call.status for call in history.calls))}"
     if history.revocations:
@@ -42,6 +47,19 @@ def format_figures(history: History) -> Iterator[str]:
         )
     yield from _format_submission_latencies(history)
     yield from _format_resumption_times(history)
+
+
+def _format_judgments(history: History) -> Iterator[str]:
+    for workload in sorted({item.workload for item in history.judgments}):
+        items = [item for item in history.judgments if item.workload == workload]
+        forbidden_count = sum(bool(item.certain_violations) for item in items)
+        allowed_count = sum(not item.possible_violations for item in items)
+        yield (
+            f"final states of {workload}: {allowed_count} allowed, {forbidden_count} forbidden, "
+            f"{len(items) - allowed_count - forbidden_count} undecided; "
+            f"{sum(item.concurrent_pair_count for item in items)} pairs of concurrent edits, "
+            f"{sum(item.optional_edit_count for item in items)} optional edits"
+        )
 
 
 def _format_distribution(durations_micros: list[int]) -> str:

@@ -53,7 +53,11 @@ class Fault:
 
 @dataclass
 class Replay:
-    """One `syncsim replay`. `saved` and `replayed` are [oracle, trace hash]."""
+    """One `syncsim replay`. `saved` and `replayed` are [oracle, trace hash].
+
+    `kinds` has the failure kind of the seed's whole plan and that of this replay. Only a shrunk
+    plan has a `step_count`.
+    """
 
     campaign: int
     seed: int
@@ -61,6 +65,8 @@ class Replay:
     exit_status: int
     saved: list[str]
     replayed: list[str]
+    kinds: list[str] = field(default_factory=list)
+    step_count: int = 0
 
 
 @dataclass
@@ -92,6 +98,19 @@ class Trace:
     digests: dict[str, list[str]]
     states: dict[str, list[str]]
     expected_states: dict[str, list[str]]
+
+
+@dataclass
+class Judgment:
+    """What the lenient and the strict bound of `concurrent_model` found in one trace."""
+
+    workload: str
+    seed: int
+    verdict: str
+    certain_violations: list[str]
+    possible_violations: list[str]
+    concurrent_pair_count: int
+    optional_edit_count: int
 
 
 @dataclass
@@ -154,7 +173,7 @@ class Exchange:
     results: list[Result]
 
 
-Event = TypeVar("Event", Call, Fault, Replay, Probe, Trace, Export, Revocation, Restore)
+Event = TypeVar("Event", Call, Fault, Replay, Probe, Trace, Judgment, Export, Revocation, Restore)
 
 
 class EventLog(Generic[Event]):
@@ -195,6 +214,7 @@ class History:
     is_local: bool
     probes: list[Probe] = field(default_factory=list)
     traces: list[Trace] = field(default_factory=list)
+    judgments: list[Judgment] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     credential_calls: list[Call] = field(default_factory=list)
     revocations: list[Revocation] = field(default_factory=list)

@@ -59,10 +59,10 @@ class NodeProcess:
             return self._process.wait(EXIT_TIMEOUT_SECONDS)
         return None
 
-    def kill_descendants(self) -> None:
+    def signal_descendants(self, number: signal.Signals) -> None:
         for process_id in list_descendants(self._process.pid):
             with contextlib.suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGKILL)
+                os.kill(process_id, number)
 
     def pause_threads(self) -> None:
         """Returns once every thread of the process has stopped."""
@@ -74,7 +74,10 @@ class NodeProcess:
 
     def forbid_file_writes(self) -> None:
         """Simulates a full disk with a file size limit of 0."""
-        resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (0, 0))
+        self.set_limit(resource.RLIMIT_FSIZE, 0)
+
+    def set_limit(self, resource_kind: int, limit: int) -> None:
+        resource.prlimit(self._process.pid, resource_kind, (limit, limit))
 
     def _copy_output(self, log_file: Path) -> None:
         assert self._process.stdout

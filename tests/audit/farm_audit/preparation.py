@@ -6,16 +6,16 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .build_repair import probe_build_repair
+from .concurrent_traces import judge_trace
 from .evidence import Evidence
 from .history import Export, Probe
+from .scheduling_probes import probe_scheduling
 from .shared_slots import probe_shared_slots
-from .standalone_probes import probe_local_run, probe_single_store
-from .traces import record_trace
-from .workloads import NONDETERMINISTIC_WORKLOADS, Workload, run_baseline
+from .standalone_probes import probe_comparison, probe_local_run, probe_single_store
+from .traces import read_trace, summarize_trace
+from .workloads import MIN_FULL_RUN_SECONDS, NONDETERMINISTIC_WORKLOADS, Workload, run_baseline
 
-# A shorter run is a smoke test, which starts no second farm of three nodes.
-MIN_FULL_RUN_SECONDS = 60
-# The share of each workload's seeds that is traced.
+# The share of each workload's seeds that is traced. All seeds of a replicated engine are.
 TRACED_SHARES = {"mutated": 1.0, "correct": 0.05, "buggy": 0.05, "contained": 0.025}
 
 
@@ -30,7 +30,10 @@ def record_undisturbed_runs(
                 evidence.exports.append(event)
 
     def append_trace(workload: Workload, seed: int) -> None:
-        evidence.traces.append(record_trace(workload, seed))
+        name, events = workload.name, read_trace(workload, seed)
+        evidence.traces.append(summarize_trace(name, seed, events, workload.uses_audit_engine))
+        if workload.is_replicated:
+            evidence.judgments.append(judge_trace(name, seed, events))
 
     directory = evidence.directory
     tasks: list[Callable[[], None]] = [
@@ -43,9 +46,11 @@ def record_undisturbed_runs(
     tasks.append(partial(append_events, probe_shared_slots(workloads, directory / "shared-slots")))
     if duration_seconds >= MIN_FULL_RUN_SECONDS:
         tasks.append(partial(append_events, probe_build_repair(evidence)))
-    for name, share in TRACED_SHARES.items():
-        seeds = workloads[name].seeds
-        traced_seeds = seeds[: int(len(seeds) * share)]
-        tasks += [partial(append_trace, workloads[name], seed) for seed in traced_seeds]
+        tasks.append(partial(append_events, probe_scheduling(workloads, directory / "scheduling")))
+        tasks.append(partial(append_events, probe_comparison(workloads, directory / "comparison")))
+    for name, workload in workloads.items():
+        share = TRACED_SHARES.get(name, float(workload.is_replicated))
+        traced_seeds = workload.seeds[: int(len(workload.seeds) * share)]
+        tasks += [partial(append_trace, workload, seed) for seed in traced_seeds]
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)) + 1, 6)) as executor:
         list(executor.map(lambda task: task(), tasks))

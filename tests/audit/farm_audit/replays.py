@@ -80,4 +80,6 @@ def _replay_plan(campaign: int, path: Path, plan: str) -> Replay:
         result.returncode,
         [saved["oracle"], saved["trace_hash"]],
         [replayed.get("oracle"), replayed.get("trace_hash")],
+        [failure["kind"], replayed.get("kind")],
+        len(saved.get("steps", [])),
     )

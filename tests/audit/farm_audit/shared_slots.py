@@ -1,8 +1,6 @@
 """Checks that a short campaign ends while another's executions fill every slot, and loses none."""
 
-import json
 import shutil
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,31 +8,25 @@ from .exports import read_export
 from .history import Export, Probe
 from .local_farm import JOB_COUNT, STORE_PORT, LocalFarm
 from .program import ALL_STATUSES, run_syncsim
+from .scheduling_probes import read_status, select_client, submit_endless_campaign, wait_until
 from .workloads import Workload
 
-LEASE_TIMEOUT_SECONDS = 300
 SHORT_SEED_COUNT = 50
 
 
 def probe_shared_slots(workloads: dict[str, Workload], directory: Path) -> Iterator[Probe | Export]:
     farm = LocalFarm(directory, 1, STORE_PORT + 4)
-    client = ("--farm", directory / "clients/default/client.toml", "--retry-timeout", "5m")
-    # Without its short handler timeout, each execution of this workload lasts for an hour.
-    options = [it for it in workloads["hanging"].options if not it.startswith("--handler-timeout")]
-    submission = ("campaign", "submit", *client, *options, "--handler-timeout=1h")
+    client = select_client(farm)
     try:
         farm.start_node(farm.stores[0])
         farm.start_node(farm.workers[0])
-        campaign = int(run_syncsim(*submission, "--seed-count", 2 * JOB_COUNT).stdout)
+        campaign = submit_endless_campaign(client, workloads["hanging"])
 
         def count_leases_and_attempts() -> list[int]:
-            command = ("campaign", "status", campaign, *client, "--json")
-            status = json.loads(run_syncsim(*command, expected_statuses=ALL_STATUSES).stdout)
-            return [(status["scheduling"] or {}).get("lease_count", 0), status["attempt_count"]]
+            status = read_status(client, campaign)
+            return [status["lease_count"], status["attempt_count"]]
 
-        deadline = time.monotonic() + LEASE_TIMEOUT_SECONDS
-        while count_leases_and_attempts()[0] < JOB_COUNT and time.monotonic() < deadline:
-            time.sleep(0.1)
+        wait_until(lambda: count_leases_and_attempts()[0] >= JOB_COUNT)
         workload = workloads["buggy"]
         seeds = workload.seeds[:SHORT_SEED_COUNT]
         status = run_syncsim(

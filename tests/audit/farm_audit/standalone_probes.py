@@ -68,6 +68,27 @@ def _probe_altered_failure(directory: Path) -> Iterator[Probe]:
     yield _probe_status("replay with an altered build", [3], *arguments)
 
 
+def probe_comparison(workloads: dict[str, Workload], directory: Path) -> Iterator[Probe]:
+    """Compares a campaign of the correct engine with one of the buggy engine."""
+    for name, status in (("correct", 0), ("buggy", 1)):
+        run_syncsim(
+            *("run", *workloads[name].options, "--output-directory", directory / name, "--jobs", 2),
+            *("--first-seed", workloads[name].seeds.start, "--seed-count", 50),
+            expected_statuses=(status,),
+        )
+    for old, new, expected in (
+        ("correct", "buggy", [1, ["new"]]),
+        ("buggy", "buggy", [0, ["persisting"]]),
+        ("buggy", "correct", [0, ["fixed"]]),
+    ):
+        arguments = ("compare", directory / old, directory / new, "--json")
+        result = run_syncsim(*arguments, expected_statuses=ALL_STATUSES)
+        problems = json.loads(result.stdout or "{}").get("problems", [])
+        actual = [result.returncode, sorted({problem["status"] for problem in problems})]
+        yield Probe("commands", f"compare {old} {new}", [expected], actual, result.stderr[-300:])
+    shutil.rmtree(directory)
+
+
 def probe_single_store(directory: Path) -> Iterator[Probe]:
     """Stops a one-node farm, leaves it no free space, and restores it from an old backup."""
     farm = LocalFarm(directory, 1, STORE_PORT + 1)

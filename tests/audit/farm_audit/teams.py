@@ -50,8 +50,6 @@ class Team:
     def run_campaigns(self) -> None:
         """Keeps one campaign unfinished at a time, so that no limit justifies a refusal."""
         for workload, seed_count in self._draw_campaigns():
-            if self._stop.is_set():
-                return
             next_start = time.monotonic() + seed_count / MAX_SEEDS_PER_SECOND
             submission = self._create_submission(workload, seed_count)
             if (campaign := self._submit_campaign(submission)) is not None:
@@ -91,11 +89,17 @@ class Team:
             self._wait_for_campaign(campaign)
 
     def _draw_campaigns(self) -> Iterator[tuple[str, int]]:
-        """Yields workloads and seed counts. The first campaign has failures to replay."""
+        """Yields workloads and seed counts until `stop` is set.
+
+        The shortest run still has failures to replay, and a campaign of each host.
+        """
         yield "buggy", 20
+        yield from ((key, 1) for key in self._workloads if key.endswith("altered_log"))
         keys = [key for key, item in self._workloads.items() for _ in range(item.weight)]
         while True:
             for key in self._random.sample(keys, len(keys)):
+                if self._stop.is_set():
+                    return
                 seed_count = self._random.choice((1, 5, 20, 20, 60))
                 yield key, min(seed_count, self._workloads[key].max_seed_count)
 
@@ -123,7 +127,9 @@ class Team:
             "name": f"{self._workloads[workload].name} {key}",
             "seeds": {"first": str(seeds[index]), "count": seed_count},
             "execution_count": self._random.choice((1, 2, 2)),
-            "max_shrink_count": self._random.choice(shrink_counts),
+            "max_shrink_count": self._random.choice(
+                self._workloads[workload].shrink_counts or shrink_counts
+            ),
         }
         return {"idempotency_key": key, "spec": spec}
 

@@ -12,10 +12,9 @@ from .program import run_syncsim
 from .workloads import Workload, format_verdict
 
 
-def record_trace(workload: Workload, seed: int) -> Trace:
+def read_trace(workload: Workload, seed: int) -> list[Json]:
     output = run_syncsim("trace", *workload.options, "--seed", seed, "--json").stdout
-    events = map(json.loads, output.splitlines())
-    return summarize_trace(workload.name, seed, events, workload.uses_audit_engine)
+    return list(map(json.loads, output.splitlines()))
 
 
 def _hash_state(state: Notebook) -> str:

@@ -20,6 +20,8 @@ NONDETERMINISTIC_WORKLOADS = ("uncontained", "flaky")
 NONDETERMINISM = "harness_error:nondeterminism"
 # Starts the name of each workload that a released `syncsim` submits.
 RELEASED_PREFIX = "released_"
+# A shorter run is a smoke test, which omits the slowest workloads, probes and procedures.
+MIN_FULL_RUN_SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -27,7 +29,8 @@ class Workload:
     """`options` select the engine and the scenario. Every campaign runs a part of `seeds`.
 
     `weight` is the workload's share of the ordinary teams' campaigns. `program` is the `syncsim`
-    that submits it, if that is not the audited one.
+    that submits it, if that is not the audited one. A campaign draws its `max_shrink_count` from
+    `shrink_counts`, if there are any. `is_replicated` selects the model of concurrent edits.
     """
 
     name: str
@@ -35,7 +38,9 @@ class Workload:
     seeds: range
     weight: int
     max_seed_count: int = 60
+    shrink_counts: tuple[int, ...] = ()
     uses_audit_engine: bool = False
+    is_replicated: bool = False
     program: Path | None = None
 
 
@@ -70,6 +75,7 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
     hanging = (*audit("loop"), "--handler-timeout=300ms")
     leaking = (*audit("correct"), "--engine-option=enabled_check=leaked_state")
     unsaved = (*audit("correct"), "--engine-option=enabled_check=impossible_acknowledgement")
+    confined = (*audit("correct"), f"--engine-option=private_file={build_file.absolute()}")
     workloads = [
         Workload("correct", reference(), seeds, 6),
         Workload("buggy", reference(f"bug={BUGS}"), seeds, 6),
@@ -86,7 +92,12 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
         Workload("hanging", hanging, seeds[:2], 1, 1, uses_audit_engine=True),
         Workload("leaking", leaking, seeds[:10], 1, 3, uses_audit_engine=True),
         Workload("unsaved", unsaved, seeds[:10], 1, 3, uses_audit_engine=True),
+        Workload("confined", confined, seeds[:5], 1, 1, uses_audit_engine=True),
     ]
+    if duration_seconds >= MIN_FULL_RUN_SECONDS:
+        large = ("--scenario", "release", f"--engine-option=bug={BUGS}")
+        workloads.append(Workload("large_correct", large[:2], seeds[:60], 1, 3))
+        workloads.append(Workload("large_buggy", large, seeds[:60], 1, 3, (0, 1)))
     return {workload.name: workload for workload in workloads}
 
 

@@ -6,6 +6,7 @@ from functools import partial
 from ..history import History
 from . import (
     admission,
+    concurrency,
     consensus,
     convergence,
     durability,
@@ -26,6 +27,9 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "no result is counted twice or invented": worker_records.check_result_counts,
     "every node serves the same build chunks": durability.check_build_chunks,
     "a build survives damage on each node in turn (runs of 1m or more)": probes.check_builds,
+    "leases are fair, on two machines and on no limited one (runs of 1m or more)": (
+        probes.check_scheduling
+    ),
     "a damaged or replaced node stops only with its message": probes.check_stops,
     "log IDs never go back": consensus.check_log_order,
     "nothing is confirmed or answered without a majority": consensus.check_majority,
@@ -33,11 +37,14 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a verdict rests on enough executions": reproduction.check_execution_counts,
     "each kind of engine gets its documented verdict": convergence.check_documented_verdicts,
     "a pass means convergence to the model, and the reverse": convergence.check_traces,
+    "concurrent edits pass if and only if the model allows the state": concurrency.check_judgments,
+    "the farm decides seeds of every host": concurrency.check_host_coverage,
     "different executions never pass": nondeterminism.check_verdicts,
     "campaigns with different results are all revised": nondeterminism.check_agreement,
     "each changed verdict increments the revision": nondeterminism.check_revisions,
     "failures replay with the same trace hash": reproduction.check_replays,
     "a shrunk failure fails the same oracle": reproduction.check_shrinking,
+    "a shrunk failure keeps its kind, in a few dozen steps": reproduction.check_shrunk_plans,
     "an accepted campaign runs all its seeds": admission.check_completion,
     "a key makes one campaign, and a refusal none": admission.check_idempotency,
     "a cancellation ends the campaign": admission.check_cancellations,

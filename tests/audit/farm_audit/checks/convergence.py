@@ -3,10 +3,12 @@
 `reproduction.check_baseline` extends the result to the farm, whose verdicts and hashes are equal.
 """
 
+import string
 from collections.abc import Iterator
 
 from ..engine.process import CRASHING_BEHAVIORS
 from ..history import History, Trace
+from ..host_workloads import DEFECTS, EXTRA_PREFIX, HOST_PROJECTS
 
 ORACLES = (
     "engine_error",
@@ -34,6 +36,13 @@ DOCUMENTED_VERDICTS = {
     # A plan in which one client makes all edits need not read a leaked edit.
     "leaking": {"pass", "fail:view"},
     "unsaved": {"fail:acknowledgement"},
+    # It fails `engine_error` if an operation that confinement denies succeeds.
+    "confined": {"pass"},
+    "large_correct": {"pass"},
+    "large_buggy": {"pass", *FAILURES},
+    **{f"{host}_{defect}": {"pass", *FAILURES} for host in HOST_PROJECTS for defect in DEFECTS},
+    **{f"{host}_none": {"pass"} for host in HOST_PROJECTS},
+    EXTRA_PREFIX: {"pass", *FAILURES},
 }
 
 
@@ -42,7 +51,7 @@ def check_documented_verdicts(history: History) -> Iterator[str]:
     for workload, baseline in history.baseline.items():
         for seed, (verdict, _) in baseline.items():
             found_verdicts.add(verdict)
-            if verdict not in DOCUMENTED_VERDICTS[workload]:
+            if verdict not in DOCUMENTED_VERDICTS[workload.rstrip(string.digits)]:
                 yield f"seed {seed} of workload {workload} is {verdict}"
     for verdict in sorted(FAILURES - found_verdicts):
         yield f"no injected bug gave the verdict {verdict}"

@@ -35,6 +35,10 @@ def check_builds(history: History) -> Iterator[str]:
     return _check_topic(history, "builds", is_required=False)
 
 
+def check_scheduling(history: History) -> Iterator[str]:
+    return _check_topic(history, "scheduling", is_required=False)
+
+
 def check_resends(history: History) -> Iterator[str]:
     return _check_topic(history, "resends", is_required=history.is_local)
 

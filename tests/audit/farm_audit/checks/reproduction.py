@@ -7,6 +7,8 @@ from ..workloads import NONDETERMINISM, NONDETERMINISTIC_WORKLOADS
 
 # These verdicts rest on failed attempts, and on no result.
 ATTEMPT_VERDICTS = ("harness_error:attempts_exhausted", "harness_error:handler_timeout")
+# A few dozen. No bug of the workloads needs a count of edits.
+MAX_SHRUNK_STEP_COUNT = 48
 
 
 def check_baseline(history: History) -> Iterator[str]:
@@ -57,6 +59,17 @@ def check_replays(history: History) -> Iterator[str]:
             yield f"{replay} has another oracle than the undisturbed run's {verdict}"
         elif replay.plan == "original" and replay.saved[1] != trace_hash:
             yield f"{replay} has another trace hash than the undisturbed run's {trace_hash}"
+
+
+def check_shrunk_plans(history: History) -> Iterator[str]:
+    workloads = history.get_workloads()
+    for replay in history.replays:
+        if workloads[replay.campaign] in NONDETERMINISTIC_WORKLOADS:
+            continue
+        if len(set(replay.kinds)) > 1:
+            yield f"{replay} has another failure kind than its seed"
+        if replay.step_count > MAX_SHRUNK_STEP_COUNT:
+            yield f"{replay} has more than {MAX_SHRUNK_STEP_COUNT} steps"
 
 
 def check_shrinking(history: History) -> Iterator[str]:

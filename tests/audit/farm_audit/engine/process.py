@@ -10,6 +10,7 @@ import signal
 import sys
 from collections import defaultdict
 
+from .confinement import list_permitted_operations
 from .mutations import MUTATIONS, UNKNOWN_NOTE, Edits
 from .notebook import Json, Notebook, apply_edit, create_note
 
@@ -104,11 +105,12 @@ class Engine:
 
 def main() -> None:
     behaviors: list[str] = []
-    engine = None
+    engine = private_file = None
     while line := sys.stdin.readline():
         request = json.loads(line)
         if request["type"] == "configure":
             behaviors = request["options"]["behaviors"].split(",")
+            private_file = request["options"].get("private_file")
             enabled_check = request["options"].get("enabled_check")
             disabled_checks = [name for name in DATA_FLOW_CHECKS if name != enabled_check]
             result = {
@@ -118,6 +120,9 @@ def main() -> None:
                 "contract": {"disabled_checks": disabled_checks},
             }
         else:
+            if private_file and not engine:
+                for name in list_permitted_operations(private_file):
+                    emit_effect("assert_always", name=f"cannot {name}", condition=False)
             engine = engine or Engine(behaviors[request["random"] % len(behaviors)])
             result = engine.handle_request(request)
         print(json.dumps({"id": request["id"], "effects": effects, "result": result}), flush=True)

@@ -14,11 +14,16 @@ from ..checks.outputs import INCOMPLETE_STATUS
 from ..client import Client
 from ..evidence import Evidence
 from ..faults import FaultInjector
-from ..preparation import MIN_FULL_RUN_SECONDS
 from ..program import AuditError, probe_status
 from ..teams import ORDINARY_TEAMS, submit_seed
 from ..thread_group import ThreadGroup
-from ..workloads import RELEASED_PREFIX, Workload, create_workloads, run_baseline
+from ..workloads import (
+    MIN_FULL_RUN_SECONDS,
+    RELEASED_PREFIX,
+    Workload,
+    create_workloads,
+    run_baseline,
+)
 from .certificates import CertificateProcedures
 from .discard import probe_discard
 from .farm import OperatedFarm

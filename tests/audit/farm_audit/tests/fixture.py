@@ -6,7 +6,19 @@ from dataclasses import replace
 
 from ..checks import CHECKS
 from ..checks.convergence import FAILURES
-from ..history import Call, Exchange, Export, Fault, History, Json, Probe, Replay, Result, Trace
+from ..history import (
+    Call,
+    Exchange,
+    Export,
+    Fault,
+    History,
+    Json,
+    Judgment,
+    Probe,
+    Replay,
+    Result,
+    Trace,
+)
 
 Check = Callable[[History], Iterator[str]]
 CAMPAIGN = {"campaign": 1}
@@ -23,7 +35,7 @@ SPEC = {
 PASSED = [7, "pass", "aa", 2]
 FAILED = [8, "fail:model", "bb", 2]
 PENDING = [8, None, None, 0]
-PROBE_TOPICS = ("roles", "limits", "commands", "resends", "stops", "builds", "tasks")
+PROBE_TOPICS = ("roles", "limits", "commands", "resends", "stops", "builds", "tasks", "scheduling")
 
 
 def create_overview(state: str = "complete", **changed_counts: int) -> Json:
@@ -92,6 +104,10 @@ class Scenario:
                     trace_hash="bb",
                     states={"0": ["wrong"]},
                 ),
+            ],
+            judgments=[
+                Judgment("buggy", 7, "pass", [], [], 1, 0),
+                Judgment("buggy", 8, "fail:model", ["wrong"], ["wrong"], 1, 0),
             ],
             exports=[create_export()],
         )

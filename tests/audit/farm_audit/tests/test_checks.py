@@ -124,6 +124,16 @@ class FarmCheckTest(CheckTestCase):
         self.history.replays.append(Replay(1, 8, "shrunk", 1, ["recovery", "c"], ["recovery", "c"]))
         self.assert_violation(reproduction.check_replays, "another oracle")
 
+    def test_shrunk_plan_with_another_kind(self) -> None:
+        self.history.replays[1].kinds = ["duplicated_value", "unknown_value"]
+        self.assert_violation(reproduction.check_shrunk_plans, "another failure kind")
+
+    def test_long_shrunk_plan(self) -> None:
+        self.history.replays[1].step_count = 48
+        self.assert_no_violation()
+        self.history.replays[1].step_count = 49
+        self.assert_violation(reproduction.check_shrunk_plans, "more than 48 steps")
+
     def test_skipped_shrink_task(self) -> None:
         self.add_call("get_campaign", CAMPAIGN, create_overview(shrunk_count=0))
         self.assert_violation(reproduction.check_shrinking, "expected 1 shrunk")

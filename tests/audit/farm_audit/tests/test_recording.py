@@ -1,11 +1,14 @@
-"""Tests the proxy's one-way blocking and the reader of worker history files."""
+"""Tests the proxy's one-way blocking, the reader of worker history files and two probes."""
 
 import json
+import random
 import socket
 import tempfile
 import unittest
 from pathlib import Path
 
+from ..disk import Disk
+from ..engine.confinement import list_permitted_operations
 from ..history import Exchange, Result
 from ..proxy import Network
 from ..worker_history import read_confirmed_batches, read_exchanges
@@ -31,6 +34,24 @@ class RecordingTest(unittest.TestCase):
                 network.set_blocked_links([])
                 server.settimeout(None)
                 self.assertEqual(server.recv(1), b"a")
+
+    def test_unconfined_process_can_do_what_confinement_denies(self) -> None:
+        with tempfile.NamedTemporaryFile() as file:
+            self.assertEqual(len(list_permitted_operations(file.name)), 4)
+
+    def test_damage_changes_an_extracted_build_and_follows_no_link(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            outside_file = Path(directory, "outside")
+            file, link = (Path(directory, "extracted", name, name) for name in ("file", "link"))
+            for seed in range(8):
+                for path in (outside_file, file, link):
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    path.write_bytes(b"content")
+                link.unlink()
+                link.symlink_to(outside_file)
+                Disk(Path(directory)).damage_extracted_builds(random.Random(seed))
+                self.assertNotEqual(file.exists() and file.read_bytes(), b"content")
+                self.assertEqual(outside_file.read_bytes(), b"content")
 
     def test_line_appended_to_torn_line_is_read(self) -> None:
         header = {"version": 1, "worker": "w", "sequence": 3}

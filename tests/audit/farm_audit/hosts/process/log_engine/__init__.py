@@ -1,0 +1,1 @@
+"""An engine whose backend orders all edits in one log. Clients show their pending edits on top."""
