@@ -10,6 +10,7 @@ import signal
 import sys
 import tempfile
 import threading
+from functools import partial
 from pathlib import Path
 
 from .checks import CHECKS, OPERATIONS_CHECKS
@@ -26,7 +27,7 @@ from .recording import Recorder
 from .replays import replay_failures
 from .resends import resend_results
 from .teams import TEAMS
-from .workloads import build_audit_engine, create_workloads
+from .workloads import MIN_FULL_RUN_SECONDS, build_audit_engine, create_workloads
 
 MAX_PRINTED_VIOLATION_COUNT = 5
 
@@ -130,15 +131,21 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     workloads |= create_host_workloads(
         hosts, arguments.extra_build, workloads["correct"].seeds, arguments.duration, directory
     )
-    record_undisturbed_runs(workloads, evidence, arguments.duration)
+    record_baselines = partial(record_undisturbed_runs, workloads, evidence, arguments.duration)
+    # Beside a short load, they would take most of its CPU time.
+    is_full_run = arguments.duration >= MIN_FULL_RUN_SECONDS
+    if not is_full_run:
+        record_baselines()
     store_count = get_store_count(arguments.seed)
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)
     farm_directory = farm.directory if farm else arguments.farm
     recorder = Recorder(evidence, farm_directory, arguments.seed)
+    threads = [recorder.start_thread(record_baselines)] if is_full_run else []
     try:
         print(f"running the load for {arguments.duration} s", flush=True)
         recorder.record_history(workloads, arguments.duration, farm)
         print("the load has ended", flush=True)
+        recorder.join_threads(threads)
         if not recorder.errors:
             # No late result may arrive during a resend.
             if farm:
@@ -154,8 +161,10 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     except AuditError as error:
         recorder.errors.append(str(error))
     finally:
+        recorder.abort_threads()
         if farm:
             farm.kill_all_nodes()
+        recorder.join_threads(threads)
     evidence.errors_file.write_text(json.dumps(recorder.errors))
 
 
