@@ -182,13 +182,19 @@ class Team:
 
 
 def submit_seed(workload: Workload, config_file: Path) -> int:
-    """Submits one seed with the command. The team has the build for as long as that campaign."""
+    """Submits one seed with the command. The team has the build for as long as that campaign.
+
+    That of a costly workload is canceled, or the uploads alone would fill the team's queue.
+    """
+    client = ("--farm", config_file, "--retry-timeout", "5m")
     result = run_syncsim(
-        *("campaign", "submit", "--farm", config_file, "--json", *workload.options),
-        *("--seed-count", 1, "--retry-timeout", "5m"),
+        *("campaign", "submit", *client, "--json", *workload.options, "--seed-count", 1),
         program=workload.program,
     )
-    return int(json.loads(result.stdout)["campaign_id"])
+    campaign = int(json.loads(result.stdout)["campaign_id"])
+    if workload.shrink_counts:
+        run_syncsim("campaign", "cancel", campaign, *client)
+    return campaign
 
 
 def upload_build(workload: Workload, config_file: Path, client: Client) -> Json:

@@ -29,8 +29,9 @@ class Workload:
     """`options` select the engine and the scenario. Every campaign runs a part of `seeds`.
 
     `weight` is the workload's share of the ordinary teams' campaigns. `program` is the `syncsim`
-    that submits it, if that is not the audited one. A campaign draws its `max_shrink_count` from
-    `shrink_counts`, if there are any. `is_replicated` selects the model of concurrent edits.
+    that submits it, if that is not the audited one. Only a costly workload has `shrink_counts`,
+    from which its campaigns draw `max_shrink_count`. `is_replicated` selects the model of
+    concurrent edits.
     """
 
     name: str
@@ -96,7 +97,7 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
     ]
     if duration_seconds >= MIN_FULL_RUN_SECONDS:
         large = ("--scenario", "release", f"--engine-option=bug={BUGS}")
-        workloads.append(Workload("large_correct", large[:2], seeds[:60], 1, 3))
+        workloads.append(Workload("large_correct", large[:2], seeds[:60], 1, 3, (0, 1)))
         workloads.append(Workload("large_buggy", large, seeds[:60], 1, 3, (0, 1)))
     return {workload.name: workload for workload in workloads}
 
