@@ -133,19 +133,16 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     )
     record_baselines = partial(record_undisturbed_runs, workloads, evidence, arguments.duration)
     # Beside a short load, they would take most of its CPU time.
-    is_full_run = arguments.duration >= MIN_FULL_RUN_SECONDS
-    if not is_full_run:
+    background_tasks = [record_baselines] if arguments.duration >= MIN_FULL_RUN_SECONDS else []
+    if not background_tasks:
         record_baselines()
     store_count = get_store_count(arguments.seed)
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)
     farm_directory = farm.directory if farm else arguments.farm
     recorder = Recorder(evidence, farm_directory, arguments.seed)
-    threads = [recorder.start_thread(record_baselines)] if is_full_run else []
     try:
-        print(f"running the load for {arguments.duration} s", flush=True)
-        recorder.record_history(workloads, arguments.duration, farm)
+        recorder.record_history(workloads, arguments.duration, farm, background_tasks)
         print("the load has ended", flush=True)
-        recorder.join_threads(threads)
         if not recorder.errors:
             # No late result may arrive during a resend.
             if farm:
@@ -161,10 +158,8 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     except AuditError as error:
         recorder.errors.append(str(error))
     finally:
-        recorder.abort_threads()
         if farm:
             farm.kill_all_nodes()
-        recorder.join_threads(threads)
     evidence.errors_file.write_text(json.dumps(recorder.errors))
 
 

@@ -1,6 +1,7 @@
 """Runs the load, and the faults of a local farm, and records the history."""
 
 import threading
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -29,8 +30,13 @@ class Recorder(ThreadGroup):
                 run_syncsim("farm", "add-team", farm_directory, team)
 
     def record_history(
-        self, workloads: dict[str, Workload], duration_seconds: float, farm: LocalFarm | None
+        self,
+        workloads: dict[str, Workload],
+        duration_seconds: float,
+        farm: LocalFarm | None,
+        background_tasks: Iterable[Callable[[], None]],
     ) -> None:
+        """`background_tasks` start with the load, and may outlast it."""
         evidence = self._evidence
         task_config_file = self._get_config_file(TASK_TEAM)
         task_team = TaskTeam(
@@ -48,7 +54,9 @@ class Recorder(ThreadGroup):
             for name in TEAMS
         ]
         *ordinary_teams, flooding_team = teams
-        threads = [self.start_thread(team.run_campaigns) for team in ordinary_teams]
+        print(f"running the load for {duration_seconds} s", flush=True)
+        threads = list(map(self.start_thread, background_tasks))
+        threads += [self.start_thread(team.run_campaigns) for team in ordinary_teams]
         threads.append(self.start_thread(flooding_team.flood_queue))
         threads += self._start_probes(teams[0])
         threads += self._start_request_probes(campaigns)
