@@ -55,7 +55,8 @@ def run_syncsim(
     except (OSError, subprocess.TimeoutExpired) as error:
         raise AuditError(f"cannot run {command}: {error}") from error
     if process.returncode not in expected_statuses:
-        raise AuditError(f"{command} exited with status {process.returncode}: {stderr[-2000:]}")
+        output = stderr[-2000:] or stdout[-2000:]
+        raise AuditError(f"{command} exited with status {process.returncode}: {output}")
     return subprocess.CompletedProcess(command, process.returncode, stdout, stderr)
 
 
