@@ -25,20 +25,39 @@ const MAX_WIPED_CLIENT_COUNT: usize = 8;
 /// No further client is wiped once the wiped ones must download as many edits as the plan has, and
 /// at least this many.
 const MIN_DOWNLOAD_LIMIT: usize = 2_000;
-/// In one of this many seeds all clients are wiped and the backend restarts again, so that only its
-/// storage can serve them.
+/// Each [`FullWipe`] occurs in one of this many seeds.
 const FULL_WIPE_INTERVAL: u64 = 8;
 /// With more clients, the wiped ones are not among the restarted ones, and one stage serves both.
 /// A stage costs the heartbeats of all clients.
 const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
 
+/// When all clients are wiped while the backend restarts, so that only its storage can serve them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FullWipe {
+    /// At its power loss, before a client can upload again what its disk lacks.
+    BeforeRestarts,
+    /// At a second restart, which reads what the first one has written.
+    AfterRestarts,
+}
+
 impl<E: Engine> Simulation<'_, E> {
     /// Checks that restarted and new clients reach the state `settled`.
     pub(super) fn check_recovery(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
+        let full_wipe = self.draw_full_wipe();
+        let wipes_first = full_wipe == Some(FullWipe::BeforeRestarts);
         self.begin_recovery_stage();
         if self.survives_fault(FaultKind::BackendCrash) {
-            self.limit_backend_writeback();
+            if !wipes_first || self.is_state_acknowledged() {
+                self.limit_backend_writeback();
+            }
             self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
+        }
+        if wipes_first {
+            let new_clients = self.select_new_clients(&[]);
+            self.start_with_empty_disks(&new_clients)?;
+            self.finish_recovery_stage()?;
+            self.check_started_clients(settled, &new_clients, StartKind::New)?;
+            self.begin_recovery_stage();
         }
         let restarted_clients = self.sample_clients();
         if self.survives_fault(FaultKind::ClientCrash) {
@@ -59,11 +78,14 @@ impl<E: Engine> Simulation<'_, E> {
         }
         self.finish_recovery_stage()?;
         self.check_started_clients(settled, &restarted_clients, StartKind::Restarted)?;
+        if wipes_first {
+            return Ok(());
+        }
 
         if has_two_stages && !new_clients.is_empty() {
             self.begin_recovery_stage();
             self.start_with_empty_disks(&new_clients)?;
-            if self.wipes_all_clients() && self.survives_fault(FaultKind::BackendCrash) {
+            if full_wipe.is_some() && self.survives_fault(FaultKind::BackendCrash) {
                 self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Keep)?;
             }
             self.finish_recovery_stage()?;
@@ -94,6 +116,19 @@ impl<E: Engine> Simulation<'_, E> {
         {
             self.world.get_device_mut(service).writeback_end = writeback_end;
         }
+    }
+
+    /// Returns whether the backend has promised all of the settled state to be durable. It may leave an
+    /// edit that it never acknowledged, or an upload after its restore, to the writeback.
+    fn is_state_acknowledged(&self) -> bool {
+        let mut records = self.checkers.get_ledger().get_records().iter();
+        self.world.get_backend_restore_count() == 0
+            && records.all(|record| {
+                record
+                    .acknowledged_backend_at
+                    .or(record.rejected_at)
+                    .is_some()
+            })
     }
 
     fn begin_recovery_stage(&mut self) {
@@ -180,7 +215,7 @@ impl<E: Engine> Simulation<'_, E> {
     fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
-            None if self.wipes_all_clients() => {
+            None if self.draw_full_wipe().is_some() => {
                 self.plan.clients.iter().map(|client| client.id).collect()
             }
             None if self.survives_fault(FaultKind::Wipe) => {
@@ -190,14 +225,18 @@ impl<E: Engine> Simulation<'_, E> {
         }
     }
 
-    fn wipes_all_clients(&self) -> bool {
+    fn draw_full_wipe(&self) -> Option<FullWipe> {
         let key = self.world.seed_key.derive_named("full wipe");
         let levels = &self.contract.acknowledgement_levels;
-        key.draw_below(FULL_WIPE_INTERVAL) == 0
-            && self.implicit_member.is_none()
+        let is_possible = self.implicit_member.is_none()
             && self.survives_fault(FaultKind::Wipe)
             && self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
-            && levels.contains(&AcknowledgementLevel::Backend)
+            && levels.contains(&AcknowledgementLevel::Backend);
+        match key.draw_below(FULL_WIPE_INTERVAL) {
+            0 if is_possible => Some(FullWipe::AfterRestarts),
+            1 if is_possible => Some(FullWipe::BeforeRestarts),
+            _ => None,
+        }
     }
 
     /// Selects a member of each notebook, the notebook with the most edits first, within a bound on

@@ -37,6 +37,11 @@ pub const WITHOUT_FAULTS: Seeds = Seeds {
 };
 
 impl Seeds {
+    pub fn load_scenario(self) -> Scenario {
+        Scenario::get_preset(self.scenario)
+            .unwrap_or_else(|| Scenario::parse(self.scenario).unwrap())
+    }
+
     pub fn limit_seeds(self, seed_count: u64) -> Self {
         Self { seed_count, ..self }
     }
@@ -63,8 +68,7 @@ pub fn execute_seeds(
     seeds: Seeds,
 ) -> impl Iterator<Item = (Seed, ExecutionResult)> + use<> {
     let mut session = start_session(defect);
-    let scenario = Scenario::get_preset(seeds.scenario)
-        .unwrap_or_else(|| Scenario::parse(seeds.scenario).unwrap());
+    let scenario = seeds.load_scenario();
     (0..seeds.seed_count).map(Seed).map(move |seed| {
         let source = PlanSource::Seed(&scenario, seed);
         match session

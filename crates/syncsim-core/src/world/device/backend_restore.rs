@@ -63,13 +63,17 @@ impl World {
         let backend = self.table.get_main_process(NodeId::Backend);
         self.observe(backend, Observation::BackendRestored { backup_time });
     }
+
+    pub fn get_backend_restore_count(&self) -> u32 {
+        self.backend_backups.restore_count
+    }
 }
 
 /// Restores of the backend.
 impl WorldContext<'_> {
     pub fn get_restore_count(&self) -> u32 {
         match self.get_node_id() {
-            NodeId::Backend => self.world.backend_backups.restore_count,
+            NodeId::Backend => self.world.get_backend_restore_count(),
             NodeId::Client(_) => 0,
         }
     }

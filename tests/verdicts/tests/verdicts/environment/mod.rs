@@ -10,11 +10,11 @@ use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
-use syncsim_generator::scenario::Scenario;
 
 use self::set_engine::SetEngine;
 use crate::harness::{
-    QUICK, RELEASE, Seeds, assert_defect_is_reported, assert_seeds_pass, execute_seeds,
+    QUICK, RELEASE, Seeds, WITHOUT_FAULTS, assert_defect_is_reported, assert_seeds_pass,
+    execute_seeds,
 };
 
 /// Many writes for each crash, so that only a trigger on a rare effect reaches a compaction.
@@ -24,7 +24,7 @@ const BACKEND_CRASHES: Seeds = Seeds {
 };
 
 fn generate_plans(engine: SetEngine, seeds: Seeds) -> impl Iterator<Item = Plan> {
-    let scenario = Scenario::get_preset(seeds.scenario).unwrap();
+    let scenario = seeds.load_scenario();
     (0..seeds.seed_count)
         .map(move |seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
 }
@@ -86,6 +86,20 @@ fn answer_before_sync_fails_although_the_author_sends_its_edits_again() {
     plan.steps
         .retain(|step| !matches!(step.action, Action::Wipe(_) | Action::Restore(_)));
     assert!(!is_failing(engine, &plan), "one fault is enough");
+}
+
+#[test]
+fn answer_without_sync_fails_without_faults_although_clients_refill_the_backend() {
+    let engine = SetEngine::AnswerWithoutSync;
+    let mut failure_count = 0;
+    for plan in generate_plans(engine, WITHOUT_FAULTS.limit_seeds(64)) {
+        assert!(!is_failing(SetEngine::Correct, &plan));
+        if let Outcome::Fail(violation) = execute_in_process(engine, &plan).outcome {
+            assert_eq!(violation.kind, "new_client_differs");
+            failure_count += 1;
+        }
+    }
+    assert!(failure_count >= 4, "only {failure_count} seeds failed");
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub enum SetEngine {
     TruncatingWithWipes,
     /// The backend answers before its sync has completed.
     AnswerBeforeSync,
+    /// The backend answers without any sync.
+    AnswerWithoutSync,
     /// The backend forgets a deleted note after 90 days.
     TombstonesPurged,
 }
@@ -100,7 +102,7 @@ impl SetBackend {
         }
         if self.engine == SetEngine::AnswerBeforeSync {
             context.start_sync(SyncScope::All);
-        } else {
+        } else if self.engine != SetEngine::AnswerWithoutSync {
             context.sync_blocking(SyncScope::All);
         }
         for &connection in self.connections.keys() {
@@ -310,7 +312,9 @@ impl Engine for SetEngine {
             Self::TruncatingWithoutWipes => (contract.survived_faults)
                 .retain(|fault| !matches!(fault, FaultKind::Wipe | FaultKind::Restore)),
             // A confirmed deletion is not sent again, so one fault would lose it.
-            Self::AnswerBeforeSync => _ = contract.edit_kinds.remove(&EditKind::DeleteNote),
+            Self::AnswerBeforeSync | Self::AnswerWithoutSync => {
+                _ = contract.edit_kinds.remove(&EditKind::DeleteNote)
+            }
             Self::Correct | Self::TruncatingWithWipes | Self::TombstonesPurged => {}
         }
         contract
