@@ -6,10 +6,11 @@ use syncsim_core::result::{StateComparison, Violation};
 pub use syncsim_runner::failure::Symptom;
 
 /// Returns the words of the message and the details. They name the field, and who lacks what. Quoted text is the
-/// workload's, and is left out like numbers and like the expected and the actual state.
+/// workload's, and is left out like numbers, hints, and the expected and the actual state.
 pub fn collect_words(violation: &Violation) -> BTreeSet<String> {
     (std::iter::once(&violation.message).chain(&violation.details))
         .filter(|text| !StateComparison::is_state_line(text))
+        .filter(|text| !text.starts_with(Violation::HINT_PREFIX))
         .flat_map(|text| text.split('"').step_by(2))
         .flat_map(|text| text.split(|character: char| !character.is_ascii_lowercase()))
         .filter(|word| !word.is_empty())

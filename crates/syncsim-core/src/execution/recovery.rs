@@ -150,13 +150,20 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let recovered = self.observe_clients(clients)?;
         let ledger = self.checkers.get_ledger();
-        recovery::check_clients(&self.model, ledger, settled, &recovered, start_kind).map_err(
-            |mut violation| {
-                let witness_clients = &mut violation.witness.clients;
-                witness_clients.retain(|&client| Some(client) != self.implicit_member);
-                violation.into()
-            },
+        let has_backend_lost_power = self.survives_fault(FaultKind::BackendCrash);
+        recovery::check_clients(
+            &self.model,
+            ledger,
+            settled,
+            &recovered,
+            start_kind,
+            has_backend_lost_power,
         )
+        .map_err(|mut violation| {
+            let witness_clients = &mut violation.witness.clients;
+            witness_clients.retain(|&client| Some(client) != self.implicit_member);
+            violation.into()
+        })
     }
 
     fn derive_recovery_cause(&self, purpose: &str, process: ProcessIndex) -> Cause {

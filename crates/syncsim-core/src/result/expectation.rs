@@ -43,6 +43,13 @@ impl Violation {
         comparison
     }
 
+    /// Begins a detail that explains the check, and says nothing about this execution.
+    pub const HINT_PREFIX: &str = "hint: ";
+
+    pub(crate) fn add_hint(&mut self, hint: &str) {
+        self.details.push(format!("{}{hint}", Self::HINT_PREFIX));
+    }
+
     pub(crate) fn add_expected_state(&mut self, state: &str) {
         self.details.push(format!("{EXPECTED_PREFIX}{state}"));
     }

@@ -22,6 +22,7 @@ pub(crate) fn check_clients<M: Model>(
     settled: &ClientStates<M>,
     recovered: &ClientStates<M>,
     start_kind: StartKind,
+    has_backend_lost_power: bool,
 ) -> Result<(), Box<Violation>> {
     let differing = recovered
         .list_variants()
@@ -53,5 +54,30 @@ pub(crate) fn check_clients<M: Model>(
         notebook,
         [(agreed, "as agreed"), (variant, &label)],
     );
+    violation.add_hint(&explain_check(start_kind, has_backend_lost_power));
     Err(violation)
+}
+
+/// The plan has none of the check's faults, so a shrunk plan alone does not show the cause.
+fn explain_check(start_kind: StartKind, has_backend_lost_power: bool) -> String {
+    let (client_fault, cause) = match start_kind {
+        StartKind::Restarted => (
+            "restarted this client",
+            "the client loads its storage wrongly",
+        ),
+        StartKind::New => (
+            "wiped this client",
+            "a download from the start is incomplete",
+        ),
+    };
+    let (backend_fault, backend_cause) = match has_backend_lost_power {
+        true => (
+            "cut the backend's power and ",
+            ", or the backend does not sync or reload its writes",
+        ),
+        false => ("", ""),
+    };
+    format!(
+        "after the plan's steps, this check {backend_fault}{client_fault}; usually {cause}{backend_cause}"
+    )
 }
