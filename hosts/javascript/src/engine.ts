@@ -126,6 +126,22 @@ export type Engine<OptionName extends string = string, State = unknown, Data = u
   | SchemaEngine<OptionName>
   | CustomEngine<OptionName, State, Data>;
 
+/** A project that is only a service of a `syncsim.toml`, whose client project has the model. */
+export type ServiceProject<OptionName extends string = string> = Pick<
+  EngineBase<OptionName, never, never>,
+  "contract" | "name" | "options" | "startBackend"
+>;
+
+/** Like `defineEngine`, for a project without clients. */
+export function defineService<OptionName extends string = never>(
+  service: ServiceProject<OptionName>,
+): Engine<OptionName> {
+  function startClient(): never {
+    throw new TypeError(`${service.name} has no client; name it in [[services]] of a syncsim.toml`);
+  }
+  return { ...service, model: "rows", startClient };
+}
+
 /** Type-checks the definition. The result must be the default export of the entry module. */
 export function defineEngine<OptionName extends string = never, State = unknown, Data = unknown>(
   engine: Engine<OptionName, State, Data>,

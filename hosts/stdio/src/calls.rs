@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 use syncsim_core::engine::file_system::{FileHandle, StorageError, StorageResult};
-use syncsim_core::engine::{Context, SyncId};
+use syncsim_core::engine::{Context, FileId, SyncId};
 
+use crate::file_times;
 use crate::protocol::Bytes;
 use crate::protocol::call::{Call, CallAnswer, CallResult, Metadata};
 use crate::streams::StreamTable;
@@ -90,7 +91,7 @@ impl CallTarget<'_> {
                 context.try_write_batch(&borrow_batch(&entries))?.into()
             }
             Call::OpenPath { path, access, mode } => {
-                let handle = context.open_path(&path, access, mode)?;
+                let handle = file_times::open_path(context, &path, access, mode)?;
                 handles.insert_handle(handle).into()
             }
             Call::CloseHandle { handle } => {
@@ -112,10 +113,47 @@ impl CallTarget<'_> {
                     None => context.get_handle_metadata(handle)?.length,
                 };
                 context.write_handle_sectors(handle, offset, &data.0)?;
+                file_times::record_write(context, handle);
                 offset.saturating_add(data.0.len() as u64).into()
             }
             Call::SetHandleLength { handle, length } => {
-                (context.set_handle_length(handles.find_handle(handle)?, length)?).into()
+                let handle = handles.find_handle(handle)?;
+                context.set_handle_length(handle, length)?;
+                file_times::record_write(context, handle);
+                Value::Null
+            }
+            Call::create_directory { path } => {
+                context.create_directory(&path)?;
+                file_times::record_creation(context, &path);
+                Value::Null
+            }
+            Call::remove_directory { path } => {
+                context.remove_directory(&path)?;
+                file_times::record_entry_change(context, &path);
+                Value::Null
+            }
+            Call::remove_file { path } => {
+                context.remove_file(&path)?;
+                file_times::record_entry_change(context, &path);
+                Value::Null
+            }
+            Call::rename_path { from, to } => {
+                context.rename_path(&from, &to)?;
+                file_times::record_rename(context, &from, &to);
+                Value::Null
+            }
+            Call::GetFileTimes { inode } => json!(file_times::get_times(context, FileId(inode))),
+            Call::SetFileTimes {
+                handle,
+                access_micros,
+                modification_micros,
+            } => {
+                let metadata = context.get_handle_metadata(handles.find_handle(handle)?)?;
+                file_times::change_times(context, metadata, |times| {
+                    times.access_micros = access_micros;
+                    times.modification_micros = modification_micros;
+                });
+                Value::Null
             }
             Call::StartHandleSync {
                 handle,

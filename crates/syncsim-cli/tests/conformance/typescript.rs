@@ -129,7 +129,6 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
     for (misuse, expected) in [
         ("link", "`symlinkSync` of node:fs"),
         ("caught_link", "without links"),
-        ("file_time", "`mtime` of a file"),
         ("busy_wait", "a loop that waits for a clock"),
         ("socket", "the option `path` of a socket"),
         ("key_pair", "`generateKeyPairSync` of node:crypto"),

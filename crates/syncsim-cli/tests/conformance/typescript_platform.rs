@@ -182,6 +182,34 @@ fn backend_that_never_loads_what_it_has_stored_fails() {
         (violation.oracle, &*violation.kind),
         (Oracle::Recovery, "new_client_differs")
     );
+    let details = violation.details.join("\n");
+    assert!(
+        details.contains("cut the backend's power and wiped this client"),
+        "{details}"
+    );
+}
+
+#[test]
+fn service_project_needs_no_client() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["client", "server"] {
+        fs::create_dir(directory.path().join(name)).unwrap();
+        create_project(&directory.path().join(name));
+    }
+    let path = directory.path().join("server/src/engine.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    let (functions, _) = source.split_once("export default").unwrap();
+    let definition = r#"import { defineService } from "syncsim";
+        export default defineService({ name: "api", startBackend });"#;
+    fs::write(path, format!("{functions}{definition}")).unwrap();
+    let manifest = "version = 1\nclient = 'client'\n[[services]]\nname = 'api'\nproject = 'server'";
+    fs::write(directory.path().join("syncsim.toml"), manifest).unwrap();
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
+    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let scenario = Scenario::parse(SCENARIO_WITHOUT_FAULTS).unwrap();
+    let result = execute_seed(&mut executor, &scenario, 0);
+    assert_eq!(result.outcome, Outcome::Pass);
+    assert!(result.coverage.checked_edit_count > 0);
 }
 
 #[test]

@@ -94,6 +94,36 @@ export const FILE_PROBES: Probes = {
     });
     return [order, await promisify(fs.readFile)("callback", "hex")];
   },
+  async file_times() {
+    fs.mkdirSync("times");
+    fs.writeFileSync("times/file", "a");
+    const isRecent = (millis: number) => Math.abs(Date.now() - millis) < 3_600_000;
+    const readTimes = (path: string) => {
+      const { mtimeMs, ctimeMs, birthtimeMs } = fs.statSync(path);
+      return [isRecent(mtimeMs) || mtimeMs, isRecent(ctimeMs), birthtimeMs <= ctimeMs];
+    };
+    const results: unknown[] = [readTimes("times"), readTimes("times/file")];
+    for (const changeFiles of [
+      () => fs.readFileSync("times/file"),
+      () => fs.closeSync(fs.openSync("times/file", "a")),
+      () => fs.appendFileSync("times/file", "b"),
+      () => fs.truncateSync("times/file", 1),
+      () => fs.closeSync(fs.openSync("times/file", "w")),
+      () => fs.writeFileSync("times/other", ""),
+      () => fs.renameSync("times/other", "times/renamed"),
+      () => fs.unlinkSync("times/renamed"),
+      () => fs.mkdirSync("times/directory"),
+      () => fs.rmdirSync("times/directory"),
+    ]) {
+      await promises.utimes("times", 1, 2);
+      fs.utimesSync("times/file", "3", new Date(4500));
+      changeFiles();
+      results.push([readTimes("times"), readTimes("times/file")]);
+    }
+    const { atime, mtimeMs, mtimeNs } = fs.statSync("times/file", { bigint: true });
+    const missingError = captureError(() => fs.utimesSync("missing", 1, 1));
+    return [results, atime instanceof Date, atime.getTime(), `${mtimeMs} ${mtimeNs}`, missingError];
+  },
   async file_streams() {
     await pipeline(["first ", "x".repeat(200_000), " last"], fs.createWriteStream("stream"));
     const handle = await promises.open("stream");

@@ -122,6 +122,8 @@ export type Call =
   | { type: "open_path"; path: string; access: Access; mode: OpenMode }
   | { type: "close_handle"; handle: number }
   | { type: "get_handle_metadata"; handle: number }
+  | { type: "get_file_times"; inode: number }
+  | { type: "set_file_times"; handle: number; access_micros: number; modification_micros: number }
   | { type: "read_handle"; handle: number; offset: number; max_length: number }
   | { type: "write_handle"; handle: number; offset?: number | null; data: Payload }
   | { type: "set_handle_length"; handle: number; length: number }
@@ -150,6 +152,8 @@ export type CallResult =
   | StreamData;
 
 export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
+
+export type FileTimes = { access_micros: number; modification_micros: number; change_micros: number };
 
 export type StreamData = { data: Buffer; is_ended: boolean };
 

@@ -117,7 +117,7 @@ export class Realm implements RealmServices {
     if (typeof engine.startClient !== "function") {
       throw new TypeError(
         "the entry module must have `export default defineEngine({ ... })`, " +
-          "with the function `startClient`",
+          "with the function `startClient`, or `defineService({ ... })` if it has no client",
       );
     }
     if (findBundle(BACKEND_BUNDLE) && engine.startBackend) {

@@ -33,6 +33,7 @@ const { EIO, ENOENT, ENOSPC } = constants.errno;
 const DETACHED_ANSWERS: Partial<Record<Call["type"], CallAnswer>> = {
   get_path_metadata: { result: null, errno: ENOENT },
   get_handle_metadata: { result: { inode: 1, is_directory: false, is_linked: true, length: 0 } },
+  get_file_times: { result: { access_micros: 0, modification_micros: 0, change_micros: 0 } },
   get_device_session: {
     result: { number: 0, eviction_count: 0, own_start: 0, running_starts: [0] },
   },

@@ -1,7 +1,7 @@
 /** Calls that must end an execution, with a message that names their line in this file. */
 
 import { generateKeyPairSync } from "node:crypto";
-import { promises, statSync, symlinkSync, writeFileSync } from "node:fs";
+import { promises, symlinkSync } from "node:fs";
 import { connect } from "node:net";
 
 const ECDSA = { name: "ECDSA", hash: "SHA-256" };
@@ -42,7 +42,6 @@ function countInSharedClass(): void {
 
 export const MISUSES: Partial<Record<string, () => unknown>> = {
   link: () => symlinkSync("notes.db", "link"),
-  file_time: () => (writeFileSync("notes.db", ""), statSync("notes.db").mtimeMs),
   caught_link: () => ignoreError(() => promises.link("notes.db", "link")),
   busy_wait: () => Array.from({ length: 2e7 }).find(() => performance.now() < 0),
   // @ts-expect-error -- The module is not installed, and must not fail the build.

@@ -38,6 +38,14 @@ define_call_messages! {
         GetHandleMetadata {
             handle: u64,
         },
+        GetFileTimes {
+            inode: u32,
+        },
+        SetFileTimes {
+            handle: u64,
+            access_micros: u64,
+            modification_micros: u64,
+        },
         ReadHandle {
             handle: u64,
             offset: u64,
@@ -108,6 +116,14 @@ pub struct Metadata {
     pub is_directory: bool,
     pub is_linked: bool,
     pub length: u64,
+}
+
+/// The result of `get_file_times`, in microseconds since the Unix epoch.
+#[derive(Default, Serialize)]
+pub struct FileTimes {
+    pub access_micros: u64,
+    pub modification_micros: u64,
+    pub change_micros: u64,
 }
 
 /// The bytes that a stream has received, and whether they are the last ones.

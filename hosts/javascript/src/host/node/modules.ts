@@ -50,7 +50,7 @@ const OMITTED_EXPORTS: Partial<Record<string, RegExp>> = {
   util: /^(getCallSites?|setTraceSigInt)$/,
 };
 const ADVICE: [modules: RegExp, advice: string][] = [
-  [/^fs/, "use files and directories without links, times or watchers"],
+  [/^fs/, "use files and directories without links or watchers"],
   [/^sqlite/, "run the server in the process host"],
   [/^(net|tls|dgram|dns|http)/, "use TCP, HTTP/1.1 or WebSocket"],
   [/^(child_process|cluster|worker_threads)/, "run the server in the process host"],

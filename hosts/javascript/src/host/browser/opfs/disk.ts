@@ -7,7 +7,7 @@ import type { LockMode } from "../../messages.js";
 import type { Call, Metadata, OpenMode } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import { getLockClient } from "../lock-table.js";
-import { recordModification } from "./modification-times.js";
+import { recordModification } from "./modification-counts.js";
 
 export const ROOT_PATH = `/${RESERVED_PREFIX}opfs`;
 

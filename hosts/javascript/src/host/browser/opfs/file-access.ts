@@ -3,7 +3,7 @@
 import { toBuffer } from "../../bytes.js";
 import type { Metadata } from "../../protocol.js";
 import type { PrivateDisk } from "./disk.js";
-import { recordModification } from "./modification-times.js";
+import { recordModification } from "./modification-counts.js";
 
 function checkOffset(name: string, value: unknown): number {
   const offset = Math.trunc(Number(value));

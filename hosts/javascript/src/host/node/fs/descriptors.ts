@@ -5,7 +5,7 @@ import { constants as osConstants } from "node:os";
 
 import type { RealmServices } from "../../active-realm.js";
 import type { ByteRange } from "../../messages.js";
-import type { Call, Metadata, OpenMode } from "../../protocol.js";
+import type { Call, FileTimes, Metadata, OpenMode } from "../../protocol.js";
 import { createFileError, createNodeError } from "../system-error.js";
 
 const { O_APPEND, O_CREAT, O_DSYNC, O_EXCL, O_RDONLY, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY } =
@@ -124,6 +124,11 @@ export class Descriptors {
   truncate(descriptor: number, length: number): void {
     const { handle } = this.#findDiskFile(descriptor, "ftruncate");
     this.makeCall({ type: "set_handle_length", handle, length }, "ftruncate");
+  }
+
+  setTimes(descriptor: number, times: Omit<FileTimes, "change_micros">): void {
+    const { handle } = this.#findDiskFile(descriptor, "futime");
+    this.makeCall({ type: "set_file_times", handle, ...times }, "futime");
   }
 
   /** Without a `range`, it syncs the whole file. */

@@ -92,7 +92,7 @@ function createStreamClass(fs: FileFunctions, Base: { prototype: object }): File
 /** Returns the simulated exports of `node:fs`, with those of `node:fs/promises` in `promises`. */
 export function createFileSystemExports(realm: RealmServices): { promises: object } {
   const descriptors = new Descriptors(realm);
-  const operations = new FileOperations(descriptors, realm.runtime.random);
+  const operations = new FileOperations(descriptors, realm);
   const fs: FileFunctions = {};
   for (const name of Object.getOwnPropertyNames(FileOperations.prototype)) {
     if (name === "constructor") continue;

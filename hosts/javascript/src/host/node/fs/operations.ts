@@ -4,9 +4,11 @@ import { constants, Dirent, type Stats } from "node:fs";
 import { constants as osConstants } from "node:os";
 import { dirname, join, resolve } from "node:path/posix";
 import { fileURLToPath } from "node:url";
+import { types } from "node:util";
 
+import type { RealmServices } from "../../active-realm.js";
 import { toBuffer } from "../../bytes.js";
-import type { Random } from "../../random.js";
+import type { Metadata } from "../../protocol.js";
 import { createFileError, createNodeError } from "../system-error.js";
 import { type Descriptors, parseFlags } from "./descriptors.js";
 import { createStats } from "./stats.js";
@@ -57,6 +59,17 @@ function convertPosition(position: unknown): number | undefined {
   return isNumber && position >= 0 ? Number(position) : undefined;
 }
 
+/** `time` is a `Date` or seconds. As in Node, a negative number is `nowMillis`. */
+function convertToMicros(time: unknown, nowMillis: number): number {
+  const millis = types.isDate(time) ? time.getTime() : Number(time ?? NaN) * 1000;
+  if (!Number.isFinite(millis)) {
+    const message = `The "time" argument must be a Date or a time in seconds. Received ${String(time)}`;
+    throw createNodeError("ERR_INVALID_ARG_TYPE", message, TypeError);
+  }
+  const micros = Math.round((typeof time === "number" && time < 0 ? nowMillis : millis) * 1000);
+  return Math.min(Math.max(micros, 0), Number.MAX_SAFE_INTEGER);
+}
+
 /** `parameters` are an offset, a length and a position, or one object with them. */
 function selectRange(view: unknown, parameters: unknown[]): [Buffer, number | undefined] {
   const [first, length, position] = parameters;
@@ -71,12 +84,12 @@ function selectRange(view: unknown, parameters: unknown[]): [Buffer, number | un
 export class FileOperations {
   readonly #descriptors: Descriptors;
   readonly #tree: Tree;
-  readonly #random: Random;
+  readonly #realm: RealmServices;
 
-  constructor(descriptors: Descriptors, random: Random) {
+  constructor(descriptors: Descriptors, realm: RealmServices) {
     this.#descriptors = descriptors;
     this.#tree = new Tree(descriptors);
-    this.#random = random;
+    this.#realm = realm;
   }
 
   open(path: unknown, flags?: number | string | null): number {
@@ -153,7 +166,7 @@ export class FileOperations {
   }
 
   fstat(descriptor: number, options?: Options): Stats {
-    return createStats(this.#descriptors.getMetadata(descriptor), options);
+    return createStats(this.#realm, this.#descriptors.getMetadata(descriptor), options?.bigint);
   }
 
   stat(path: unknown, options?: Options): Stats | undefined {
@@ -166,26 +179,26 @@ export class FileOperations {
   }
 
   readlink(path: unknown): never {
-    this.#getStats(path, "readlink");
+    this.#findPath(path, "readlink");
     throw createFileError(EINVAL, "readlink", convertPath(path));
   }
 
   realpath(path: unknown): string {
-    this.#getStats(path, "lstat");
+    this.#findPath(path, "lstat");
     return resolve(convertPath(path));
   }
 
   /** The process is root, so no mode or owner restricts it. */
   access(path: unknown): void {
-    this.#getStats(path, "access");
+    this.#findPath(path, "access");
   }
 
   chmod(path: unknown): void {
-    this.#getStats(path, "chmod");
+    this.#findPath(path, "chmod");
   }
 
   chown(path: unknown): void {
-    this.#getStats(path, "chown");
+    this.#findPath(path, "chown");
   }
 
   fchmod(descriptor: number): void {
@@ -194,6 +207,25 @@ export class FileOperations {
 
   fchown(descriptor: number): void {
     this.#descriptors.getMetadata(descriptor);
+  }
+
+  utimes(path: unknown, accessTime: unknown, modificationTime: unknown): void {
+    this.#findPath(path, "utime");
+    this.#useFile(path, "r", (descriptor) =>
+      this.futimes(descriptor, accessTime, modificationTime),
+    );
+  }
+
+  lutimes(path: unknown, accessTime: unknown, modificationTime: unknown): void {
+    this.utimes(path, accessTime, modificationTime);
+  }
+
+  futimes(descriptor: number, accessTime: unknown, modificationTime: unknown): void {
+    const nowMillis = this.#realm.global.Date.now();
+    this.#descriptors.setTimes(descriptor, {
+      access_micros: convertToMicros(accessTime, nowMillis),
+      modification_micros: convertToMicros(modificationTime, nowMillis),
+    });
   }
 
   /** With `recursive`, it returns the first directory that it has created. */
@@ -210,7 +242,8 @@ export class FileOperations {
   }
 
   mkdtemp(prefix: unknown): string {
-    const path = convertPath(prefix) + this.#random.fillBytes(Buffer.alloc(3)).toString("hex");
+    const path =
+      convertPath(prefix) + this.#realm.runtime.random.fillBytes(Buffer.alloc(3)).toString("hex");
     this.#tree.createDirectory(path);
     return path;
   }
@@ -261,8 +294,12 @@ export class FileOperations {
     this.#tree.removeDirectory(text);
   }
 
+  #findPath(path: unknown, syscall: string): Metadata {
+    return this.#tree.getMetadata(convertPath(path), syscall);
+  }
+
   #getStats(path: unknown, syscall: string, options?: Options): Stats | undefined {
-    const getStats = () => createStats(this.#tree.getMetadata(convertPath(path), syscall), options);
+    const getStats = () => createStats(this.#realm, this.#findPath(path, syscall), options?.bigint);
     return options?.throwIfNoEntry === false ? ignoreMissing(getStats) : getStats();
   }
 

@@ -8,7 +8,7 @@ export type FileFunctions = Record<string, (...parameters: unknown[]) => unknown
 
 const PATH_FUNCTIONS = [
   ...["access", "chmod", "chown", "copyFile", "lstat", "mkdir", "mkdtemp", "readdir", "readlink"],
-  ...["realpath", "rename", "rm", "rmdir", "stat", "truncate", "unlink"],
+  ...["realpath", "rename", "rm", "rmdir", "stat", "truncate", "unlink", "utimes", "lutimes"],
 ];
 /** Each method of a `FileHandle`, and the function that it passes its descriptor to. */
 const HANDLE_METHODS = {
@@ -22,6 +22,7 @@ const HANDLE_METHODS = {
   stat: "fstat",
   sync: "fsync",
   truncate: "ftruncate",
+  utimes: "futimes",
   write: "write",
   writeFile: "writeFile",
   writev: "writev",

@@ -2,11 +2,11 @@
 
 import { constants, Stats } from "node:fs";
 
-import type { Metadata } from "../../protocol.js";
-import { getActiveRuntime } from "../../runtime.js";
+import type { RealmServices } from "../../active-realm.js";
+import type { FileTimes, Metadata } from "../../protocol.js";
 
 const BLOCK_BYTES = 512;
-const TIME_NAMES = ["atime", "mtime", "ctime", "birthtime"];
+const ASSET_TIMES: FileTimes = { access_micros: 0, modification_micros: 0, change_micros: 0 };
 
 /** `isFile` and the like call this method, whose version in `Stats` fails for a `bigint`. */
 const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
@@ -15,21 +15,21 @@ const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
   },
 });
 
-/** The disk keeps no times, and an engine that compared invented ones would be judged wrongly. */
-const DISK_PROTOTYPE = Object.create(PROTOTYPE) as Stats;
-const ASSET_PROTOTYPE = Object.create(PROTOTYPE) as Stats;
-for (const name of TIME_NAMES) {
-  const advice = "store the time in the file";
-  const get = () => getActiveRuntime().rejectUnsupported(`\`${name}\` of a file`, advice);
-  Object.defineProperties(DISK_PROTOTYPE, { [name]: { get }, [`${name}Ms`]: { get } });
-  Object.defineProperties(ASSET_PROTOTYPE, {
-    [name]: { get: () => new Date(0) },
-    [`${name}Ms`]: { value: 0 },
-  });
+/** The disk has no birth time. Node then reports the change time. */
+function addTimes(realm: RealmServices, stats: Stats, inode: number, isBigint: boolean): void {
+  const call = { type: "get_file_times", inode } as const;
+  const times = inode === 0 ? ASSET_TIMES : (realm.runtime.makeCall(call).result as FileTimes);
+  const { access_micros: atime, modification_micros: mtime, change_micros: ctime } = times;
+  for (const [name, micros] of Object.entries({ atime, mtime, ctime, birthtime: ctime })) {
+    const millis = isBigint ? BigInt(micros) / 1000n : micros / 1000;
+    Reflect.set(stats, `${name}Ms`, millis);
+    if (isBigint) Reflect.set(stats, `${name}Ns`, BigInt(micros) * 1000n);
+    Reflect.set(stats, name, new realm.global.Date(Math.round(Number(millis))));
+  }
 }
 
-export function createStats(metadata: Metadata, options?: { bigint?: boolean }): Stats {
-  const stats = Object.create(metadata.inode === 0 ? ASSET_PROTOTYPE : DISK_PROTOTYPE) as Stats;
+export function createStats(realm: RealmServices, metadata: Metadata, isBigint = false): Stats {
+  const stats = Object.create(PROTOTYPE) as Stats;
   const fields = {
     dev: 1,
     mode: metadata.is_directory ? constants.S_IFDIR | 0o755 : constants.S_IFREG | 0o644,
@@ -43,7 +43,8 @@ export function createStats(metadata: Metadata, options?: { bigint?: boolean }):
     blocks: Math.ceil(metadata.length / BLOCK_BYTES),
   };
   for (const [name, value] of Object.entries(fields)) {
-    Reflect.set(stats, name, options?.bigint ? BigInt(value) : value);
+    Reflect.set(stats, name, isBigint ? BigInt(value) : value);
   }
+  addTimes(realm, stats, metadata.inode, isBigint);
   return stats;
 }
