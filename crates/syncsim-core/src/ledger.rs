@@ -52,6 +52,18 @@ pub struct EditRecord {
 }
 
 impl EditRecord {
+    /// Returns true if the process of this edit had made the edit `earlier`, or had it on its disk. Any
+    /// other edit may have left the device in a message and then been lost in the crash.
+    pub(crate) fn has_replica_of(&self, earlier: &Self) -> bool {
+        let is_on_disk = (earlier.acknowledged_local_at).is_some_and(|time| time < self.time)
+            && earlier.process == self.process
+            && earlier.disk_replacement_count == self.disk_replacement_count
+            && earlier.requirement != Requirement::Rejected;
+        earlier.client == self.client
+            && earlier.replica_generation == self.replica_generation
+            && (earlier.start_count == self.start_count || is_on_disk)
+    }
+
     /// Makes a required edit optional, if there is an `excuse`. Of several, the edit keeps the last
     /// reason and the earliest start.
     pub(crate) fn add_excuse(&mut self, excuse: Option<Excuse>) {

@@ -234,8 +234,14 @@ fn forbidden_corruptions_of_rows_are_reported() {
 fn forbidden_corruptions_of_a_schema_are_reported() {
     let engine =
         RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    // The last two hide an own edit after a re-creation, and under a shown parent.
-    let seeds = get_seeds(300).chain([1_371, 2_392]);
+    // These hide an own edit after a re-creation, under a shown parent, and after the re-creation of
+    // an item that another client deleted.
+    let hidden_edit_seeds = [1_371, 2_392, 20_867];
+    // These lose a move next to an element whose own neighbor was deleted concurrently.
+    let lost_move_seeds = [31_202, 32_037];
+    let seeds = get_seeds(300)
+        .chain(hidden_edit_seeds)
+        .chain(lost_move_seeds);
     assert_no_holes(engine.unwrap(), seeds, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });

@@ -18,6 +18,9 @@ const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(150);
 /// The timeout grows by this many of the execution's longest sync.
 const TIMEOUT_SYNC_COUNT: u64 = 8;
 
+/// A replica recovers from a revocation no sooner than this, the engines' `max_convergence_time`.
+const RECOVERY_TIME: VirtualDuration = VirtualDuration::from_secs(600);
+
 /// A reason why a correct engine may show the corrupted state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Allowance {
@@ -161,7 +164,15 @@ impl Specification<'_> {
             && self
                 .list_writes(&unit)
                 .any(|(_, other)| matches!(other.edit.change, Change::DeleteElement { .. }));
-        if (has_other_move || has_deleted_neighbor || may_restore_element) && changes_order
+        // So may one that has outlived an optional deletion.
+        let list = item.map_or(&[][..], |item| item.get_list(&unit.field));
+        let has_outlived_deletion = self.list_edits(unit.item).any(|(_, other)| {
+            matches!(other.edit.change, Change::DeleteElement { element, .. }
+                if list.iter().any(|shown| shown.id == element))
+                && self.find_loss_allowance(other).is_some()
+        });
+        if (has_other_move || has_deleted_neighbor || may_restore_element || has_outlived_deletion)
+            && changes_order
             || may_lack_changes
         {
             return Some(Allowance::Superseded);
@@ -175,11 +186,14 @@ impl Specification<'_> {
                 .or_else(|| self.find_conflict_allowance(index, item, true)),
             CorruptionKind::Misplace if is_move(&unit) => self
                 .find_loss_allowance(target)
-                .or_else(|| self.find_dependency_allowance(index)),
+                .or_else(|| self.find_dependency_allowance(index))
+                .or_else(|| (self.has_unknown_creation(index)).then_some(Allowance::Recreation)),
             CorruptionKind::Misplace if find_element(&unit.change).is_some() => {
                 self.find_dependency_allowance(index)
             }
-            CorruptionKind::Misplace if has_position(&unit.change) => None,
+            CorruptionKind::Misplace if has_position(&unit.change) => self
+                .has_lost_text(index, item)
+                .then_some(Allowance::OptionalDependency),
             CorruptionKind::Repeat | CorruptionKind::Misplace => {
                 self.find_write_allowance(&unit, item)
             }
@@ -212,6 +226,25 @@ impl Specification<'_> {
         self.has_event(edit, end, NodeEvent::Revocation(edit.notebook))
             || self.has_event(edit, end, NodeEvent::Restart)
                 && steps.any(|step| matches!(step.action, Action::Revoke(revocation) if edit.author == revocation.client.into() && revocation.notebook == edit.notebook))
+    }
+
+    /// Returns true if the author of `edit` learned of a revocation that followed the item's creation,
+    /// less than [`RECOVERY_TIME`] before the edit, or made the edit during a revocation.
+    fn is_recovering_from_revocation(&self, edit: &ObservedEdit) -> bool {
+        let earliest_time = VirtualTime(edit.time.0.saturating_sub(RECOVERY_TIME.0));
+        let is_revoked = self.plan.steps.iter().any(|step| {
+            matches!(step.action, Action::Revoke(revocation)
+                if edit.author == revocation.client.into()
+                    && revocation.notebook == edit.notebook
+                    && step.at <= edit.time
+                    && revocation.duration.is_none_or(|duration| edit.time < step.at + duration))
+        });
+        is_revoked
+            || (self.list_edits(edit.edit.item).next()).is_some_and(|(_, creation)| {
+                (self.history)
+                    .list_events(edit.author, creation.time.max(earliest_time), edit.time)
+                    .any(|event| event == NodeEvent::Revocation(edit.notebook))
+            })
     }
 
     /// The tables of required edits, under the restore policy `reupload`.
@@ -263,7 +296,7 @@ impl Specification<'_> {
             Some(Allowance::DiskLoss)
         } else if edit.is_rejected || self.has_event(edit, acknowledged_at, NodeEvent::Restart) {
             Some(Allowance::Unacknowledged)
-        } else if self.has_revocation(edit, time) {
+        } else if self.has_revocation(edit, time) || self.is_recovering_from_revocation(edit) {
             Some(Allowance::Revocation)
         } else {
             let created_at = self.list_edits(edit.edit.item).next()?.1.time;
@@ -334,12 +367,20 @@ impl Specification<'_> {
             unit.change,
             Change::Delete {} | Change::DeleteElement { .. }
         );
+        // A replica may apply the removal that an overwrite implies before its new value.
+        let may_await_value = is_early_read
+            && item.is_some_and(|item| match unit.change {
+                Change::Set { .. } => item.get_string(&unit.field).is_empty(),
+                Change::SetParent { .. } => item.get_number(&unit.field).is_none(),
+                _ => false,
+            });
         let explains_item = |(other_index, other): (usize, &ObservedEdit)| {
             let is_optional_twin =
                 other.edit == *unit && (is_early_read || self.find_loss_allowance(other).is_some());
             let may_win = writes_unit(&other.edit, unit)
                 && (reflects_write(item, &other.edit, unit)
-                    || self.may_be_ineffective(&other.edit))
+                    || self.may_be_ineffective(&other.edit)
+                    || may_await_value)
                 || is_deletion && (self.may_update_win)(unit);
             other_index != index
                 && (is_optional_twin || may_win && !predecessors.contains(&other_index))
@@ -370,6 +411,20 @@ impl Specification<'_> {
         };
         text.split_inclusive(' ')
             .all(|atom| (self.list_edits(unit.item)).any(|(_, other)| deletes_atom(other, atom)))
+    }
+
+    /// Returns true if `item` has no atom of an optional insertion that the edit at `index` may build on.
+    fn has_lost_text(&self, index: usize, item: Option<&Item>) -> bool {
+        let edit = &self.history.edits[index];
+        let has_atom_of = |item: Option<&Item>, text: &str| {
+            let body = item.map_or("", |item| item.get_string(&edit.edit.field));
+            (body.split_inclusive(' ')).any(|atom| text.split_inclusive(' ').any(|own| own == atom))
+        };
+        self.list_edits(edit.edit.item).any(|(_, other)| {
+            matches!(&other.edit.change, Change::InsertText { text, .. }
+                if has_atom_of(edit.seen_item.as_ref(), text) && !has_atom_of(item, text))
+                && self.find_loss_allowance(other).is_some()
+        })
     }
 
     fn find_dependency_allowance(&self, index: usize) -> Option<Allowance> {
@@ -426,6 +481,11 @@ impl Specification<'_> {
             Some(Allowance::ConcurrentWinner)
         } else if is_removal && self.list_writes(unit).any(|write| !is_required(write.1)) {
             Some(Allowance::OptionalDependency)
+        } else if is_removal
+            && (self.list_writes(unit).last())
+                .is_some_and(|(_, write)| self.may_be_ineffective(&write.edit))
+        {
+            Some(Allowance::IneffectiveMove)
         } else {
             creations.nth(1).map(|_| Allowance::Recreation)
         }
@@ -455,8 +515,24 @@ impl Specification<'_> {
                 let has_later_deletion = self.list_edits(item).any(|(index, other)| {
                     index > creation_index && other.edit.change == Change::Delete {}
                 });
-                creation_index != index && (!is_known || has_later_deletion)
+                // Nothing orders a pending deletion that the creation's author may have lacked.
+                let has_concurrent_deletion = self.list_edits(item).any(|(_, other)| {
+                    other.edit.change == Change::Delete {}
+                        && (other.acknowledged_backend_at).is_none_or(|time| time >= edit.time)
+                        && self.has_disk_loss(other, creation)
+                });
+                creation_index != index
+                    && (!is_known || has_later_deletion || has_concurrent_deletion)
             })
+    }
+
+    /// Returns true if the backend lost its disk before `second`, or the author of `first` did so
+    /// between the two edits.
+    fn has_disk_loss(&self, first: &ObservedEdit, second: &ObservedEdit) -> bool {
+        self.has_event(first, second.time, NodeEvent::DiskLoss)
+            || (self.history)
+                .list_events(NodeId::Backend, VirtualTime(0), second.time)
+                .any(|event| event == NodeEvent::DiskLoss)
     }
 
     fn may_be_ineffective(&self, edit: &Edit) -> bool {

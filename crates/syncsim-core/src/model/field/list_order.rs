@@ -1,5 +1,7 @@
 //! Checks the final order of a list: it must show, of each element, a placement that may win.
 
+use std::collections::BTreeMap;
+
 use super::placements::{EditOrder, ListEdit, PlacementIndex, Placements};
 use crate::contract::ConflictPolicy;
 use crate::id::EditId;
@@ -63,6 +65,35 @@ impl LedgerOrder<'_> {
     }
 }
 
+/// Like [`Placements::narrow_candidates`], but first removes each placement that `list` does not show
+/// between its fixed neighbors. That holds even for neighbors that may be anywhere, unless they have
+/// changed sides.
+fn narrow_final_candidates(
+    placements: &mut Placements,
+    list: &[ElementIndex],
+    candidates: &mut [Vec<PlacementIndex>],
+) -> Result<(), PlacementIndex> {
+    // The ends of the list have the positions 0 and `usize::MAX`.
+    let positions = BTreeMap::from_iter(list.iter().copied().zip(1..));
+    let find_position = |neighbor: Option<ElementIndex>, end: usize| {
+        neighbor.map_or(Some(end), |element| positions.get(&element).copied())
+    };
+    let find_bounds = |index| {
+        let [left, right] = placements.find_fixed_neighbors(index)?;
+        Some(find_position(left, 0)?..find_position(right, usize::MAX)?)
+    };
+    for (indexes, position) in candidates.iter_mut().zip(1..) {
+        let last_index = indexes.last().copied();
+        indexes.retain(|&index| {
+            find_bounds(index).is_none_or(|bounds| bounds.is_empty() || bounds.contains(&position))
+        });
+        if let Some(index) = last_index.filter(|_| indexes.is_empty()) {
+            return Err(index);
+        }
+    }
+    placements.narrow_candidates(candidates)
+}
+
 pub(super) struct ListOrder {
     policy: ConflictPolicy,
     /// In execution order.
@@ -103,11 +134,11 @@ impl ListOrder {
         for indexes in &mut winners {
             indexes.retain(|&index| order.find_exclusion(&placements, index).is_none());
         }
-        let Err(misplaced) = placements.narrow_candidates(&mut winners) else {
+        let Err(misplaced) = narrow_final_candidates(&mut placements, list, &mut winners) else {
             return;
         };
         // The list is wrong. If placements that must not win explain it, they name the cause.
-        let result = placements.narrow_candidates(&mut explanations);
+        let result = narrow_final_candidates(&mut placements, list, &mut explanations);
         let find_cause = |indexes: &Vec<PlacementIndex>| {
             let exclude =
                 |_, &index| Some(Some((index, order.find_exclusion(&placements, index)?)));

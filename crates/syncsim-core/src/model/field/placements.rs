@@ -91,6 +91,9 @@ pub(super) struct Placement {
     known_moves: WriteSet,
     /// Whether it wins over all earlier placements of `element`.
     supersedes_all: bool,
+    /// The placements of its left and right neighbor, if every replica applies them before it.
+    neighbors: Option<[Option<PlacementIndex>; 2]>,
+    /// Whether it has `neighbors`, which are anchored too and have no concurrent edit.
     is_anchored: bool,
     /// If it is anchored, each placement that its author's read showed, in their order.
     seen: Vec<u32>,
@@ -135,9 +138,23 @@ impl Placements {
 
     /// Returns the last placement of `element`, if it is anchored and wins over all others.
     pub fn find_winner(&self, element: ElementIndex) -> Option<PlacementIndex> {
+        (self.find_last_placement(element)).filter(|&index| self.placements[index].is_anchored)
+    }
+
+    /// Returns the last placement of `element`, if it wins over all others.
+    fn find_last_placement(&self, element: ElementIndex) -> Option<PlacementIndex> {
         let &index = self.list_placements(element).last()?;
-        let placement = &self.placements[index];
-        (placement.is_anchored && placement.supersedes_all).then_some(index)
+        self.placements[index].supersedes_all.then_some(index)
+    }
+
+    /// Returns the elements between which the placement `index` was applied, if neither has been
+    /// moved or deleted since. `None` stands for an end of the list.
+    pub fn find_fixed_neighbors(&self, index: PlacementIndex) -> Option<[Option<ElementIndex>; 2]> {
+        let neighbors = self.placements[index].neighbors?;
+        let get_element = |index: PlacementIndex| self.placements[index].element;
+        (neighbors.into_iter().flatten())
+            .all(|index| self.find_last_placement(get_element(index)) == Some(index))
+            .then(|| neighbors.map(|neighbor| neighbor.map(get_element)))
     }
 
     /// Returns true if `first` happens before `second`, which places the same element.
@@ -179,12 +196,19 @@ impl Placements {
     ) {
         let index = self.placements.len();
         let mut is_anchored = true;
-        for neighbor in edit.find_neighbors().into_iter().flatten() {
-            let anchor = self.find_winner(neighbor).filter(|&anchor| {
+        let mut neighbors = Some([None; 2]);
+        for (side, neighbor) in edit.find_neighbors().into_iter().enumerate() {
+            let Some(neighbor) = neighbor else { continue };
+            let placement = self.find_last_placement(neighbor).filter(|&anchor| {
                 !order.is_lost(neighbor)
                     && (self.placements[anchor].ordinal == 0
                         || self.is_applied_before(anchor, edit, shown, order))
             });
+            neighbors = neighbors.filter(|_| placement.is_some());
+            if let Some(neighbors) = &mut neighbors {
+                neighbors[side] = placement;
+            }
+            let anchor = placement.filter(|&anchor| self.placements[anchor].is_anchored);
             is_anchored &= anchor.is_some();
             if let Some(anchor) = anchor {
                 self.placements[anchor].dependents.push(index);
@@ -220,6 +244,7 @@ impl Placements {
             ordinal: earlier.len(),
             known_moves,
             supersedes_all,
+            neighbors,
             is_anchored,
             seen,
             earlier_count,

@@ -169,8 +169,7 @@ impl<'a> Report<'a> {
         self.ledger.find_index(edit) < self.ledger.find_index(other)
     }
 
-    /// Returns true if the process that made `second` had made `first`, or had it on its disk. Any
-    /// other edit may have left the device in a message and then been lost in the crash.
+    /// Returns true if the process that made `second` had made `first`, or had it on its disk.
     pub fn precedes_in_program_order(&self, first: EditId, second: EditId) -> bool {
         let (Some(earlier), Some(later)) = (
             self.ledger.get_record(first),
@@ -178,16 +177,7 @@ impl<'a> Report<'a> {
         ) else {
             return false;
         };
-        let is_on_disk = earlier
-            .acknowledged_local_at
-            .is_some_and(|time| time < later.time)
-            && earlier.process == later.process
-            && earlier.disk_replacement_count == later.disk_replacement_count
-            && earlier.requirement != Requirement::Rejected;
-        earlier.client == later.client
-            && earlier.replica_generation == later.replica_generation
-            && self.was_executed_before(first, second)
-            && (earlier.start_count == later.start_count || is_on_disk)
+        later.has_replica_of(earlier) && self.was_executed_before(first, second)
     }
 
     /// Returns true if the read before `reader` had to reflect `edit`, which precedes it in program

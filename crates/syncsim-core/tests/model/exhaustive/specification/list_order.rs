@@ -43,9 +43,11 @@ impl ItemRules<'_> {
                 },
             )
         };
-        !placements
-            .list_explanations(item, self.history.events.len(), &select_candidates)
-            .is_empty()
+        let explanations =
+            placements.list_explanations(item, self.history.events.len(), &select_candidates);
+        explanations.into_iter().any(|choice| {
+            list_edits(choice).all(|edit| placements.keeps_neighbors(edit, item, lost))
+        })
     }
 }
 
@@ -144,25 +146,53 @@ impl Placements<'_> {
         }
         self.anchored = 0;
         for placement in list_edits(self.all) {
-            let id = self.get_element(placement);
-            let pairs = self.get_authored_item(placement).get_list(FIELD).windows(2);
-            let is_anchored = (pairs
-                .filter(|pair| pair.iter().any(|element| element.id == id))
-                .flatten())
-            .all(|neighbor| {
-                neighbor.id == id || self.is_anchor(neighbor.id, placement, edit + 1, lost)
+            let is_anchored = self.list_neighbors(placement).all(|neighbor| {
+                self.find_anchor(neighbor, placement, edit + 1, lost)
+                    .is_some_and(|anchor| contains_edit(self.anchored, anchor))
             });
             self.anchored |= EditSet::from(is_anchored) << placement;
         }
+    }
+
+    /// Returns the element of `placement` and its neighbors, in the order that its author gave them.
+    fn list_window(&self, placement: usize) -> impl Iterator<Item = u32> {
+        let list = self.get_authored_item(placement).get_list(FIELD);
+        let ids = list.iter().map(|element| element.id);
+        let index = (ids.clone().position(|id| id == self.get_element(placement))).unwrap();
+        ids.take(index + 2).skip(index.saturating_sub(1))
+    }
+
+    fn list_neighbors(&self, placement: usize) -> impl Iterator<Item = u32> {
+        (self.list_window(placement)).filter(move |&id| id != self.get_element(placement))
+    }
+
+    /// Returns true if `item` has `placement` between its neighbors, or those may have left it.
+    fn keeps_neighbors(&self, placement: usize, item: &Item, lost: EditSet) -> bool {
+        let find_index = |id| (item.get_list(FIELD).iter()).position(|element| element.id == id);
+        let is_fixed = |id| {
+            let edits = self.select_placements(id) | self.rules.select_element_deletions(id);
+            find_index(id).is_some()
+                && edits & !select_earlier_edits(placement) == 0
+                && self.find_anchor(id, placement, placement, lost).is_some()
+        };
+        !self.list_neighbors(placement).all(is_fixed)
+            || !self.list_neighbors(placement).map(find_index).is_sorted()
+            || self.list_window(placement).map(find_index).is_sorted()
     }
 
     fn is_ordered(&self, first: usize, second: usize) -> bool {
         contains_edit(self.known[second], first) && self.rules.history.is_order_kept(first, second)
     }
 
-    /// Returns true if, given the first `edit_count` edits, every replica applies `placement` with
-    /// `neighbor` where its author saw that.
-    fn is_anchor(&self, neighbor: u32, placement: usize, edit_count: usize, lost: EditSet) -> bool {
+    /// Returns the placement of `neighbor` that, given the first `edit_count` edits, every replica has
+    /// when it applies `placement`.
+    fn find_anchor(
+        &self,
+        neighbor: u32,
+        placement: usize,
+        edit_count: usize,
+        lost: EditSet,
+    ) -> Option<usize> {
         let edits = self.select_placements(neighbor)
             | self.rules.select_element_deletions(neighbor) & select_earlier_edits(edit_count);
         let insertion = edits.trailing_zeros() as usize;
@@ -172,12 +202,12 @@ impl Placements<'_> {
         let is_applied_before = |first, second| {
             contains_edit(self.rules.binding, first) && self.is_ordered(first, second)
         };
-        !contains_edit(lost, insertion)
-            && contains_edit(self.anchored, anchor)
+        let is_applied = !contains_edit(lost, insertion)
             && (anchor == insertion || is_applied_before(anchor, placement))
             && list_edits(edits & !(1 << anchor)).all(|other| match other < anchor {
                 true => self.is_ordered(other, anchor),
                 false => is_applied_before(placement, other),
-            })
+            });
+        is_applied.then_some(anchor)
     }
 }

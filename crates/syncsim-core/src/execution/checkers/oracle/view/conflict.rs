@@ -110,9 +110,27 @@ impl ReadContext<'_> {
         let mut cells = self.item.cells.iter();
         writes[last_index].value == Value::PRESENT
             && writes.iter().all(is_intact)
-            && !presence.list_ancestors(1, last_index).contains(&false)
+            && (!presence.list_ancestors(1, last_index).contains(&false)
+                // Only that deletion explains why the creation's author lacked the item.
+                || (matches!(writes, [_, _deletion, _]) && self.was_item_due(creation)))
             && (cells.clone().zip(self.shown_cells).any(was_creation_shown)
                 || cells.any(has_read_creation))
+    }
+
+    /// Returns true if the read before `edit` had to show a value that its client gave a register of the item.
+    fn was_item_due(&self, edit: Origin) -> bool {
+        let ledger = self.evidence.ledger;
+        let get_record = |origin: Origin| &ledger.get_records()[origin.index as usize];
+        let registers = (self.item.cells.iter()).filter(|cell| cell.kind == CellKind::Register);
+        !self.evidence.contract.partial_cache
+            && self.replica_excuse.is_none()
+            && (registers.flat_map(|cell| cell.list_writes(edit.index))).any(|write| {
+                write.value != Value::ABSENT
+                    && !write.is_redundant
+                    && get_record(edit).has_replica_of(get_record(write.origin))
+                    && ledger.is_due_before(write.origin.edit, edit.edit)
+                    && self.find_loss(write.origin).is_none()
+            })
     }
 
     /// Returns true if another write that may win over the one at `write_index` explains `value`.
