@@ -61,9 +61,37 @@ export function decodeMessage(reader: MessageReader): unknown {
       request.payload = reader.readBytes();
       return request;
     }
+    case 23: {
+      const request = readRequest(reader, "connection_opened");
+      request.connection = reader.readId();
+      request.peer = readNode(reader);
+      return request;
+    }
+    case 24: {
+      const request = readRequest(reader, "stream_accepted");
+      request.stream = reader.readId();
+      request.peer = readNode(reader);
+      request.port = reader.readId();
+      return request;
+    }
+    case 25: {
+      const request = readRequest(reader, "stream_connected");
+      request.stream = reader.readId();
+      return request;
+    }
     case 10: {
       const request = readRequest(reader, "read_item");
       request.item = reader.readId();
+      request.notebook = reader.readId();
+      return request;
+    }
+    case 26: {
+      const request = readRequest(reader, "list_items");
+      request.notebook = reader.readId();
+      return request;
+    }
+    case 27: {
+      const request = readRequest(reader, "read_notebook");
       request.notebook = reader.readId();
       return request;
     }
@@ -113,6 +141,24 @@ export function encodeEffect(writer: MessageWriter, effect: Effect): MessageWrit
     case "notify_processes":
       writer.writeByte(20);
       writer.writePayload(effect.payload);
+      break;
+    case "start_sync":
+      writer.writeByte(28);
+      writer.writeNumber(effect.sync);
+      writer.writeJson(effect.scope);
+      break;
+    case "acknowledge_edit":
+      writer.writeByte(29);
+      writer.writeJson(effect.edit);
+      writer.writeJson(effect.level);
+      break;
+    case "report_lock_use":
+      writer.writeByte(30);
+      writer.writeJson(effect.is_using_lock);
+      break;
+    case "close_stream":
+      writer.writeByte(31);
+      writer.writeNumber(effect.stream);
       break;
     default:
       writer.writeByte(2).writePayload(JSON.stringify(effect));

@@ -7,16 +7,41 @@ const LENGTH_BYTES = 4;
 const NUMBER_BYTES = 8;
 /** Shorter text reserves three bytes for each UTF-16 code unit, which saves counting its bytes. */
 const MAX_UNCOUNTED_LENGTH = 1 << 20;
+/** A loop copies ASCII text up to this length faster than a call into Node. */
+const MAX_LOOP_LENGTH = 48;
+const IDENTIFIER_PATTERN = /^\w*$/;
+
+/** `write` and `toString` call these methods after validating their arguments. */
+interface Utf8Buffer extends Buffer<ArrayBuffer> {
+  utf8Write(text: string, offset: number, maxByteCount: number): number;
+  utf8Slice(start: number, end: number): string;
+}
+
+/** It avoids `JSON.stringify` for the primitives that need no escaping. */
+function formatJson(value: unknown): string {
+  if (typeof value === "boolean" || Number.isInteger(value)) return String(value);
+  if (typeof value === "string" && IDENTIFIER_PATTERN.test(value)) return `"${value}"`;
+  return JSON.stringify([value]).slice(1, -1);
+}
 
 class MessageBuffer {
-  bytes = Buffer.alloc(INITIAL_BYTES);
+  bytes = Buffer.alloc(HEADER_BYTES) as Utf8Buffer;
   offset = HEADER_BYTES;
   protected view = new DataView(this.bytes.buffer);
 
+  constructor() {
+    // V8 would take fields that never changed for constants, and discard code at the first growth.
+    this.#growBuffer(INITIAL_BYTES);
+  }
+
   /** Makes room for `byteCount` bytes after `offset`. */
   reserveBytes(byteCount: number): void {
-    if (this.offset + byteCount <= this.bytes.length) return;
-    const bytes = Buffer.alloc(Math.max(this.offset + byteCount, this.bytes.length * 2));
+    const end = this.offset + byteCount;
+    if (end > this.bytes.length) this.#growBuffer(end);
+  }
+
+  #growBuffer(minByteCount: number): void {
+    const bytes = Buffer.alloc(Math.max(minByteCount, this.bytes.length * 2)) as Utf8Buffer;
     const view = new DataView(bytes.buffer);
     this.bytes.copy(bytes, 0, 0, this.offset);
     this.bytes = bytes;
@@ -47,7 +72,7 @@ export class MessageReader extends MessageBuffer {
 
   readText(): string {
     const start = this.#skipField();
-    return start === this.offset ? "" : this.bytes.toString(undefined, start, this.offset);
+    return start === this.offset ? "" : this.bytes.utf8Slice(start, this.offset);
   }
 
   /** The result is the only view of its `ArrayBuffer`. */
@@ -103,12 +128,14 @@ export class MessageWriter extends MessageBuffer {
     return this.extendPayload(payload);
   }
 
+  writeJson(value: unknown): this {
+    return this.writePayload(formatJson(value));
+  }
+
   /** Appends to the payload that is the last field. */
   extendPayload(payload: Payload): this {
     if (typeof payload === "string") {
-      const { length } = payload;
-      this.reserveBytes(length < MAX_UNCOUNTED_LENGTH ? length * 3 : Buffer.byteLength(payload));
-      this.offset += this.bytes.write(payload, this.offset);
+      this.offset += this.#copyText(payload);
     } else {
       this.reserveBytes(payload.length);
       if (payload.length > 0) this.bytes.set(payload, this.offset);
@@ -123,5 +150,20 @@ export class MessageWriter extends MessageBuffer {
   writeHeader(): void {
     this.bytes[0] = MARKER;
     this.view.setUint32(1, this.offset, true);
+  }
+
+  /** Encodes `text` at `offset`, and returns the number of its bytes. */
+  #copyText(text: string): number {
+    const { length } = text;
+    const maxByteCount = length < MAX_UNCOUNTED_LENGTH ? length * 3 : Buffer.byteLength(text);
+    this.reserveBytes(maxByteCount);
+    const { bytes, offset } = this;
+    if (length <= MAX_LOOP_LENGTH) {
+      let codeBits = 0;
+      for (let index = 0; index < length; index++)
+        codeBits |= bytes[offset + index] = text.charCodeAt(index);
+      if (codeBits < 0x80) return length;
+    }
+    return bytes.utf8Write(text, offset, maxByteCount);
   }
 }

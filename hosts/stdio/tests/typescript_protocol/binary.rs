@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use syn::parse::{Parse, ParseStream};
 use syn::{Fields, Ident, Item, LitInt, Token, Type, braced};
 
+use crate::calls::list_declared_calls;
 use crate::messages::{BINARY_SOURCE, SOURCES, parse_call_messages};
 use crate::syntax::{convert_to_snake_case, format_literal, split_type};
 
@@ -90,6 +91,11 @@ impl Generator {
                 let key = (declared_enum.ident.to_string(), variant.ident.to_string());
                 declarations.insert(key, variant.fields);
             }
+        }
+        for call in list_declared_calls() {
+            let fields = (call.parameters.iter()).map(|(name, _)| format!("{name}: Json,"));
+            let fields = syn::parse_str(&format!("{{ {} }}", String::from_iter(fields)));
+            declarations.insert(("Effect".into(), call.name), Fields::Named(fields.unwrap()));
         }
         Self {
             sections,
@@ -177,7 +183,7 @@ fn format_read(field_type: &Type, integer_kind: &str) -> String {
     let kind = match &*split_type(field_type).0 {
         "NodeName" => return "readNode(reader)".into(),
         "bool" => return "reader.readByte() !== 0".into(),
-        "i32" | "u64" | "u128" | "ItemId" | "NotebookId" => integer_kind,
+        "i32" | "u16" | "u64" | "u128" | "ItemId" | "NotebookId" => integer_kind,
         "str" => "Text",
         "Bytes" => "Bytes",
         "Vec" => "Entries",
@@ -191,6 +197,7 @@ fn format_write(value: &str, field_type: &Type) -> String {
     match &*name {
         "u64" => format!("writer.writeNumber({value});"),
         "String" | "Bytes" => format!("writer.writePayload({value});"),
+        "Json" | "Scope" => format!("writer.writeJson({value});"),
         "Option" => format!(
             "if ({value} === null || {value} === undefined) writer.writeByte(0); \
              else {{ writer.writeByte(1); {} }}",

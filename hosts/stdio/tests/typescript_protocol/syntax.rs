@@ -37,7 +37,7 @@ pub fn convert_to_snake_case(name: &str) -> String {
                 .chain([letter])
         })
         .collect();
-    separated[1..].to_lowercase()
+    separated.trim_start_matches('_').to_lowercase()
 }
 
 /// Returns the name of a type without its references, and its type arguments.

@@ -2,9 +2,10 @@
 //!
 //! A number is an `f64`, and bytes and text follow their length as a `u32`. All are little-endian.
 
-use syncsim_core::id::{ItemId, NodeId, NotebookId};
+use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 
-use crate::protocol::{Bytes, NodeName};
+use crate::protocol::{Bytes, NodeName, Scope};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -74,6 +75,7 @@ macro_rules! encode_by_conversion {
 
 encode_by_conversion! {
     number: i32 => f64::from(*number),
+    number: u16 => f64::from(*number),
     number: u64 => *number as f64,
     micros: u128 => *micros as u64,
     item: ItemId => f64::from(item.0),
@@ -129,6 +131,19 @@ impl Decode for String {
         Ok(str::from_utf8(take_slice(input)?)?.into())
     }
 }
+
+/// These fields are JSON text, so that their declarations validate what an engine has passed.
+macro_rules! decode_as_json {
+    ($($target:ty),*) => {$(
+        impl Decode for $target {
+            fn decode(input: &mut &[u8]) -> Decoded<Self> {
+                Ok(serde_json::from_slice(take_slice(input)?)?)
+            }
+        }
+    )*};
+}
+
+decode_as_json!(bool, AcknowledgementLevel, EditId, Scope);
 
 impl<T: Decode> Decode for Option<T> {
     fn decode(input: &mut &[u8]) -> Decoded<Self> {

@@ -72,6 +72,7 @@ macro_rules! define_records {
 }
 
 // Each row has a tag and the order of the fields. The TypeScript host may extend an effect's last field.
+// The fields of a declared call are JSON text.
 define_records! {
     structs {
         Frame<'_> { node, process, monotonic_micros, wall_clock_micros, is_online, random },
@@ -84,9 +85,14 @@ define_records! {
         7 => StreamData { stream, received },
         8 => StreamFailed { stream, received, errno },
         9 => Notification { payload },
+        23 => ConnectionOpened { connection, peer },
+        24 => StreamAccepted { stream, peer, port },
+        25 => StreamConnected { stream },
     }
     ClientRequest {
         10 => ReadItem { item, notebook },
+        26 => ListItems { notebook },
+        27 => ReadNotebook { notebook },
     }
     CallResult {
         11 => Bytes,
@@ -101,6 +107,10 @@ define_records! {
         18 => WriteBatch { entries },
         19 => WriteFile { name, offset, data },
         20 => NotifyProcesses { payload },
+        28 => StartSync { sync, scope },
+        29 => acknowledge_edit { edit, level },
+        30 => report_lock_use { is_using_lock },
+        31 => CloseStream { stream },
     }
     Call {
         21 => WriteBatch { entries },
