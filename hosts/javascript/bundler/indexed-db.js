@@ -1,5 +1,6 @@
 /** Bundles the IndexedDB that each node evaluates in its own context on first use. */
 
+import { readFileSync } from "node:fs";
 import path from "node:path";
 
 import * as esbuild from "esbuild";
@@ -20,6 +21,49 @@ const INTERNALS_MODULE = [
   ].map((name) => `export { default as ${name} } from "./lib/${name}.js";`),
 ].join("\n");
 
+/**
+ * Fast paths for the pinned library, which each node runs as unoptimized code. They change no result.
+ * @type {Record<string, [original: string, replacement: string][]>}
+ */
+const REPLACEMENTS = {
+  "cmp.js": [
+    [
+      "const t1 = getType(first);",
+      'if (typeof first === "string" && typeof second === "string") return first === second ? 0 : first > second ? 1 : -1; $&',
+    ],
+  ],
+  "valueToKeyWithoutThrowing.js": [
+    [
+      'if (typeof input === "number") {',
+      'if (typeof input === "string") return input; { const key = syncsimHost.copyFlatKey(input, Array); if (key) return key; } $&',
+    ],
+  ],
+  "FDBTransaction.js": [
+    // Only an upgrade has prioritized listeners.
+    ["for (const type of prioritizedListenerTypes)", 'if (mode === "versionchange") $&'],
+    [
+      "...Array.from(this._scope).sort()",
+      "...(storeNames.length === 1 ? storeNames : [...this._scope].sort())",
+    ],
+  ],
+  "FDBObjectStore.js": [
+    [
+      "...Array.from(rawObjectStore.rawIndexes.keys()).sort()",
+      "...(rawObjectStore.rawIndexes.size === 0 ? [] : [...rawObjectStore.rawIndexes.keys()].sort())",
+    ],
+  ],
+};
+
+/** @param {string} file */
+function readPatchedSource(file) {
+  let source = readFileSync(file, "utf8");
+  for (const [original, replacement] of REPLACEMENTS[path.basename(file)] ?? []) {
+    if (!source.includes(original)) throw new Error(`${file} does not contain \`${original}\``);
+    source = source.replace(original, replacement);
+  }
+  return source;
+}
+
 /** @type {import("esbuild").Plugin} */
 const INTERNALS_PLUGIN = {
   name: "fake-indexeddb internals",
@@ -32,6 +76,10 @@ const INTERNALS_PLUGIN = {
     }));
     build.onLoad({ filter: /[/\\]binarySearchTree\.js$/ }, () => ({
       contents: "export default syncsimHost.SortedRecords;",
+    }));
+    build.onLoad({ filter: /fake-indexeddb.*\.js$/ }, ({ path: file }) => ({
+      contents: readPatchedSource(file),
+      loader: "ts",
     }));
   },
 };

@@ -26,6 +26,20 @@ function tagKey(key: Key): unknown {
   return { date: key.getTime() };
 }
 
+/** Returns a copy of an array of strings and numbers, and nothing for any other `value`. */
+export function copyFlatKey(value: unknown, arrayClass: ArrayConstructor): Key[] | undefined {
+  if (!Array.isArray(value)) return undefined;
+  const key = new arrayClass<Key>();
+  for (let index = 0; index < value.length; index++) {
+    // The library reads the element again, so a getter must not run here.
+    const element: unknown = Object.getOwnPropertyDescriptor(value, index)?.value;
+    if (typeof element !== "string" && (typeof element !== "number" || Number.isNaN(element)))
+      return undefined;
+    key.push(element);
+  }
+  return key;
+}
+
 export function encodeKey(key: Key): string {
   return typeof key === "number" ? `{"number":"${key}"}` : JSON.stringify(tagKey(key));
 }

@@ -20,12 +20,16 @@ const HANDLER_TYPES: [prototype: FakeEventTarget, types: string[]][] = [
   [IDBTransaction.prototype, ["abort", "complete", "error"]],
 ];
 
+/** Whether this realm has ever added one. Few libraries do. */
+let hasCapturingListener = false;
+
 const parseOptions = (options: ListenerOptions | undefined) =>
   typeof options === "object" ? { ...options } : { capture: options };
 
 function addEntry(target: FakeEventTarget, entry: ListenerEntry): void {
   // A dispatch that is in progress keeps the old array.
-  target.listeners = [...target.listeners, entry];
+  target.listeners = target.listeners.length === 0 ? [entry] : [...target.listeners, entry];
+  hasCapturingListener ||= entry.kind === "capturing";
 }
 
 function removeEntry(target: FakeEventTarget, entry: ListenerEntry | undefined): void {
@@ -43,7 +47,7 @@ function findEntry(target: FakeEventTarget, type: string, listener: unknown, cap
 
 /** Returns true if a listener has thrown an exception. */
 function callListeners(target: FakeEventTarget, event: FakeEvent, isCapturing: boolean): boolean {
-  if (event.propagationStopped) return false;
+  if (target.listeners.length === 0 || event.propagationStopped) return false;
   let hasThrown = false;
   event.currentTarget = target;
   for (const entry of target.listeners) {
@@ -65,10 +69,12 @@ function dispatchEvent(this: FakeEventTarget, event: FakeEvent): boolean {
   const path = event.eventPath;
   let hasThrown = false;
   event.target = this;
-  event.eventPhase = PHASES.capturing;
-  for (const ancestor of path) hasThrown = callListeners(ancestor, event, true) || hasThrown;
+  if (hasCapturingListener) {
+    event.eventPhase = PHASES.capturing;
+    for (const ancestor of path) hasThrown = callListeners(ancestor, event, true) || hasThrown;
+  }
   event.eventPhase = PHASES.atTarget;
-  hasThrown = callListeners(this, event, true) || hasThrown;
+  if (hasCapturingListener) hasThrown = callListeners(this, event, true) || hasThrown;
   hasThrown = callListeners(this, event, false) || hasThrown;
   event.eventPhase = PHASES.bubbling;
   for (let index = event.bubbles ? path.length - 1 : -1; index >= 0; index--) {
@@ -95,6 +101,8 @@ function defineHandler(prototype: FakeEventTarget, type: string): void {
       return findHandler(this)?.listener ?? null;
     },
     set(this: FakeEventTarget, value: unknown) {
+      // Each constructor of the library sets all its handlers to null.
+      if (value === null && this.listeners.length === 0) return;
       const entry = findHandler(this);
       if (typeof value !== "function") removeEntry(this, entry);
       else if (entry) entry.listener = value as Listener;

@@ -138,11 +138,8 @@ export class FactoryDriver implements Peer {
     prototype._createTransaction = function (...parameters) {
       const transaction = createTransaction.apply(this, parameters);
       const { openTransactions, transactions } = this._rawDatabase;
-      // Only an upgrade needs the library's list and the library's own listeners.
-      if (transaction.mode !== "versionchange") {
-        transactions.pop();
-        transaction.listeners = [];
-      }
+      // Only an upgrade needs the library's list.
+      if (transaction.mode !== "versionchange") transactions.pop();
       openTransactions.add(transaction);
       this._openTransactionCount = (this._openTransactionCount ?? 0) + 1;
       new TransactionDriver(transaction, () => {

@@ -23,6 +23,7 @@ import { getLockClient, type LockClient } from "../lock-table.js";
 import {
   type Batch,
   type BlobContents,
+  copyFlatKey,
   decodeRecord,
   encodeKey,
   encodeRecords,
@@ -58,6 +59,7 @@ function createStorageException(errno: number | undefined): DOMException {
 
 export class IndexedDbHost {
   readonly SortedRecords = SortedRecords;
+  readonly copyFlatKey = copyFlatKey;
   readonly encodeKey = encodeKey;
   readonly callListener = callListener;
   readonly getListenerCallCount = getListenerCallCount;
