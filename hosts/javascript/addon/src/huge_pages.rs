@@ -6,6 +6,7 @@
 //! another version of V8 may only lose the gain.
 
 use std::ffi::{c_int, c_long, c_void};
+use std::ops::Range;
 use std::ptr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -14,22 +15,27 @@ const EXCESS_BYTES: usize = V8_PAGE_BYTES - (4 << 10);
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Addresses are not reused. After this many, V8 gets ordinary mappings.
 const REGION_BYTES: usize = 1 << 39;
+/// A larger heap of a fork server is mostly data that a fork only reads.
+const MAX_COPIED_BYTES: usize = 256 << 20;
 
 const PROT_NONE: c_int = 0;
 const PROT_READ_WRITE: c_int = 3;
 /// `MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE`.
 const RESERVATION_FLAGS: c_int = 0x4022;
+/// `MREMAP_MAYMOVE | MREMAP_FIXED`.
+const MOVE_FLAGS: c_long = 3;
 const MADV_DONTFORK: c_int = 10;
 const MADV_HUGEPAGE: c_int = 14;
 
-/// The numbers of `mmap`, `munmap` and `madvise`.
+/// The numbers of `mmap`, `munmap`, `madvise` and `mremap`.
 #[cfg(target_arch = "x86_64")]
-const CALL_NUMBERS: [c_long; 3] = [9, 11, 28];
+const CALL_NUMBERS: [c_long; 4] = [9, 11, 28, 25];
 #[cfg(target_arch = "aarch64")]
-const CALL_NUMBERS: [c_long; 3] = [222, 215, 233];
+const CALL_NUMBERS: [c_long; 4] = [222, 215, 233, 216];
 const MAP_CALL: c_long = CALL_NUMBERS[0];
 const UNMAP_CALL: c_long = CALL_NUMBERS[1];
 const ADVISE_CALL: c_long = CALL_NUMBERS[2];
+const REMAP_CALL: c_long = CALL_NUMBERS[3];
 
 unsafe extern "C" {
     fn mprotect(start: *mut c_void, length: usize, protection: c_int) -> c_int;
@@ -117,10 +123,38 @@ impl Region {
     }
 }
 
-/// A fork calls it, because a write to the huge page that it shares would copy it in small pages.
-pub fn skip_current_huge_page() {
+/// Replaces the heap that a fork shares with its server by a copy in new huge pages. A fork writes to
+/// most of it, and a fault for each small page costs several times as much. A failure costs only speed.
+///
+/// # Safety
+///
+/// The process must have one thread, and `mappings` must be private and writable.
+pub unsafe fn copy_shared_heap(mappings: &[Range<usize>]) {
     let mut region = lock_region();
-    region.next_address = region.next_address.max(region.writable_end);
+    let start = (region.end.saturating_sub(REGION_BYTES)).next_multiple_of(HUGE_PAGE_BYTES);
+    let end = region.writable_end.max(start);
+    let heap_bytes = end - start;
+    // A write to the rest of the current huge page would copy it in small pages.
+    region.next_address = end + heap_bytes;
+    if heap_bytes > MAX_COPIED_BYTES {
+        return;
+    }
+    let get_pointer = ptr::with_exposed_provenance_mut::<u8>;
+    // SAFETY: the copy is made in the unused part of the region, and replaces equal content.
+    unsafe {
+        if mprotect(get_pointer(end).cast(), heap_bytes, PROT_READ_WRITE) != 0 {
+            return;
+        }
+        for mapping in mappings {
+            if start <= mapping.start && mapping.end <= end {
+                let (original, length) = (mapping.start, mapping.len());
+                let copy = original + heap_bytes;
+                ptr::copy_nonoverlapping(get_pointer(original), get_pointer(copy), length);
+                syscall(REMAP_CALL, copy, length, length, MOVE_FLAGS, original);
+            }
+        }
+        syscall(UNMAP_CALL, end, heap_bytes);
+    }
 }
 
 /// # Safety

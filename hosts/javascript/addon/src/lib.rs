@@ -35,7 +35,7 @@ fn serve_forks() -> io::Result<()> {
     let descriptor = std::env::var(DESCRIPTOR_VARIABLE).map_err(io::Error::other)?;
     // SAFETY: the runner has passed this descriptor to the process, and nothing else in it uses it.
     let socket = unsafe { OwnedFd::from_raw_fd(descriptor.parse().map_err(io::Error::other)?) };
-    system::allow_fork_of_all_mappings()?;
+    let writable_mappings = system::allow_fork_of_all_mappings()?;
     system::detach_from_task()?;
     // The end of stdout tells the task that this process will outlive it.
     let null_device = OwnedFd::from(File::open("/dev/null")?);
@@ -58,7 +58,8 @@ fn serve_forks() -> io::Result<()> {
             last_fork = Usage::default();
             fork_id = system::fork_node()?;
             if fork_id.is_none() {
-                huge_pages::skip_current_huge_page();
+                // SAFETY: a fork has one thread, and V8 has not run since the mappings were listed.
+                unsafe { huge_pages::copy_shared_heap(&writable_mappings) };
                 system::replace_standard_streams([stdin, stdout, stderr])?;
                 if let Some(stack_pipe) = descriptors.into_iter().nth(3) {
                     let number = stack_pipe.into_raw_fd().to_string();

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_ulong, c_void};
 use std::io::{self, IoSliceMut};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::ptr;
 
@@ -103,8 +104,10 @@ pub fn exit_immediately() -> ! {
     _exit(0)
 }
 
-/// V8 marks its heap with `MADV_DONTFORK`, unless this library is preloaded.
-pub fn allow_fork_of_all_mappings() -> io::Result<()> {
+/// V8 marks its heap with `MADV_DONTFORK`, unless this library is preloaded. Returns the addresses of
+/// the mappings that are private and writable.
+pub fn allow_fork_of_all_mappings() -> io::Result<Vec<Range<usize>>> {
+    let mut writable_mappings = Vec::new();
     for line in std::fs::read_to_string("/proc/self/maps")?.lines() {
         let mut bounds = (line.split([' ', '-'])).map(|text| usize::from_str_radix(text, 16));
         let (Some(Ok(start)), Some(Ok(end))) = (bounds.next(), bounds.next()) else {
@@ -112,8 +115,11 @@ pub fn allow_fork_of_all_mappings() -> io::Result<()> {
         };
         // SAFETY: the advice changes no content. It fails only for the kernel's own mappings.
         unsafe { madvise(ptr::without_provenance_mut(start), end - start, MADV_DOFORK) };
+        if line.contains(" rw-p ") {
+            writable_mappings.push(start..end);
+        }
     }
-    Ok(())
+    Ok(writable_mappings)
 }
 
 fn set_parent_death_signal(signal: c_int) -> io::Result<()> {
