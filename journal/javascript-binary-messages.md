@@ -36,7 +36,7 @@ encoder. A build contains its runner and its host, so the encoding has no versio
 
 **The warm-up optimizes at once and without inlining; a fork needs 40 ticks.** The earlier attempt had raised only the interrupt budget after the warm-up.
 But functions keep their ticks, and V8 optimizes a small function at its first one, so TurboFan took up to 22% of each fork. Hocuspocus's warm-up now optimizes 278
-functions. The collection before the fork discards the code of 50, and one fork that of 24 more.
+functions. The collection before the fork discards the code of 50, and one fork that of 24 more. [A replay](javascript-warm-up.md) has since replaced this.
 
 ## Tried and dropped
 

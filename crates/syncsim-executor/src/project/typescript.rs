@@ -26,12 +26,16 @@ const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fork-server.node"
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
-const NODE_COMMAND: [&str; 6] = [
+const NODE_COMMAND: [&str; 8] = [
     "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
     // The runner enforces the memory limit. Node's default depends on the machine's memory.
     "--max-old-space-size=65536",
+    // Nearly all that a node's start allocates stays alive, so early collections free little.
+    "--initial-old-space-size=192",
+    // V8 would take a fork for a page that has become idle, and collect to return memory.
+    "--no-memory-reducer",
     // A fork has no other thread, and the process is pinned to one core anyway.
     "--single-threaded",
     // Signaling several absent workers of a fork would block.

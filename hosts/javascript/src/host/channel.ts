@@ -9,6 +9,7 @@ import { decodeMessage, encodeCall, encodeEffect } from "./binary-messages.js";
 import { MessageReader, MessageWriter } from "./message-buffers.js";
 import { END_TAG, HEADER_BYTES, JSON_TAG, MARKER } from "./messages.js";
 import type { Call, CallAnswer, Effect, Response } from "./protocol.js";
+import { transcript } from "./transcript.js";
 
 const STDIN = 0;
 const STDOUT = 1;
@@ -31,7 +32,7 @@ function formatResponse(response: Response): string {
 }
 
 function writeBytes(bytes: Buffer, length: number): void {
-  let offset = 0;
+  let offset = transcript.interceptOutput(bytes, length);
   while (offset < length) offset += writeSync(STDOUT, bytes, offset, length - offset);
 }
 
@@ -127,7 +128,10 @@ class Channel {
     for (;;) {
       reader.reserveBytes(1);
       const { bytes, offset } = reader;
-      const byteCount = readSync(STDIN, bytes, offset, bytes.length - offset, null);
+      const byteCount =
+        transcript.replayInput(bytes, offset) ||
+        readSync(STDIN, bytes, offset, bytes.length - offset, null);
+      transcript.recordChunk(bytes, offset, byteCount);
       if (byteCount === 0) process.exit(0);
       reader.offset += byteCount;
       if (bytes[0] === MARKER) {

@@ -8,7 +8,8 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
 import { createSpareContexts } from "./contexts.js";
-import { configureTieringOfForks } from "./tiering.js";
+import { configureTieringOfForks, configureTieringOfReplay, needsReplay } from "./tiering.js";
+import { transcript } from "./transcript.js";
 
 /** The requests that only this host has. */
 export type ForkRequest =
@@ -18,20 +19,34 @@ const ADDON_FILE_NAME = "fork-server.node";
 /** The addon reads the number of its control socket from this variable. */
 const DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
 
-/** A fork copies each page that it writes to, so it must not sweep the warm-up's garbage. */
-function collectGarbage(): void {
+function collectGarbage(type: "major" | "minor"): void {
   setFlagsFromString("--expose-gc");
-  const runCollector = runInNewContext("gc") as () => void;
+  const runCollector = runInNewContext("gc") as (options?: { type: string }) => void;
   setFlagsFromString("--no-expose-gc");
-  // The second collection frees what the first one's finalizers have released.
-  runCollector();
-  runCollector();
+  // In Node 20, any argument selects a minor collection.
+  if (type === "major") runCollector();
+  else runCollector({ type });
+}
+
+/**
+ * Frees the warm-up's nodes, and returns true if it has started their replay. No major collection
+ * follows a replay: V8 would discard the optimized code for each class that has no live instance.
+ */
+export function finishWarmUp(): boolean {
+  if (needsReplay && !transcript.isRecording) return false;
+  collectGarbage("major");
+  if (!needsReplay) return false;
+  configureTieringOfReplay();
+  transcript.startReplay();
+  return true;
 }
 
 /** Returns only in a fork, whose standard streams lead to the runner of its execution. */
 export function serveForks(descriptor: number): void {
   createSpareContexts();
-  collectGarbage();
+  // Two collections move the survivors to the old generation, so that no fork has to.
+  collectGarbage(needsReplay ? "minor" : "major");
+  collectGarbage("minor");
   configureTieringOfForks();
   process.env[DESCRIPTOR_VARIABLE] = String(descriptor);
   // Loading the addon runs the server.

@@ -5,13 +5,14 @@
 
 import { channel } from "./channel.js";
 import { Execution } from "./execution.js";
-import { type ForkRequest, serveForks } from "./fork-server.js";
+import { finishWarmUp, type ForkRequest, serveForks } from "./fork-server.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
 import { startWatchdog } from "./hang.js";
 import { limitHeapGrowth } from "./heap-growth.js";
 import { loadProfile } from "./lazy-modules.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Envelope } from "./protocol.js";
+import { updateTiering } from "./tiering.js";
 
 /** V8 runs finalizers, which free Node's own objects, only in a turn of the event loop. */
 const REQUESTS_PER_TURN = 1024;
@@ -35,7 +36,8 @@ function startNextHandler(): Handler {
     case "reset_host":
       loadProfile().discardProfiles();
       execution = undefined;
-      return createFinishedHandler({ id: request.id });
+      // A replay ends with this request.
+      return finishWarmUp() ? startNextHandler() : createFinishedHandler({ id: request.id });
     case "serve_forks":
       serveForks(request.descriptor);
       startWatchdog();
@@ -53,6 +55,7 @@ function finishHandler(): void {
 function runTurn(): void {
   let prerequisite: Promise<unknown> | undefined;
   limitHeapGrowth();
+  updateTiering();
   try {
     // These remain after an exception in a tick, which Node has passed to `uncaughtException`.
     runMicrotasks();
