@@ -45,5 +45,4 @@ The limit on a freeze first applied to the frozen tab's own timeouts too. Each c
 
 ## What remains
 
-The `view` oracle still orders writes by its own relation, in `oracle/view/conflict.rs`, beside the model's. A waiting read that another
-tab keeps disturbing is still accepted after 32 attempts, if two consecutive results are equal.
+The `view` oracle still orders writes by its own relation, in `oracle/view/conflict.rs`, beside the model's.

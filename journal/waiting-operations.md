@@ -58,6 +58,18 @@ With both fixes, each of the three designs passes those 120 seeds.
 A wrong guess: we expected an edit that waits without declaring it to fail `own_edit_missing` at once. The oracle grants
 10 s, so such an engine passes unless its edits overlap or get stale offsets.
 
+## Writes of other processes
+
+No delay of its own timers protects a read from another tab. Such a read was repeated, and after 32 attempts two equal results were
+accepted. A tab that renews a lease every 200 ms reaches that count. If it then inserts text during the last attempt, the other tab's
+edit has stale offsets, and the correct engine failed `misordered_text`.
+
+| After the last attempt | Result |
+| --- | --- |
+| Go on until the timeout of 60 s | Not built: a correct engine would be `unsupported`. |
+| Hold the other processes during one attempt | Not built: the read may wait for their lock, so a last rule is needed anyway. |
+| Abandon the read and its edit, and count both as not judged | Chosen. The test has 60 times for that insertion, and all pass. |
+
 ## Cost for engines that never wait
 
 Instructions under cachegrind, with and without handles, streams and waiting operations. Trace hashes were equal, and so were the
@@ -75,6 +87,4 @@ The test itself is one instruction. The rest seems to have been register pressur
 
 - A read that is disturbed in every attempt, and whose state changes just after the last one has looked, gives a stale
   edit. So does a read whose own timers change the state after it has looked.
-- Under `WallClock`, an edit's time is that of the call. An engine that takes its timestamp after waiting can lose against
-  the model if two writes are closer than the wait.
 - The settled clients are read one after another, so the last one has the sum of all waits as additional time to converge.

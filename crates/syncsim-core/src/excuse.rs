@@ -32,6 +32,8 @@ pub enum ExcuseReason {
     PartialCache,
     /// A proxy refused a request of the author while the edit was pending.
     PermanentError,
+    /// Another process wrote to the disk during every attempt of a read that waits, so the read has no result.
+    ConcurrentWrite,
 }
 
 impl fmt::Display for ExcuseReason {
@@ -49,6 +51,7 @@ impl fmt::Display for ExcuseReason {
             Self::InvalidMove => "invalid_move",
             Self::PartialCache => "partial_cache",
             Self::PermanentError => "permanent_error",
+            Self::ConcurrentWrite => "concurrent_write",
         })
     }
 }

@@ -2,9 +2,10 @@
 //! timer meanwhile.
 
 use std::any::Any;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use serde_json::json;
 use syncsim::model::NotebookState;
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::*;
@@ -19,6 +20,8 @@ const SEED_COUNT: u64 = 100;
 const WAIT_TIME: Duration = Duration::from_millis(300);
 /// Messages are applied in batches, so that a batch is often due during a read.
 const BATCH_DELAY: Duration = Duration::from_millis(2_000);
+const LEASE_INTERVAL: Duration = Duration::from_millis(200);
+const LEASE_RENEWAL_COUNT: u64 = 150;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Design {
@@ -30,6 +33,8 @@ enum Design {
     SlowEdit,
     /// Like `SlowRead`, with a defect: a notebook is empty while the device is offline.
     EmptyWhileOffline,
+    /// Like `SlowRead`, and a tab that opens later renews a lease in storage during each read of another tab.
+    Lease,
 }
 
 struct WaitingEngine(ReferenceEngine, Design);
@@ -67,6 +72,9 @@ impl Engine for WaitingEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<WaitingClient> {
+        if self.1 == Design::Lease && context.get_process_plan().starts_closed {
+            context.set_timer("lease", LEASE_RENEWAL_COUNT, LEASE_INTERVAL);
+        }
         Ok(WaitingClient {
             inner: self.0.start_client(context, config)?,
             design: self.1,
@@ -199,6 +207,16 @@ impl Node for WaitingClient {
                 }
                 context.complete_operation();
             }
+            Event::Timer {
+                name: "lease",
+                token,
+                ..
+            } => {
+                context.try_write_batch(&[(b"lease", Some(&token.to_le_bytes()))])?;
+                if token > 0 {
+                    context.set_timer("lease", token - 1, LEASE_INTERVAL);
+                }
+            }
             Event::ConnectionClosed { .. } => {
                 self.apply_batch(context)?;
                 self.inner.handle_event(context, event)?;
@@ -303,4 +321,50 @@ fn defects_of_an_engine_that_waits_fail() {
             "{design:?}, {bug:?}"
         );
     }
+}
+
+#[test]
+fn read_that_another_tab_keeps_disturbing_is_counted_as_not_judged() {
+    let engine = WaitingEngine(
+        ReferenceEngine::configure(&Default::default()).unwrap(),
+        Design::Lease,
+    );
+    let create_edit = |kind: &str, selector: u64| {
+        json!({"edit": {"client": 0, "notebook": 0, "kind": kind, "target": null,
+            "selector": selector, "size_bytes": 40, "non_ascii": false}})
+    };
+    let mut abandoned_counts = BTreeSet::new();
+    // One of these insertions falls into the last attempt to prepare edit 4, and invalidates its offsets.
+    for insertion_millis in (14_000..17_000).step_by(50) {
+        let plan = json!({
+            "version": 2, "seed": "1", "clients": [{"id": 0, "notebooks": [0]}], "barrier": "60s",
+            "settlement": {"timeout": "0s", "quiescence_period": "2m"}, "event_limit": 1_000_000,
+            "topology": {
+                "devices": [{"node": "backend"}, {"node": {"client": 0}}],
+                "processes": [{"device": 0}, {"device": 1, "name": "tab-1"},
+                    {"device": 1, "name": "tab-2", "starts_closed": true}]
+            },
+            "steps": [
+                {"id": 1, "at": "1s", "action": create_edit("create_note", 0)},
+                {"id": 2, "at": "3s", "action": create_edit("insert_text", 0)},
+                {"id": 3, "at": "5s", "action": {"tab": {"client": 0, "change": "open"}}, "process": 2},
+                {"id": 4, "at": "6s", "action": create_edit("insert_text", insertion_millis)},
+                {"id": 5, "at": "7s", "action": {"read": {"client": 0, "message_count": 0}}},
+                {"id": 6, "at": format!("{insertion_millis}ms"), "process": 2,
+                    "action": create_edit("insert_text", insertion_millis + 1)}
+            ]
+        });
+        let plan = serde_json::from_value(plan).unwrap();
+        let result = execute_plan(&engine, &plan, Box::new(NullObserver));
+        assert_eq!(result.outcome, Outcome::Pass, "{insertion_millis} ms");
+        let coverage = result.coverage;
+        let edit_count = (coverage.excused_edit_counts.get("concurrent_write")).unwrap_or(&0);
+        assert_eq!(coverage.required_edit_count + edit_count, 4);
+        abandoned_counts.insert((
+            *edit_count,
+            coverage.excused_read_counts["concurrent_write"],
+        ));
+    }
+    // The second read is that of the `recovery` oracle. While tab-2 reads, its lease is late and an attempt can succeed.
+    assert_eq!(abandoned_counts.last(), Some(&(1, 2)));
 }

@@ -1,12 +1,15 @@
 //! Evaluates the oracles in their fixed order, so that the oracle that fails does not depend on the
 //! number of clients.
 
+use std::collections::BTreeMap;
+
 use super::Checkers;
 use super::oracle::classification::{self, FaultHistory};
 use super::oracle::digest::ClientStates;
 use super::oracle::view::{self, Evidence};
 use super::oracle::{acknowledgement, convergence};
 use crate::contract::{Check, FaultKind};
+use crate::excuse::ExcuseReason;
 use crate::ledger::Requirement;
 use crate::model::Model;
 use crate::result::{Coverage, Violation};
@@ -26,6 +29,10 @@ impl Checkers {
         (self.get_fault_history()).classify_edits(ledger.get_records_mut());
         classification::count_edits(ledger.get_records(), &mut self.coverage);
         self.ledger = ledger;
+        add_abandoned_count(
+            &mut self.coverage.excused_edit_counts,
+            self.abandoned_edit_count,
+        );
         let due_edit_counts = self.get_evidence().count_due_edits();
         self.ledger.set_due_edit_counts(due_edit_counts);
 
@@ -91,6 +98,12 @@ impl Checkers {
         let result = check_claims_and_reads(&mut coverage);
         self.coverage = coverage;
         result?;
+        if M::VIEW_SCHEMA.is_some() {
+            add_abandoned_count(
+                &mut self.coverage.excused_read_counts,
+                self.abandoned_read_count,
+            );
+        }
         self.finish_isolation(settled)
     }
 
@@ -158,5 +171,11 @@ impl Checkers {
             memberships: &self.memberships,
             restores: &self.restores,
         }
+    }
+}
+
+fn add_abandoned_count(excused_counts: &mut BTreeMap<String, u64>, count: u64) {
+    if count > 0 {
+        excused_counts.insert(ExcuseReason::ConcurrentWrite.to_string(), count);
     }
 }

@@ -53,6 +53,10 @@ pub(super) struct Checkers {
     pub(super) meters: Meters,
     /// The counts of what has been judged.
     pub(super) coverage: Coverage,
+    /// The reads of a notebook that have no result, because of `ExcuseReason::ConcurrentWrite`.
+    pub(super) abandoned_read_count: u64,
+    /// The edits that were not made, because the read that prepares them had no result.
+    pub(super) abandoned_edit_count: u64,
 }
 
 impl Checkers {
@@ -74,6 +78,8 @@ impl Checkers {
             view_log,
             meters: Meters::new(plan, &contract, table.clone()),
             coverage: Coverage::default(),
+            abandoned_read_count: 0,
+            abandoned_edit_count: 0,
             contract,
             table,
         }

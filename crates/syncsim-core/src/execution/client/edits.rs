@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::continuation::Continuation;
-use super::reader::ClientReader;
+use super::reader::{ClientReader, CurrentState};
 use crate::boundary::Context;
 use crate::contract::EditKind;
 use crate::engine::{Client, Engine, EngineResult};
@@ -174,11 +174,19 @@ impl<E: Engine> Simulation<'_, E> {
         cause: Cause,
     ) -> Result<(), Abort> {
         let notebook = get_intent(&self.plan.steps[step_index as usize]).notebook;
-        let Some(state) = self.try_read_current_state(process, notebook)? else {
-            self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
-            return Ok(());
-        };
-        self.apply_edit(process, step_index, cause, Some(&state))
+        match self.try_read_current_state(process, notebook)? {
+            CurrentState::Read(state) => {
+                self.apply_edit(process, step_index, cause, Some(&state))?
+            }
+            CurrentState::Deferred => {
+                self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            }
+            CurrentState::Abandoned => {
+                self.executed_edit_count += 1;
+                self.checkers.abandoned_edit_count += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Call it before a handler of `process`, in which a deferred edit may get its timestamp.

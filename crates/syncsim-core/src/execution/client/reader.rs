@@ -9,6 +9,15 @@ use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::{Model, NotebookState, StateReader};
 use crate::world::World;
+use crate::world::process::operation::state::AttemptOutcome;
+
+/// The result of [`Simulation::try_read_current_state`].
+pub(super) enum CurrentState<M: Model> {
+    Read(NotebookState<M>),
+    Deferred,
+    /// Another process wrote during every attempt, so each result may be stale.
+    Abandoned,
+}
 
 /// One notebook of one running client. A deferred read returns an error that stands for no failure,
 /// so pass every result to [`Simulation::finish_read`].
@@ -127,18 +136,20 @@ impl<E: Engine> Simulation<'_, E> {
         })
     }
 
-    /// Returns the state that the client has now, or `None` if it has deferred a read.
+    /// Reads the state that the client has now.
     pub(super) fn try_read_current_state(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,
-    ) -> Result<Option<NotebookState<E::Model>>, Abort> {
-        loop {
-            match self.try_read_notebook(process, notebook)? {
-                Some(state) if !self.world.accept_read(process, &state) => {}
-                state => return Ok(state),
+    ) -> Result<CurrentState<E::Model>, Abort> {
+        while let Some(state) = self.try_read_notebook(process, notebook)? {
+            match self.world.finish_attempt(process, &state) {
+                AttemptOutcome::Accepted => return Ok(CurrentState::Read(state)),
+                AttemptOutcome::Abandoned => return Ok(CurrentState::Abandoned),
+                AttemptOutcome::Repeated => {}
             }
         }
+        Ok(CurrentState::Deferred)
     }
 
     fn try_read_notebook(

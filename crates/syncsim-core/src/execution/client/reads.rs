@@ -4,6 +4,7 @@ use crate::observation::{Observation, ReplicaState};
 use std::collections::VecDeque;
 
 use super::continuation::Continuation;
+use super::reader::CurrentState;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::NotebookId;
@@ -38,9 +39,20 @@ impl<E: Engine> Simulation<'_, E> {
         is_step: bool,
     ) -> Result<(), Abort> {
         while let Some(&notebook) = notebooks.front() {
-            let Some(state) = self.try_read_current_state(process, notebook)? else {
-                self.set_continuation(process, Continuation::RecordReads { notebooks, is_step });
-                break;
+            let state = match self.try_read_current_state(process, notebook)? {
+                CurrentState::Read(state) => state,
+                CurrentState::Deferred => {
+                    self.set_continuation(
+                        process,
+                        Continuation::RecordReads { notebooks, is_step },
+                    );
+                    break;
+                }
+                CurrentState::Abandoned => {
+                    notebooks.pop_front();
+                    self.checkers.abandoned_read_count += 1;
+                    continue;
+                }
             };
             notebooks.pop_front();
             if self.access.is_accessible(process, notebook) {

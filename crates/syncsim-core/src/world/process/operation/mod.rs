@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 
-use self::state::{Attempt, Operation, Progress};
+use self::state::{Attempt, AttemptOutcome, Operation, Progress};
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::time::VirtualDuration;
@@ -26,7 +26,7 @@ pub(crate) const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_sec
 /// The attempt that determines how long timers are delayed may have lasted through a suspension.
 const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
 
-/// After this many attempts, two equal results are accepted although another process keeps writing.
+/// After this many attempts, a read is abandoned if another process still writes during each.
 const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
 
 /// Reads and edits that wait.
@@ -140,37 +140,38 @@ impl World {
         is_held
     }
 
-    /// Returns true if `state`, which `process` has just returned, is its current state. Otherwise
-    /// it begins another attempt.
-    pub(crate) fn accept_read(&mut self, process: ProcessIndex, state: &impl Serialize) -> bool {
+    /// Decides whether `state`, which `process` has just returned, is its current state.
+    pub(crate) fn finish_attempt(
+        &mut self,
+        process: ProcessIndex,
+        state: &impl Serialize,
+    ) -> AttemptOutcome {
         let now = self.now;
         let next_attempt = Attempt::new(self.create_read_tag(), now);
         let Some(operation) = self.processes[process].operation.as_deref_mut() else {
-            return true;
+            return AttemptOutcome::Accepted;
         };
         let attempt = std::mem::replace(&mut operation.attempt, next_attempt);
+        if attempt.has_foreign_write {
+            operation.started_at = now;
+            if attempt.index >= MAX_FOREIGN_WRITE_ATTEMPT_COUNT {
+                return AttemptOutcome::Abandoned;
+            }
+        }
         if attempt.is_disturbed || attempt.has_foreign_write {
             let result = postcard::to_stdvec(state).expect("a model's items serialize");
             // A read that waits for a periodic timer is always disturbed.
-            let min_index = if attempt.has_foreign_write {
-                MAX_FOREIGN_WRITE_ATTEMPT_COUNT
-            } else {
-                2
-            };
-            if attempt.has_foreign_write && attempt.index < min_index {
-                operation.started_at = now;
-            }
-            if attempt.index < min_index || result != attempt.previous_result {
+            if attempt.has_foreign_write || attempt.index < 2 || result != attempt.previous_result {
                 operation.attempt.index = attempt.index + 1;
                 operation.attempt.previous_result = result;
                 if attempt.index == 0 {
                     self.isolate_attempt(process, now - attempt.started_at);
                 }
-                return false;
+                return AttemptOutcome::Repeated;
             }
         }
         operation.started_at = now;
-        true
+        AttemptOutcome::Accepted
     }
 
     /// Ends the operation of `process`, if it has one, and returns what it has held to the inbox.

@@ -16,6 +16,17 @@ pub(crate) enum Progress {
     Resumed,
 }
 
+/// What follows an attempt that has returned a state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AttemptOutcome {
+    /// The state is the current one.
+    Accepted,
+    /// The state may be stale, and the next attempt has begun.
+    Repeated,
+    /// The state may be stale, and no attempt remains.
+    Abandoned,
+}
+
 /// One attempt to read a notebook.
 pub(crate) struct Attempt {
     pub(crate) index: u32,
