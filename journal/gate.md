@@ -108,5 +108,54 @@ For that seed we first guessed that the crash has another time on the baseline, 
 that was reverted. The plan also needs a race of two reconnections after the crash, and a timed crash was never combined with another change. Now 128 random variants of the
 timed ones are, and the seed is known. With new seeds (41), 60 of 60 pairs had a regression, 60 of 60 known bugs alone exited with 0, and so did 11,478 known failures.
 
-The two pairs stay as they are. In both seeds the known bug's violation is the result, and the second even has the same trace with and without the new bug.
-Removing the known trigger changes the plan, and a bug that fails one seed in twenty rarely survives that. More seeds find it, and a longer search of one seed need not.
+In both missed seeds the known bug's violation is the result, and the second even has the same trace with and without the new bug.
+
+## Returning the removed steps
+
+Sixty statuses hide how well a masked seed is tested, because most second bugs fail many seeds. The benchmark now counts the seeds with a known
+failure that the second bug fails alone, and those in which the gate finds a masked regression. With `--seed 31` they were 226 and 174.
+
+An assertion names no edit, so its seed lost every fault that resembles the trigger, including the crashes that the second bug needed. In the other missed seed the known bug
+drops a long insertion, and with it the compaction that the second bug needed. Only other plans can replace such a seed.
+
+These are 23 campaigns of 50 seeds: six frequent known bugs, each with four rare ones, which alone fail 38 of the masked seeds. Work is the mean
+for a failing seed in thousands of events, with 2,000 added for each execution, and without shrinks.
+
+| Plans after the first passing remainder | Masked regressions | Work | Of the two missed pairs |
+| --- | --- | --- | --- |
+| None | 36 | 105 | 0 |
+| Up to 16 that return the removed steps by kind, then by halves | 54 | 172 | 1 |
+| The same, each group by itself | not run | | 1 |
+| The same, and the rest of the 16 with other latencies | not run | | 1 |
+| The same, and those also lack one step in 16 (chosen) | 83 | 213 | 2 |
+| The same, after only two removals of single steps | 70 | 174 | 2 |
+| No seed is thorough; none | 32 | 65 | 0 |
+| No seed is thorough; four, after only two removals of single steps | 49 | 91 | 1 |
+
+A seed that is not thorough gets two, which was not measured by itself. The remedy is statistical: no search of similar plans finds a bug that needs one exact plan.
+
+## Presumed failures
+
+**The old bug that exited with 0 had been found.** A remainder failed its assertion, and was accepted because a file had its step kinds. That rule
+cannot simply go: it alone explains `unacknowledged_edit` behind the divergence of `stale_connection_state`. Which oracle notices a wrong state depends on
+the observer, but an `engine_error` is a location in the code. So the rule no longer applies to that oracle.
+
+**Without a baseline,** a masked failure had to have known step kinds, although no file of the campaign can list those of a failure that it
+masks. The rules for masked failures are now the same with and without a baseline. Repeating 100 seeds with their own files then exited with 0 for 14 of 16 bugs.
+It is 16 of 16 since the step kinds need not include a fault, and a variant may have any known symptom. A remainder with a known symptom is no
+longer shrunk without a baseline, because the result could not differ; those shrinks were half of the work. We did not take the files' own build as an implicit
+baseline: it would end with the next compilation, and would accept a second bug that is masked in every seed.
+
+**Returned triggers reach rare symptoms of the known bug.** Known bugs alone exited with 0 in 57 of 60 campaigns: two had a new symptom, and one a regression.
+For those plans, the faults of a known failure now suffice.
+
+**Exact timing.** A plan with fewer than 150 failing variants was judged as without a baseline. The 72 searches of those campaigns that found the bug on the
+baseline all did so in the first of eight rounds, so the other rounds were useless. Each now starts from the end of a random walk among the plans that
+fail on the current build. In 811 failures of the six bugs that depend most on timing, later rounds found 7 of 11 remaining plans on the baseline. So a
+seed's own failure now needs a failure on the baseline, and the comparison of the committed plans' traces is gone. A test of the two failure rates
+was not built: the variants resemble a plan that was selected on the current build, so they are no independent samples.
+
+The other four were masked failures. Two are accepted now that such a search needs 600 failures. The other two fail robustly on the current build and
+never on the baseline; the change seems to give the known bug a new trigger. The earlier gate reported one of them too.
+
+No rule of this kind is sound, so every seed that needs one is now counted and named, with a file.

@@ -66,6 +66,10 @@ impl KnownFailure {
     }
 }
 
+pub(crate) fn is_covered(known_failures: &[KnownFailure], violation: &Violation) -> bool {
+    (known_failures.iter()).any(|known| known.covers_symptom(violation))
+}
+
 /// Executes `saved`, which another build has shrunk, on the current build. `members` are the signatures in its file.
 /// It is a known failure if the status is `Failing`.
 pub fn check_saved_failure(

@@ -5,20 +5,22 @@
 //! arguments and of the results of executions: this crate reads no clock, no file and no estimate.
 //! `journal/gate.md` has the measurements behind the rules.
 
+mod classification;
+mod conclusion;
 mod execution;
 mod judgement;
 mod known;
+mod restoration;
 mod shrinking;
 mod tally;
 mod trigger;
 mod variants;
 
+pub use self::conclusion::{Conclusion, FailureStatus, Presumption, PresumptionRule};
 pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
-pub use self::judgement::{
-    Conclusion, FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed,
-};
+pub use self::judgement::{FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed};
 pub use self::known::{KnownFailure, SavedPlanStatus, check_saved_failure};
-pub use self::tally::{FailureStatus, GateOutcome, GateTally};
+pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 3;
+pub const GATE_VERSION: u32 = 4;

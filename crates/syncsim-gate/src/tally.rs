@@ -9,19 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::judgement::Conclusion;
-
-/// The `status` of a failure and of its problem, the most urgent first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FailureStatus {
-    /// The baseline does not have it.
-    Regression,
-    /// No committed file covers it, or it was not judged.
-    #[default]
-    New,
-    Known,
-}
+use crate::conclusion::Conclusion;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GateOutcome {
@@ -42,6 +30,8 @@ pub struct GateTally {
     pub cleared_seed_count: u64,
     /// They had only known failures until their budget ended.
     pub untested_seed_count: u64,
+    /// The cleared and untested seeds with a failure that is known only by a `PresumptionRule`.
+    pub presumed_seed_count: u64,
     /// They have no conclusion yet.
     pub pending_seed_count: u64,
     /// The committed files that have no result yet.
@@ -56,9 +46,11 @@ impl GateTally {
             Some(Conclusion::Regression(_)) => &mut self.regression_seed_count,
             Some(Conclusion::New(_)) => &mut self.new_seed_count,
             Some(Conclusion::Unshrunk) => &mut self.unshrunk_seed_count,
-            Some(Conclusion::Cleared) => &mut self.cleared_seed_count,
-            Some(Conclusion::Untested) => &mut self.untested_seed_count,
+            Some(Conclusion::Cleared(_)) => &mut self.cleared_seed_count,
+            Some(Conclusion::Untested(_)) => &mut self.untested_seed_count,
         } += 1;
+        let presumption = conclusion.and_then(Conclusion::get_presumption);
+        self.presumed_seed_count += u64::from(presumption.is_some());
     }
 
     /// Returns true if at least half of `seed_count` seeds pass, as they are or once cleared.
@@ -89,19 +81,31 @@ mod tests {
         use GateOutcome::{Accepted, Incomplete, NewFailures, TestedTooLittle};
         for (pass_count, conclusions, expected) in [
             (4, vec![], Accepted),
-            (0, vec![Some(Cleared), Some(Untested)], Accepted),
-            (1, vec![Some(Untested)], Accepted),
-            (1, vec![Some(Untested), Some(Untested)], TestedTooLittle),
+            (0, vec![Some(Cleared(None)), Some(Untested(None))], Accepted),
+            (1, vec![Some(Untested(None))], Accepted),
             (
-                0,
-                vec![Some(Cleared), Some(Untested), Some(Untested)],
+                1,
+                vec![Some(Untested(None)), Some(Untested(None))],
                 TestedTooLittle,
             ),
-            (9, vec![Some(Cleared), Some(Regression(None))], NewFailures),
-            (9, vec![Some(Cleared), Some(New(None))], NewFailures),
-            (9, vec![Some(Cleared), Some(Unshrunk)], NewFailures),
-            (0, vec![Some(Untested), Some(New(None))], NewFailures),
-            (9, vec![Some(Cleared), None], Incomplete),
+            (
+                0,
+                vec![
+                    Some(Cleared(None)),
+                    Some(Untested(None)),
+                    Some(Untested(None)),
+                ],
+                TestedTooLittle,
+            ),
+            (
+                9,
+                vec![Some(Cleared(None)), Some(Regression(None))],
+                NewFailures,
+            ),
+            (9, vec![Some(Cleared(None)), Some(New(None))], NewFailures),
+            (9, vec![Some(Cleared(None)), Some(Unshrunk)], NewFailures),
+            (0, vec![Some(Untested(None)), Some(New(None))], NewFailures),
+            (9, vec![Some(Cleared(None)), None], Incomplete),
             (9, vec![Some(Regression(None)), None], Incomplete),
         ] {
             let mut tally = GateTally::default();

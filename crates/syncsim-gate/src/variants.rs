@@ -3,6 +3,8 @@
 //! A plan says "drop the third message" or "crash after two effects". If a build sends one more message or takes
 //! longer, the same bug needs another count or time. No variant has a new step.
 
+use std::cell::RefCell;
+
 use syncsim_core::id::{ClientId, NodeId, Seed, StepId, TraceHash};
 use syncsim_core::plan::action::Read;
 use syncsim_core::plan::{Action, ClientPlan, EditIntent, Plan, Step};
@@ -56,6 +58,23 @@ impl<'a> VariantSearch<'a> {
         Self {
             plan,
             variants: Box::new(variants.take(count)),
+        }
+    }
+
+    /// Has random variants of whatever `latest_plan` holds when a batch starts. `key` selects the changes.
+    pub fn with_random_walk(
+        plan: &'a Plan,
+        latest_plan: &'a RefCell<Plan>,
+        key: RandomKey,
+    ) -> Self {
+        let variants = (0..RANDOM_VARIANT_COUNT).filter_map(move |index| {
+            let latest_plan = latest_plan.borrow();
+            Some(create_random_variant(&latest_plan, key.derive(index)))
+                .filter(|variant| is_variant(variant, &latest_plan))
+        });
+        Self {
+            plan,
+            variants: Box::new(variants),
         }
     }
 

@@ -12,7 +12,8 @@ use syncsim_core::result::{
 use syncsim_core::stage::Stage;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_gate::{
-    BuildRole, Conclusion, FailingSeed, GateError, KnownFailure, PlanExecutor, judge_seed,
+    BuildRole, Conclusion, FailingSeed, GateError, KnownFailure, PlanExecutor, PresumptionRule,
+    judge_seed,
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::Recording;
@@ -43,6 +44,8 @@ struct ScriptedExecutor {
     current: Engine,
     baseline: Engine,
     max_event_count: u64,
+    /// Whether every plan has another trace on the baseline.
+    has_protocol_changed: bool,
 }
 
 impl PlanExecutor for ScriptedExecutor {
@@ -81,7 +84,9 @@ impl PlanExecutor for ScriptedExecutor {
         };
         Ok(Some(ExecutionResult {
             outcome,
-            trace_hash: TraceHash::default(),
+            trace_hash: TraceHash(
+                (self.has_protocol_changed && build == BuildRole::Baseline).into(),
+            ),
             client_count: 1,
             edit_count: 1,
             event_count,
@@ -100,6 +105,7 @@ impl ScriptedExecutor {
             current,
             baseline,
             max_event_count: 0,
+            has_protocol_changed: false,
         }
     }
 
@@ -162,6 +168,16 @@ fn create_failure(plan: Plan, kind: &str) -> ShrunkFailure {
     }
 }
 
+fn assert_presumed(conclusion: &Conclusion, expected_rule: PresumptionRule, expected_kind: &str) {
+    let Conclusion::Cleared(Some(presumption)) = conclusion else {
+        panic!("expected a cleared seed with a presumption, not {conclusion:?}");
+    };
+    assert_eq!(
+        (presumption.rule, &*presumption.kind),
+        (expected_rule, expected_kind)
+    );
+}
+
 fn fail_after_reset(plan: &Plan) -> Option<&'static str> {
     has_action(plan, &RESET).then_some(KNOWN_KIND)
 }
@@ -170,7 +186,10 @@ fn fail_after_reset(plan: &Plan) -> Option<&'static str> {
 fn new_bug_that_shares_the_known_trigger_is_a_regression() {
     let plan = create_plan(&[EDIT, RESET]);
     let mut unchanged = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
-    assert_eq!(unchanged.judge_plan(plan.clone()), Conclusion::Cleared);
+    assert_eq!(
+        unchanged.judge_plan(plan.clone()),
+        Conclusion::Cleared(None)
+    );
 
     // The known bug wins the race with the latencies of seed 0.
     let with_both_bugs: Engine = |plan| match plan.seed {
@@ -191,10 +210,9 @@ fn other_symptom_is_known_only_if_it_is_old_and_contains_a_known_failure() {
         false => fail_after_reset(plan),
     };
     let plan = create_plan(&[EDIT, RESET, SUSPEND, SUSPEND]);
-    assert_eq!(
-        ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone()),
-        Conclusion::Cleared
-    );
+    let conclusion =
+        ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone());
+    assert_presumed(&conclusion, PresumptionRule::RelatedPlan, OTHER_KIND);
     assert_eq!(
         ScriptedExecutor::new(with_other_symptom, fail_after_reset).judge_plan(plan),
         Conclusion::Regression(None)
@@ -234,7 +252,7 @@ fn old_symptom_is_known_if_a_further_observation_has_a_known_one() {
     for engine in engines {
         let conclusion =
             ScriptedExecutor::new(engine, engine).judge_plan(create_plan(&[EDIT, RESET]));
-        assert_eq!(conclusion, Conclusion::Cleared);
+        assert_presumed(&conclusion, PresumptionRule::RelatedPlan, OTHER_KIND);
     }
 }
 
@@ -246,6 +264,61 @@ fn months_of_heartbeats_do_not_make_an_execution_long() {
         barrier: VirtualDuration::from_secs(15_000_000).into(),
         ..create_plan(&[EDIT, SUSPEND])
     };
-    assert_eq!(executor.judge_plan(plan), Conclusion::Cleared);
+    assert_eq!(executor.judge_plan(plan), Conclusion::Cleared(None));
     assert!(executor.max_event_count < 30_000);
+}
+
+#[test]
+fn removed_steps_that_the_known_bug_does_not_need_are_tested() {
+    const KNOWN_STEP: StepId = StepId(8);
+    fn fail_at_known_step(plan: &Plan) -> Option<&'static str> {
+        (plan.steps.iter().any(|step| step.id == KNOWN_STEP)).then_some(KNOWN_KIND)
+    }
+    // It needs three of the six other resets, which the first remainder lacks too.
+    let with_both_bugs: Engine = |plan| {
+        let reset_count = plan
+            .steps
+            .iter()
+            .filter(|step| step.action == RESET)
+            .count();
+        fail_at_known_step(plan).or((reset_count >= 3).then_some(OTHER_KIND))
+    };
+    let plan = create_plan(&[EDIT, RESET, RESET, RESET, RESET, RESET, RESET, RESET]);
+    let mut unchanged = ScriptedExecutor::new(fail_at_known_step, fail_at_known_step);
+    assert_eq!(
+        unchanged.judge_plan(plan.clone()),
+        Conclusion::Cleared(None)
+    );
+    let conclusion = ScriptedExecutor::new(with_both_bugs, fail_at_known_step).judge_plan(plan);
+    assert!(
+        matches!(conclusion, Conclusion::Regression(Some(_))),
+        "{conclusion:?}"
+    );
+}
+
+#[test]
+fn plan_with_exact_timing_is_a_regression_unless_the_baseline_fails_with_another_timing() {
+    fn fail_rarely_from(plan: &Plan, min_micros: u64) -> Option<&'static str> {
+        let is_trigger = |step: &Step| {
+            step.action == RESET && step.at.0 >= min_micros && step.at.0 % 7 == min_micros % 7
+        };
+        (plan.seed == Seed(0) && plan.steps.iter().any(is_trigger)).then_some(KNOWN_KIND)
+    }
+    let judge_with_baseline = |current, baseline| {
+        let mut executor = ScriptedExecutor::new(current, baseline);
+        executor.has_protocol_changed = true;
+        executor.judge_plan(create_plan(&[EDIT, RESET]))
+    };
+    let needs_exact_time: Engine =
+        |plan| (*plan == create_plan(&[EDIT, RESET])).then_some(KNOWN_KIND);
+    assert_eq!(
+        judge_with_baseline(needs_exact_time, |_| None),
+        Conclusion::Regression(None)
+    );
+    // One variant shifts the reset by less than 40 s.
+    let conclusion = judge_with_baseline(
+        |plan| fail_rarely_from(plan, 2_000_000),
+        |plan| fail_rarely_from(plan, 40_000_000),
+    );
+    assert_presumed(&conclusion, PresumptionRule::ExactTiming, KNOWN_KIND);
 }

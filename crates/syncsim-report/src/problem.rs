@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, SavedPlanStatus};
+pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, PresumptionRule, SavedPlanStatus};
 
 use crate::text::{format_count, format_quantity};
 
@@ -79,6 +79,43 @@ pub struct KnownFailures {
     pub baseline: Option<String>,
     #[serde(flatten)]
     pub tally: GateTally,
+    /// The seeds of `presumed_seed_count`, by rule, oracle and kind.
+    #[serde(default)]
+    pub presumed_failures: Vec<PresumedFailure>,
+}
+
+/// Failures that count as known only by `rule`, and may therefore be another bug.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresumedFailure {
+    pub rule: PresumptionRule,
+    pub oracle: Oracle,
+    pub kind: String,
+    pub seeds: Vec<Seed>,
+    /// That of the first seed, relative to the output directory.
+    pub failure_file: String,
+}
+
+impl PresumedFailure {
+    fn format_note(&self) -> String {
+        let reason = match self.rule {
+            PresumptionRule::NoBaseline => {
+                "a file covers its step kinds, and no baseline has executed it"
+            }
+            PresumptionRule::ExactTiming => {
+                "the baseline passes it, but it depends on the timing of a changed protocol"
+            }
+            PresumptionRule::RelatedPlan => {
+                "no file covers it, but a related plan has a known failure"
+            }
+        };
+        format!(
+            "Presumed known: {}: {} ({}; {}), because {reason}.",
+            self.oracle,
+            self.kind,
+            format_quantity(self.seeds.len() as u64, "seed"),
+            self.failure_file
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,12 +143,18 @@ impl KnownFailures {
         let mut notes: Vec<_> = self.files.iter().filter_map(describe_file).collect();
         let tally = &self.tally;
         if self.baseline.is_none() && tally.cleared_seed_count + tally.untested_seed_count > 0 {
-            notes.push(
-                "Without --baseline the check is weaker: a new bug with the oracle, kind and step kinds of a \
-                 known failure counts as known."
-                    .to_owned(),
-            );
+            notes.push(format!(
+                "Without --baseline the check of {} is weaker: a new bug with the oracle, kind and step kinds of a \
+                 known failure counts as known.",
+                format_quantity(tally.cleared_seed_count + tally.untested_seed_count, "failing seed"),
+            ));
         }
+        let needs_note = |failure: &&PresumedFailure| {
+            self.baseline.is_some() || failure.rule != PresumptionRule::NoBaseline
+        };
+        notes.extend(
+            (self.presumed_failures.iter().filter(needs_note)).map(PresumedFailure::format_note),
+        );
         if tally.unshrunk_seed_count > 0 {
             notes.push(format!(
                 "Not shrunk, and therefore not known: {}.",

@@ -95,6 +95,7 @@ impl Gate {
             baseline: (self.baseline.as_ref())
                 .map(|baseline| baseline.build.get_digest().to_string()),
             tally: Default::default(),
+            presumed_failures: Vec::new(),
         };
         let saved_failures = self.saved_failures.clone();
         GateRun::start(

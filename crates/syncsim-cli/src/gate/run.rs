@@ -28,7 +28,7 @@ const MAX_PRINTED_ERROR_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct GateResult {
-    /// Its files have no `problem` yet.
+    /// It has no `presumed_failures` yet, and its files have no `problem`.
     pub known_failures: KnownFailures,
     /// By index in the `files` of `known_failures`.
     pub failing_files: BTreeMap<usize, KnownFailure>,

@@ -12,10 +12,10 @@ use syncsim_problems::{
     EvidenceCollector, FailureSet, FoundProblem, Origin, create_problem_id, create_title,
     find_problems, make_ids_unique,
 };
-use syncsim_report::problem::{FailureStatus, KnownFailures, Problem};
+use syncsim_report::problem::{FailureStatus, KnownFailures, PresumedFailure, Problem};
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::failure::Failure;
+use syncsim_runner::failure::{Failure, ShrunkFailure};
 use syncsim_task::TaskQueue;
 
 use super::file::AtomicFile;
@@ -41,22 +41,66 @@ pub struct ProblemAnalysis {
     pub known_failures: Option<KnownFailures>,
     /// The first elements of `problems`, which are those with a shrunk failure.
     found: Vec<(FailureStatus, FoundProblem)>,
+    /// The masked failures that `presumed_failures` names.
+    presumed_examples: Vec<(Seed, ShrunkFailure)>,
 }
 
 impl ProblemAnalysis {
-    /// Writes each problem's failure file with the signatures of its members, so that committing it covers them.
+    /// Writes each problem's failure file with the signatures of its members, so that committing it covers them. It
+    /// also writes the files of presumed failures.
     pub fn write_problem_files(&self, directory: &Path) -> CliResult<()> {
-        (self.found.par_iter().zip(&self.problems)).try_for_each(|((_, found), problem)| {
+        let write_file = |seed, path: &str, shrunk_failure: &ShrunkFailure, problem_members| {
             let failure = Failure {
-                shrunk_failure: Some(found.example.1.clone()),
-                problem_members: found.signatures.clone(),
-                ..load_failure(&directory.join(get_relative_failure_path(problem.seed)))?
+                shrunk_failure: Some(shrunk_failure.clone()),
+                problem_members,
+                ..load_failure(&directory.join(get_relative_failure_path(seed)))?
             };
-            let mut file = AtomicFile::create_with_parents(&directory.join(&problem.failure_file))?;
+            let mut file = AtomicFile::create_with_parents(&directory.join(path))?;
             file.write_bytes(failure.to_json().as_bytes())?;
             file.commit()
+        };
+        for (seed, failure) in &self.presumed_examples {
+            let path = get_relative_masked_path(*seed, 1);
+            write_file(*seed, &path, failure, [failure.get_signature()].into())?;
+        }
+        (self.found.par_iter().zip(&self.problems)).try_for_each(|((_, found), problem)| {
+            write_file(
+                problem.seed,
+                &problem.failure_file,
+                &found.example.1,
+                found.signatures.clone(),
+            )
         })
     }
+}
+
+/// Groups the presumptions of `conclusions`. Also returns each group's first failure, if that is a masked one.
+fn group_presumptions(
+    conclusions: &BTreeMap<Seed, Option<Conclusion>>,
+) -> (Vec<PresumedFailure>, Vec<(Seed, ShrunkFailure)>) {
+    let mut groups = BTreeMap::new();
+    let mut examples = Vec::new();
+    for (&seed, conclusion) in conclusions {
+        let Some(presumption) = conclusion.as_ref().and_then(Conclusion::get_presumption) else {
+            continue;
+        };
+        let create_group = || PresumedFailure {
+            rule: presumption.rule,
+            oracle: presumption.oracle,
+            kind: presumption.kind.clone(),
+            seeds: Vec::new(),
+            failure_file: match &presumption.masked_failure {
+                Some(failure) => {
+                    examples.push((seed, (**failure).clone()));
+                    get_relative_masked_path(seed, 1)
+                }
+                None => get_relative_failure_path(seed),
+            },
+        };
+        let key = (presumption.rule, presumption.oracle, &presumption.kind);
+        (groups.entry(key).or_insert_with(create_group).seeds).push(seed);
+    }
+    (groups.into_values().collect(), examples)
 }
 
 pub struct ProblemAnalyzer<'a> {
@@ -96,6 +140,8 @@ impl ProblemAnalyzer<'_> {
         })?;
         let mut analysis = self.analyze_failure_sets(&sets)?;
         let known_failures = analysis.known_failures.insert(gate.known_failures);
+        (known_failures.presumed_failures, analysis.presumed_examples) =
+            group_presumptions(&gate.conclusions);
         for (_, problem) in &analysis.found {
             for origin in &problem.origins {
                 if let Origin::Saved(index) = origin {
@@ -154,6 +200,7 @@ impl ProblemAnalyzer<'_> {
             problem_indexes,
             known_failures: None,
             found,
+            presumed_examples: Vec::new(),
         })
     }
 

@@ -75,6 +75,49 @@ fn known_bug_stays_known_after_a_change_of_the_protocol() {
 }
 
 #[test]
+fn presumed_failures_are_counted_and_have_files() {
+    let workspace = Workspace::new();
+    create_known_failures(&workspace);
+    let run = format!("{} {GATE_OPTIONS}", format_run(KNOWN_BUG, "first"));
+    let output = workspace.run_command(&run, 0);
+    let known_failures = &workspace.read_json("first/summary.json")["known_failures"];
+    let failures = known_failures["presumed_failures"].as_array().unwrap();
+    let mut seed_count = 0;
+    for (index, failure) in failures.iter().enumerate() {
+        let path = failure["failure_file"].as_str().unwrap();
+        assert_contains(&output.stdout, path);
+        assert_contains(&workspace.read_text("first/report.html"), "Presumed known");
+        let replay = workspace.run_json_command(&format!("replay first/{path}"), 1);
+        assert_eq!(replay["oracle"], failure["oracle"]);
+        seed_count += failure["seeds"].as_array().unwrap().len();
+        let text = workspace.read_text(&format!("first/{path}"));
+        workspace.write_file(&format!("known/presumed-{index}.json"), text);
+    }
+    assert!(seed_count > 0);
+    assert_eq!(known_failures["presumed_seed_count"], seed_count);
+
+    let summary = workspace.run_json_command(&run, 0);
+    assert_eq!(summary["known_failures"]["presumed_seed_count"], 0);
+}
+
+#[test]
+fn masked_assertion_of_an_old_bug_is_new() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format_run("stale_connection_state", "first"), 1);
+    // The second bug needs only kinds of steps that trigger the first one too.
+    let run = "run --scenario quick --first-seed 779922023801 --seed-count 1 --jobs 2 --output-directory both \
+               --engine-option bug=stale_connection_state,backend_ack_before_write";
+    assert_eq!(
+        workspace.run_json_command(run, 1)["problems"][0]["oracle"],
+        "convergence"
+    );
+    let summary =
+        workspace.run_json_command(&format!("{run} --known-failures first --baseline both"), 1);
+    assert_eq!(summary["problems"][0]["status"], "new");
+    assert_eq!(summary["problems"][0]["oracle"], "engine_error");
+}
+
+#[test]
 fn unfinished_gate_is_incomplete_and_resumes_with_equal_results() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);

@@ -115,60 +115,12 @@ fn suspects_and_coverage_show_the_code_of_the_bug() {
     assert!(count_executed_lines("correct", "log_file.rs") > 0);
 }
 
-/// Asserts that no file of `known/` covers the oracle, kind and step kinds of the failure file `path`.
-fn assert_uncovered(workspace: &Workspace, path: &str) {
-    let read_members = |path: &str| {
-        let file = workspace.read_json(path);
-        file["problem_members"].as_array().unwrap().clone()
-    };
-    let list_kinds = |member: &Value, key: &str| {
-        BTreeSet::from_iter(member[key].as_array().unwrap().iter().map(Value::to_string))
-    };
-    let failures = read_members(path);
-    for entry in std::fs::read_dir(workspace.get_path("known")).unwrap() {
-        let known_path = format!("known/{}", entry.unwrap().file_name().display());
-        let members = read_members(&known_path);
-        let is_covered = |failure: &Value| {
-            let has_symptom = |member: &Value| {
-                ["oracle", "kind"]
-                    .iter()
-                    .all(|key| member[key] == failure[key])
-            };
-            let has_no_other_fault = |member: &Value| {
-                list_kinds(member, "fault_kinds").is_subset(&list_kinds(failure, "fault_kinds"))
-            };
-            let covers_kinds = |key: &str| {
-                let kinds = members.iter().flat_map(|member| list_kinds(member, key));
-                list_kinds(failure, key).is_subset(&kinds.collect())
-            };
-            members.iter().any(has_symptom)
-                && members.iter().any(has_no_other_fault)
-                && covers_kinds("fault_kinds")
-                && covers_kinds("edit_kinds")
-        };
-        assert!(
-            !failures.iter().all(is_covered),
-            "{known_path} covers {path}"
-        );
-    }
-}
-
 #[test]
 fn known_failures_are_a_success_only_with_their_option() {
     let workspace = Workspace::new();
     let first_summary = create_known_failures(&workspace);
     let run = format_run(KNOWN_BUG, "first");
     workspace.run_command(&format!("{run} --known-failures known --baseline first"), 0);
-    // Without `--baseline`, a masked failure that no file covers needs its own file in `known/`.
-    let gated_summary = workspace.query_json(&format!("{run} --known-failures known"));
-    for problem in list_problems(&gated_summary) {
-        let path = problem["failure_file"].as_str().unwrap();
-        if let Some(name) = path.strip_prefix("masked_failures/") {
-            assert_uncovered(&workspace, &format!("first/{path}"));
-            let text = workspace.read_text(&format!("first/{path}"));
-            workspace.write_file(&format!("known/{name}"), text);
-        }
-    }
     let output = workspace.run_command(&format!("{run} --known-failures known"), 0);
     assert_contains(&output.stdout, "known failures");
     assert!(!output.stdout.contains("PASS"), "{}", output.stdout);
@@ -226,14 +178,15 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
         ));
         let path = summary["problems"][0]["failure_file"].as_str().unwrap();
         path.starts_with("masked_failures/").then(|| {
-            assert_uncovered(&workspace, &format!("seed-{seed}/{path}"));
             workspace.run_json_command(&format!("replay seed-{seed}/{path}"), 1)["oracle"].clone()
         })
     };
-    let first_oracle =
-        (seeds.iter()).find_map(|seed| find_masked_oracle(seed, "--baseline masking"));
-    assert_eq!(first_oracle.expect("a masked failure is found"), "model");
-    // Without a baseline, the known bug is new too if a remainder triggers it with other kinds of steps.
-    let mut oracles = (seeds.iter()).filter_map(|seed| find_masked_oracle(seed, ""));
-    assert!(oracles.any(|oracle| oracle == "model"));
+    for options in ["--baseline masking", ""] {
+        let oracles =
+            Vec::from_iter((seeds.iter()).filter_map(|seed| find_masked_oracle(seed, options)));
+        assert!(
+            !oracles.is_empty() && oracles.iter().all(|oracle| oracle == "model"),
+            "{oracles:?} with the options {options:?}"
+        );
+    }
 }
