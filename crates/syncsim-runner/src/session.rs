@@ -248,6 +248,7 @@ impl Session {
         settings.handler_timeout_millis = Some(settings.limits.handler_timeout_millis);
         let mut visited_count = 0_u64;
         let mut has_probe_failed = false;
+        let initial_cpu_micros = self.total_cpu_micros;
         loop {
             let request = TaskRequest {
                 configuration: &self.configuration,
@@ -257,7 +258,7 @@ impl Session {
             };
             let mut message_count = 0;
             let mut is_withholding = false;
-            let ended_task = run_task(&mut *self.runner, request, &mut |message| {
+            let mut ended_task = run_task(&mut *self.runner, request, &mut |message| {
                 if matches!(message, TaskMessage::ProbeStarted) {
                     is_withholding = !has_probe_failed;
                     return ControlFlow::Continue(());
@@ -271,6 +272,7 @@ impl Session {
             })?;
             self.total_cpu_micros =
                 (self.total_cpu_micros).saturating_add(ended_task.termination.cpu_micros);
+            ended_task.termination.cpu_micros = self.total_cpu_micros - initial_cpu_micros;
             match ended_task.output {
                 Some(TaskOutput::ProbePassed(probes)) if probes.follows(settings.passed_probes) => {
                     settings.passed_probes = probes;
