@@ -9,7 +9,7 @@ use syncsim_core::engine::{Context, FileId, SyncId};
 
 use crate::file_times;
 use crate::protocol::Bytes;
-use crate::protocol::call::{Call, CallAnswer, CallResult, Metadata};
+use crate::protocol::call::{AssetPaths, Call, CallAnswer, CallResult, Metadata};
 use crate::streams::StreamTable;
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -23,6 +23,7 @@ pub struct HandleTable {
 /// The state of a node that its calls use.
 pub struct CallTarget<'a> {
     pub handles: &'a mut HandleTable,
+    pub assets: &'a mut AssetPaths,
     pub streams: &'a mut StreamTable,
     /// The child's number of each running sync.
     pub syncs: &'a mut BTreeMap<SyncId, u64>,
@@ -42,16 +43,29 @@ impl HandleTable {
 
 impl CallTarget<'_> {
     pub fn answer_call(self, context: &mut Context<'_>, call: Call) -> CallAnswer {
-        match self.run_call(context, call) {
-            Ok(result) => CallAnswer {
-                result,
-                errno: None,
-            },
-            Err(error) => CallAnswer {
-                result: CallResult::Json(Value::Null),
-                errno: Some(error.get_linux_errno()),
-            },
+        (self.run_overlaid_call(context, call))
+            .unwrap_or_else(|error| CallAnswer::from_errno(error.get_linux_errno()))
+    }
+
+    fn run_overlaid_call(
+        self,
+        context: &mut Context<'_>,
+        mut call: Call,
+    ) -> StorageResult<CallAnswer> {
+        if let Call::UseOverlay {
+            call: inner_call,
+            assets,
+        } = call
+        {
+            call = *inner_call;
+            if let Some(assets) = assets {
+                *self.assets = assets;
+            }
+            if let Some(answer) = self.assets.intercept_call(context, &call)? {
+                return Ok(answer);
+            }
         }
+        self.run_call(context, call).map(CallAnswer::from)
     }
 
     fn run_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<CallResult> {
@@ -186,6 +200,7 @@ impl CallTarget<'_> {
                 }
             }
             Call::CountUnsentBytes { stream } => self.streams.count_unsent_bytes(stream).into(),
+            Call::UseOverlay { .. } => return Err(StorageError::InvalidArgument),
             call => call.make_declared_call(context)?,
         })
     }

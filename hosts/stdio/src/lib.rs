@@ -11,6 +11,7 @@ mod declared_calls;
 mod engine;
 mod file_times;
 mod node;
+mod overlay;
 mod process;
 mod protocol;
 mod read;

@@ -16,6 +16,7 @@ use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
 use crate::calls::{CallTarget, HandleTable, borrow_batch};
+use crate::protocol::call::AssetPaths;
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
@@ -33,6 +34,7 @@ pub struct ChildNode {
     is_request_deferred: bool,
     streams: StreamTable,
     handles: HandleTable,
+    assets: AssetPaths,
 }
 
 impl ChildNode {
@@ -46,6 +48,7 @@ impl ChildNode {
             session: session.clone(),
             timers: BTreeMap::new(),
             syncs: BTreeMap::new(),
+            assets: AssetPaths::default(),
             connections: BTreeMap::new(),
             connection_numbers: BTreeMap::new(),
             last_accepted_number: 0,
@@ -87,6 +90,7 @@ impl ChildNode {
             if let Some(call) = response.call.take() {
                 let target = CallTarget {
                     handles: &mut self.handles,
+                    assets: &mut self.assets,
                     streams: &mut self.streams,
                     syncs: &mut self.syncs,
                 };

@@ -11,6 +11,8 @@ pub(crate) mod error_response;
 mod event;
 pub mod file_system;
 pub mod invariant;
+#[doc(hidden)]
+pub mod overlay;
 mod read;
 mod storage;
 pub mod stream;

@@ -2,6 +2,8 @@
 
 import { readFileSync } from "node:fs";
 
+import type { AssetPaths } from "./messages.js";
+
 /** What the bundler writes to `assets.json`. Paths are absolute, and `/` is the project's directory. */
 interface AssetIndex {
   /** The name of each asset's file in the build. */
@@ -26,12 +28,7 @@ export function isAssetDirectory(path: string): boolean {
   return getIndex().directories.includes(path);
 }
 
-/** Returns the names of the assets and of their directories in the directory `path`. */
-export function listAssets(path: string): string[] {
+export function listAssetPaths(): AssetPaths {
   const { files, directories } = getIndex();
-  const prefix = path === "/" ? path : `${path}/`;
-  return [...Object.keys(files), ...directories]
-    .filter((entry) => entry.startsWith(prefix))
-    .map((entry) => entry.slice(prefix.length))
-    .filter((name) => name !== "" && !name.includes("/"));
+  return { files: Object.keys(files), directories };
 }

@@ -132,6 +132,7 @@ export type Call =
   | { type: "set_lock"; handle: number; start: number; end?: number | null; mode?: LockMode | null }
   | { type: "resume_stream"; stream: number }
   | { type: "count_unsent_bytes"; stream: number }
+  | { type: "use_overlay"; call: Call; assets?: AssetPaths | null }
   | { type: "allocate_serial_number" }
   | { type: "list_read_only_members" }
   | { type: "get_device_session" }
@@ -142,6 +143,8 @@ export type Call =
   | { type: "rename_path"; from: string; to: string }
   | { type: "list_directory"; path: string }
   | { type: "get_path_metadata"; path: string };
+
+export type AssetPaths = { files: string[]; directories: string[] };
 
 export type CallAnswer = { result: CallResult; errno?: number | null };
 

@@ -1,5 +1,6 @@
 //! The calls that a child makes inside a handler, and their answers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -83,8 +84,21 @@ define_call_messages! {
         CountUnsentBytes {
             stream: u64,
         },
+        /// Makes `call` with the build's assets over the disk. A node's first one lists them. Only the
+        /// TypeScript host of the same release may send it.
+        UseOverlay {
+            call: Box<Call>,
+            assets: Option<AssetPaths>,
+        },
     }
     with queries
+}
+
+/// Absolute and normalized paths.
+#[derive(Default, Deserialize)]
+pub struct AssetPaths {
+    pub files: BTreeSet<String>,
+    pub directories: BTreeSet<String>,
 }
 
 /// The answer to a response that has a `call`.
@@ -94,6 +108,24 @@ pub struct CallAnswer {
     /// The error number of Linux, if the call failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub errno: Option<i32>,
+}
+
+impl CallAnswer {
+    pub fn from_errno(errno: i32) -> Self {
+        Self {
+            result: CallResult::Json(Value::Null),
+            errno: Some(errno),
+        }
+    }
+}
+
+impl From<CallResult> for CallAnswer {
+    fn from(result: CallResult) -> Self {
+        Self {
+            result,
+            errno: None,
+        }
+    }
 }
 
 /// Its bytes stay unencoded until it is sent.

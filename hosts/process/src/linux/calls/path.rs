@@ -2,6 +2,7 @@
 
 use libc::{AT_FDCWD, EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EROFS, O_CREAT, O_TRUNC};
 use syncsim_core::engine::file_system::{Access, OpenMode};
+use syncsim_core::engine::overlay::Overlay;
 
 use super::call::Call;
 use super::status::find_device_number;
@@ -361,20 +362,9 @@ impl Call<'_, '_> {
 
     /// Fails unless `path` exists on the disk, and may be removed or replaced.
     fn check_mutable(&self, path: &GuestPath) -> CallResult<()> {
-        let entry = self.find_entry(path)?;
+        self.find_entry(path)?;
         check_permission(self.context, get_parent(&path.text), libc::W_OK)?;
-        require(
-            matches!(
-                entry,
-                Entry::DiskFile(_)
-                    | Entry::Directory { is_fixed: false }
-                    | Entry::Link {
-                        metadata: Some(_),
-                        ..
-                    }
-            ),
-            EROFS,
-        )
+        require(!self.kernel.is_read_only(&path.text), EROFS)
     }
 
     fn open_disk_file(&mut self, path: &str, flags: i32) -> CallResult<DiskFile> {

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use libc::{ENOENT, ENOTDIR, EROFS};
 use syncsim_core::engine::Context;
-use syncsim_core::engine::file_system::{Access, Metadata, OpenMode, StorageError};
+use syncsim_core::engine::file_system::{Metadata, StorageError};
+use syncsim_core::engine::overlay::{Overlay, list_child_names};
+pub use syncsim_core::engine::overlay::{create_durable_directory, get_parent};
 
 use super::attributes::get_attributes;
 use super::description::{DescriptionId, Device, Object};
@@ -64,11 +66,6 @@ pub enum Entry {
     },
 }
 
-/// Returns the directory that holds `path`.
-pub fn get_parent(path: &str) -> &str {
-    &path[..path.rfind('/').unwrap_or(0).max(1)]
-}
-
 /// Returns true if `path` is `directory` or is beneath it.
 pub fn is_within(path: &str, directory: &str) -> bool {
     (path.strip_prefix(directory)).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
@@ -80,6 +77,32 @@ pub fn is_on_disk(path: &str) -> bool {
 
 fn list_standard_directories() -> impl Iterator<Item = &'static str> {
     WRITABLE_DIRECTORIES.into_iter().chain(STANDARD_DIRECTORIES)
+}
+
+impl Overlay for Kernel {
+    fn has_directory(&self, path: &str) -> bool {
+        match self.settings.image.find_entry(path) {
+            Some(entry) => matches!(entry, ImageEntry::Directory),
+            None => list_standard_directories().any(|directory| directory == path),
+        }
+    }
+
+    fn has_file(&self, path: &str) -> bool {
+        matches!(
+            self.settings.image.find_entry(path),
+            Some(ImageEntry::File(_) | ImageEntry::Link(_))
+        )
+    }
+
+    fn list_fixed_names(&self, path: &str) -> BTreeSet<String> {
+        let mut names = list_child_names(list_standard_directories(), path);
+        names.extend(self.settings.image.list_names(path));
+        names
+    }
+
+    fn is_on_disk(&self, path: &str) -> bool {
+        is_on_disk(path)
+    }
 }
 
 impl Kernel {
@@ -233,15 +256,11 @@ impl Kernel {
                 .filter_map(|(number, descriptor)| descriptor.map(|_| number.to_string()))
                 .collect());
         }
-        let mut names = BTreeSet::from_iter(self.settings.image.list_names(path));
-        let children = list_standard_directories()
-            .filter(|&directory| directory != "/" && get_parent(directory) == path);
-        names.extend(children.filter_map(|child| Some(child.rsplit_once('/')?.1.to_owned())));
-        match is_on_disk(path).then(|| context.list_directory(path)) {
-            None | Some(Err(StorageError::NotFound)) => {}
-            Some(result) => names.extend(result?),
+        match self.list_directory(context, path) {
+            // An open directory may have been removed.
+            Err(StorageError::NotFound) => Ok(Vec::new()),
+            result => Ok(result?),
         }
-        Ok(names.into_iter().collect())
     }
 
     /// Checks that an entry may be added at `path`, and puts its directory on the disk.
@@ -252,16 +271,11 @@ impl Kernel {
         path: &str,
     ) -> CallResult<()> {
         let parent = get_parent(path);
-        let Entry::Directory { is_fixed } = self.find_entry(context, process_id, parent)? else {
-            return fail_with(ENOTDIR);
-        };
+        let entry = self.find_entry(context, process_id, parent)?;
+        require(matches!(entry, Entry::Directory { .. }), ENOTDIR)?;
         require(is_on_disk(parent), EROFS)?;
         check_permission(context, parent, libc::W_OK)?;
-        if is_fixed {
-            create_durable_directory(context, parent)
-        } else {
-            Ok(())
-        }
+        Ok(self.prepare_directory(context, parent)?)
     }
 }
 
@@ -272,18 +286,4 @@ pub fn check_permission(context: &Context<'_>, path: &str, access: i32) -> CallR
     };
     let permissions = (get_attributes(context, metadata).mode >> 6) as i32;
     require(permissions & access == access, libc::EACCES)
-}
-
-/// Creates a directory and its ancestors as if they had always existed: no power loss removes them.
-pub fn create_durable_directory(context: &mut Context<'_>, path: &str) -> CallResult<()> {
-    if path == "/" || context.get_path_metadata(path).is_ok() {
-        return Ok(());
-    }
-    let parent = get_parent(path);
-    create_durable_directory(context, parent)?;
-    context.create_directory(path)?;
-    let handle = context.open_path(parent, Access::Read, OpenMode::Existing)?;
-    let result = context.sync_handle_blocking(handle);
-    context.close_handle(handle)?;
-    Ok(result?)
 }

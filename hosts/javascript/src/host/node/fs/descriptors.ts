@@ -63,11 +63,11 @@ export class Descriptors {
     return result;
   }
 
-  /** `shownPath` is the path as the engine gave it. */
-  openFile(path: string, flags: number, shownPath: string): number {
+  /** `makeOpenCall` returns the handle. */
+  openFile(path: string, flags: number, makeOpenCall: (call: Call) => unknown): number {
     const access = (["read", "write", "read_write"] as const)[flags & ACCESS_MASK] ?? "read_write";
     const call: Call = { type: "open_path", path, access, mode: getOpenMode(flags) };
-    const handle = this.makeCall(call, "open", shownPath) as number;
+    const handle = makeOpenCall(call) as number;
     const descriptor = this.#addFile({ handle, flags, position: 0 });
     if (flags & O_TRUNC && !(flags & O_CREAT)) this.truncate(descriptor, 0);
     return descriptor;
