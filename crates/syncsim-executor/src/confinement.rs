@@ -1,7 +1,5 @@
 //! Starts every native runner confined. A wasm runner needs nothing: it has no import for the host.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::process::Command;
 
 use syncsim_confinement::{
@@ -11,6 +9,7 @@ use syncsim_process::manifest::is_process_build;
 
 use crate::composition::find_composition;
 use crate::extraction::Extraction;
+use crate::programs::{has_child_processes, list_programs};
 use crate::{Build, ExecutorError};
 
 /// How the dynamic loader, a shell and most runtimes describe `EACCES` and a missing library.
@@ -22,38 +21,6 @@ const PROCESS_HOST_TUNABLES: &str = "glibc.cpu.hwcaps=-AVX512F,-AVX512VL";
 /// Checks that this host confines native builds fully. Otherwise they run with what it has.
 pub fn check_confinement() -> Result<(), UnsupportedHost> {
     HostSupport::get_current().check_completeness()
-}
-
-/// Returns the first word of the command of each child process of `build`.
-fn list_programs(build: &Build) -> Vec<String> {
-    let find_program = |metadata: &BTreeMap<String, String>| {
-        let words: Vec<String> = serde_json::from_str(metadata.get("command")?).ok()?;
-        words.into_iter().next()
-    };
-    let parts = (find_composition(build).into_iter()).flat_map(|composition| composition.parts);
-    // A remote engine is a child process among the build's own files.
-    let part_programs =
-        parts.map(|part| find_program(&part.metadata).unwrap_or_else(|| "./runner".into()));
-    let own_program = find_program(build.get_metadata());
-    own_program.into_iter().chain(part_programs).collect()
-}
-
-/// Returns false if the engine is linked into the runner.
-pub(crate) fn has_child_processes(build: &Build) -> bool {
-    is_process_build(build.get_metadata()) || !list_programs(build).is_empty()
-}
-
-/// Returns the programs of this machine, such as `node`, that `build` starts.
-pub(crate) fn list_runtime_files(build: &Build) -> Vec<PathBuf> {
-    let search_path = std::env::var_os("PATH").unwrap_or_default();
-    let find_file = |program: String| {
-        let mut paths = std::env::split_paths(&search_path).map(|path| path.join(&program));
-        paths.find(|path| path.is_absolute() && path.is_file())
-    };
-    (list_programs(build).into_iter())
-        .filter(|program| program.starts_with('/') || !program.contains('/'))
-        .filter_map(find_file)
-        .collect()
 }
 
 /// Returns the command that starts the runner of `build`, confined to `extraction`.

@@ -17,7 +17,8 @@ use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttemp
 use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::executor::create_settings;
-use crate::shrink::{Interruption, ShrinkResult, convert_interruption, execute_plan};
+use crate::recording::execute_plan;
+use crate::shrink::{Interruption, ShrinkResult, convert_interruption};
 use crate::{Executor, PlanSource};
 
 const MIN_TIMEOUT_MILLIS: u64 = 25;

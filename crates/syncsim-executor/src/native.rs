@@ -11,9 +11,10 @@ use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::Termination;
 use syncsim_sandbox::RunnerProcess;
 
-use crate::confinement::{create_runner_command, has_child_processes, list_runtime_files};
+use crate::confinement::create_runner_command;
 use crate::extraction::Extraction;
 use crate::monitor::RunnerMonitor;
+use crate::programs::{has_child_processes, list_runtime_files};
 use crate::resource_limits::{check_memory_limits, check_runner_limits};
 use crate::runtime_files::RuntimeFiles;
 use crate::symbols::Symbolizer;

@@ -10,7 +10,7 @@ use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::{Attempt, ContainmentLevel};
 use syncsim_shrink::hash_plan;
 
-use crate::shrink::execute_plan;
+use crate::recording::execute_plan;
 use crate::{AbortHandle, Build, Executor};
 
 /// An execution that is no longer predicted is aborted only after this time, because its runner must then start again.

@@ -4,9 +4,8 @@ use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::Stage;
-use syncsim_runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::retry::{RetryOutcome, retry_failed_attempts};
-use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
 use syncsim_shrink::{
     CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, ShrinkState, hash_plan,
@@ -15,6 +14,7 @@ use syncsim_shrink::{
 
 use crate::executor::create_settings;
 use crate::prefetch::Prefetcher;
+use crate::recording::execute_plan;
 use crate::{Executor, ExecutorError, PlanSource};
 
 /// Candidates are prefetched only while they take this long on average. A prediction and the start
@@ -117,28 +117,6 @@ impl Executor {
 
 pub fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
     result.map(Ok).or_else(|interruption| interruption.map(Err))
-}
-
-pub(crate) fn execute_plan(
-    session: &mut Session,
-    plan: &Plan,
-    mut settings: TaskSettings,
-    mut recording: Option<&mut Recording>,
-) -> Result<Attempt, ExecutorError> {
-    match &mut recording {
-        Some(Recording::FiredFaults(faults)) => faults.clear(),
-        Some(Recording::Edits(edits)) => edits.clear(),
-        None => {}
-    }
-    settings.streams_fired_faults = matches!(recording, Some(Recording::FiredFaults(_)));
-    settings.streams_trace = matches!(recording, Some(Recording::Edits(_)));
-    session.execute_to_end(PlanSource::Plan(plan), settings, |message| {
-        match (message, &mut recording) {
-            (TaskMessage::FiredFault(fault), Some(recording)) => recording.add_fired_fault(fault),
-            (TaskMessage::Trace(record), Some(recording)) => recording.add_trace_record(&record),
-            _ => {}
-        }
-    })
 }
 
 struct Candidates<'a> {

@@ -22,8 +22,8 @@ use self::tree::describe_change;
 pub use self::tree::{FILES_DIRECTORY_NAME, FileTree, RUNNER_FILE_NAME};
 use crate::build::{FileContent, find_local_cache};
 use crate::change_detector::ChangeDetector;
-use crate::confinement::list_runtime_files;
 use crate::fixed_address::fix_load_address;
+use crate::programs::list_runtime_files;
 use crate::{Build, ExecutorError};
 
 /// The subdirectory of a cache that has its extractions.

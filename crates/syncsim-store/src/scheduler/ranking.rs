@@ -14,11 +14,8 @@ use syncsim_farm::id::CampaignId;
 use tokio::time::Instant;
 
 use super::campaign::{Campaign, TaskSelection};
-use super::state::{Scheduler, Team, Worker};
+use super::state::{MAX_RUNNING_CAMPAIGN_COUNT, Scheduler, Team, Worker};
 
-/// How many campaigns of one team can have leases. The others wait their turn, so that a flood of
-/// campaigns does not make each assignment slower.
-pub(super) const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
 /// Work is short compared with this many times as much.
 pub(super) const SHORT_WORK_FACTOR: u32 = 4;
 /// A campaign without a measurement is presumed short for one in this many job slots.

@@ -16,9 +16,11 @@ use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
 use super::event::{CampaignDefinition, SchedulerEvent};
 use super::lease::ActiveLease;
-use super::ranking::MAX_RUNNING_CAMPAIGN_COUNT;
 use super::refusal::describe_problem;
 
+/// How many campaigns of one team can have leases. The others wait their turn, so that a flood of
+/// campaigns does not make each assignment slower.
+pub(super) const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
 /// How many waiting workers may be tried without an assignment before the rest is left to the next tick. It bounds
 /// the cost of work that no waiting worker can take.
 const MAX_MISS_COUNT: usize = 64;

@@ -19,6 +19,7 @@ mod record;
 pub(crate) mod rows;
 mod seed;
 mod shrink_budget;
+mod slot;
 pub(crate) mod staging;
 pub(crate) mod submission;
 pub(crate) mod transaction;

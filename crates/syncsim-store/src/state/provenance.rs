@@ -19,9 +19,6 @@ use super::seed::SeedDetail;
 use super::transaction::RequestError;
 use crate::error::StoreError;
 
-/// The machine of a record that was saved before the store kept machines.
-pub(super) const UNKNOWN_MACHINE: MachineId = MachineId(0);
-
 impl Rows {
     /// Until every node knows the rows of this module, none may write them.
     pub(super) fn keeps_provenance(&self) -> bool {

@@ -14,7 +14,7 @@ use syncsim_farm::message::{
     VerdictEntry, VerdictPage,
 };
 
-use super::block::{BlockState, Slot, get_block_seeds};
+use super::block::{BlockState, get_block_seeds};
 use super::build::Build;
 use super::campaign::Campaign;
 use super::key::get_block_index;
@@ -22,6 +22,7 @@ use super::key::{self, CampaignData};
 use super::record::push_decided_seeds;
 use super::rows::Rows;
 use super::seed::SeedDetail;
+use super::slot::Slot;
 use crate::error::StoreError;
 use crate::scheduler::{CampaignDefinition, SchedulerEvent};
 

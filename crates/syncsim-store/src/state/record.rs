@@ -10,12 +10,13 @@ use syncsim_farm::message::{CampaignCounts, CampaignState};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
 use syncsim_farm::verdict::Verdict;
 
-use super::block::{Block, Slot};
+use super::block::Block;
 use super::campaign::Campaign;
 use super::group::Membership;
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::seed::SeedState;
+use super::slot::Slot;
 use super::transaction::Transaction;
 use crate::error::StoreError;
 use crate::scheduler::{PendingShrink, SchedulerEvent};

@@ -14,10 +14,9 @@ use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
 
-use super::block::{FirstResult, Origin, Slot};
 use super::key::{self, CampaignData};
-use super::provenance::UNKNOWN_MACHINE;
 use super::rows::Rows;
+use super::slot::{FirstResult, Origin, Slot, UNKNOWN_MACHINE};
 use crate::error::StoreError;
 use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
 

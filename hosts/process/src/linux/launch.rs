@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use syncsim_core::engine::file_system::{Access, OpenMode};
+use syncsim_core::engine::overlay::{create_durable_directory, get_parent};
 use syncsim_core::engine::{Context, SyncScope};
 
 use crate::linux::image::ImageEntry;
 use crate::linux::kernel::description::{Channel, DescriptionId, Device, Object, Peer, Socket};
 use crate::linux::kernel::error::CallResult;
-use crate::linux::kernel::file_tree::{VOLATILE_DIRECTORIES, create_durable_directory, get_parent};
+use crate::linux::kernel::file_tree::VOLATILE_DIRECTORIES;
 use crate::linux::kernel::loading::Invocation;
 use crate::linux::kernel::process::{Descriptor, Process};
 use crate::linux::kernel::state::Kernel;

@@ -4,8 +4,8 @@ use syncsim_farm::id::MachineId;
 use syncsim_farm::message::{DiscardedRecords, ShrinkState};
 use syncsim_farm::record::ResultRecord;
 
-use crate::state::block::Slot;
 use crate::state::seed::{SeedDetail, SeedState};
+use crate::state::slot::Slot;
 
 impl SeedState {
     fn has_record_of(&self, machine: MachineId) -> bool {

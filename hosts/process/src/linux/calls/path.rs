@@ -2,16 +2,16 @@
 
 use libc::{AT_FDCWD, EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EROFS, O_CREAT, O_TRUNC};
 use syncsim_core::engine::file_system::{Access, OpenMode};
-use syncsim_core::engine::overlay::Overlay;
+use syncsim_core::engine::overlay::{Overlay, get_parent};
 
 use super::call::Call;
-use super::status::find_device_number;
+use super::status::{PERMISSION_BITS, find_device_number};
 use crate::linux::kernel::attributes::{create_attributes, get_attributes};
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
 use crate::linux::kernel::file_event::get_type_flag;
-use crate::linux::kernel::file_tree::{Entry, check_permission, get_parent, is_within};
+use crate::linux::kernel::file_tree::{Entry, check_permission, is_within};
 
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
 const O_LARGEFILE: i32 = 0o100_000;
@@ -30,7 +30,6 @@ const OPEN_FLAGS: i32 = CREATION_FLAGS
     | libc::O_NOATIME
     | libc::O_CLOEXEC
     | libc::O_PATH;
-pub const PERMISSION_BITS: u32 = 0o7777;
 
 pub struct GuestPath {
     /// Absolute and normalized.

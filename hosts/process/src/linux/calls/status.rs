@@ -4,19 +4,20 @@ use std::path::Path;
 
 use libc::{AT_EMPTY_PATH, S_IFCHR, S_IFDIR, S_IFIFO, S_IFREG, S_IFSOCK};
 use syncsim_core::engine::file_system::{FileAttributes, Metadata};
+use syncsim_core::engine::overlay::create_durable_directory;
 use syncsim_core::random::RandomKey;
 
 use super::call::{Call, decode_time, encode_time};
-use super::path::PERMISSION_BITS;
 use crate::linux::kernel::attributes::{IMAGE_NANOS, create_attributes, get_attributes};
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{DescriptionId, Object};
 use crate::linux::kernel::error::{CallResult, check_flags};
 use crate::linux::kernel::file_event::get_type_flag;
-use crate::linux::kernel::file_tree::{Entry, create_durable_directory, is_on_disk};
+use crate::linux::kernel::file_tree::{Entry, is_on_disk};
 use crate::linux::kernel::process::USER_ID;
 use crate::linux::machine::platform::PAGE_BYTES;
 
+pub const PERMISSION_BITS: u32 = 0o7777;
 const DEVICE_NUMBER: u64 = 1;
 /// MariaDB never syncs a log that has the device number of `/dev/shm`.
 const SHARED_MEMORY_DEVICE_NUMBER: u64 = 2;

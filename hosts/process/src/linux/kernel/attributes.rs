@@ -2,9 +2,9 @@
 
 use syncsim_core::engine::Context;
 use syncsim_core::engine::file_system::{FileAttributes, Metadata};
+use syncsim_core::engine::overlay::get_parent;
 
 use super::clock::Clock;
-use super::file_tree::get_parent;
 use super::state::Kernel;
 use super::timer::NANOS_PER_SECOND;
 use crate::manifest::IMAGE_MODIFICATION_SECONDS;

@@ -2,8 +2,10 @@
 
 use libc::{IN_ATTRIB, IN_CREATE, IN_DELETE, IN_DELETE_SELF, IN_ISDIR, IN_MOVE};
 
+use syncsim_core::engine::overlay::get_parent;
+
 use super::description::{DescriptionId, Object};
-use super::file_tree::{get_parent, is_within};
+use super::file_tree::is_within;
 use super::readiness::READABLE;
 use super::state::Kernel;
 use super::watch_queue::WatchQueue;

@@ -6,8 +6,7 @@ use std::rc::Rc;
 use libc::{ENOENT, ENOTDIR, EROFS};
 use syncsim_core::engine::Context;
 use syncsim_core::engine::file_system::{Metadata, StorageError};
-use syncsim_core::engine::overlay::{Overlay, list_child_names};
-pub use syncsim_core::engine::overlay::{create_durable_directory, get_parent};
+use syncsim_core::engine::overlay::{Overlay, get_parent, list_child_names};
 
 use super::attributes::get_attributes;
 use super::description::{DescriptionId, Device, Object};

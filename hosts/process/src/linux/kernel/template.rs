@@ -7,9 +7,10 @@
 use std::rc::Rc;
 
 use syncsim_core::engine::Context;
+use syncsim_core::engine::overlay::get_parent;
 use syscalls::Sysno as S;
 
-use super::file_tree::{get_parent, is_on_disk};
+use super::file_tree::is_on_disk;
 use super::loader::LoadedProgram;
 use super::loading::{ENTROPY_BYTES, Invocation, Loading, Recording, Template};
 use super::state::Kernel;
