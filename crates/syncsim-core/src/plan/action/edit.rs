@@ -4,11 +4,10 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
 use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
+use super::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::contract::EditKind;
-use crate::id::{ClientId, ItemId, NodeId, NotebookId, StepId};
+use crate::id::{ClientId, ItemId, NotebookId, StepId};
 use crate::plan::limits::{LimitError, MAX_EDIT_BYTES, check_id};
 use crate::time::VirtualTime;
 
@@ -34,24 +33,12 @@ pub struct EditIntent {
 }
 
 impl ActionKind for EditIntent {
-    fn get_name(&self) -> &'static str {
-        "edit"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
-    }
-
-    fn find_membership(&self) -> Option<(ClientId, NotebookId)> {
-        Some((self.client, self.notebook))
-    }
-
-    fn set_notebook(&mut self, notebook: NotebookId) {
-        self.notebook = notebook;
+    declare_properties! {
+        name: "edit",
+        node: client,
+        client: client,
+        membership: (client, notebook),
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, id: StepId) -> fmt::Result {
@@ -84,14 +71,6 @@ impl ActionKind for EditIntent {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.queue_edit();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, _: VirtualTime) -> Option<WeakerFault> {

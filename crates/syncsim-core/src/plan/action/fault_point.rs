@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
+use super::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use super::values::describe_probability;
-use crate::id::{NodeId, StepId};
+use crate::id::StepId;
 use crate::random::Probability;
 use crate::time::VirtualTime;
 
@@ -23,12 +23,9 @@ pub struct FaultPoint {
 }
 
 impl ActionKind for FaultPoint {
-    fn get_name(&self) -> &'static str {
-        "fault_point"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
+    declare_properties! {
+        name: "fault_point",
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -46,10 +43,6 @@ impl ActionKind for FaultPoint {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.set_fault_point(&self.name, self.probability);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

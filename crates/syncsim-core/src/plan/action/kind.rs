@@ -48,7 +48,9 @@ pub trait ActionKind {
 
     /// Returns the node whose process or device the action changes. An action without one changes
     /// conditions of the whole world.
-    fn find_node(&self) -> Option<NodeId>;
+    fn find_node(&self) -> Option<NodeId> {
+        None
+    }
 
     /// Returns the name of the backend's service that the action changes, unless that is the main one.
     fn find_service(&self) -> Option<&str> {
@@ -87,7 +89,9 @@ pub trait ActionKind {
     fn restarts_process(&self) -> bool;
 
     /// Returns actions of the same kind with simpler values, the simplest first.
-    fn list_simpler_actions(&self) -> Vec<Action>;
+    fn list_simpler_actions(&self) -> Vec<Action> {
+        Vec::new()
+    }
 
     /// Returns the strongest fault that has only part of the effects of this one at `at`.
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault>;
@@ -110,3 +114,42 @@ pub trait ActionKind {
         None
     }
 }
+
+/// Implements the methods of [`ActionKind`] that only return a constant or name fields. An action
+/// omits the keys of those that it writes out.
+macro_rules! declare_properties {
+    (
+        $(name: $name:literal,)?
+        $(node: $node:ident,)?
+        $(client: $client:ident, $(duration: $duration:ident,)?)?
+        $(membership: ($member:ident, $notebook:ident),)?
+        $(restarts_process: $restarts_process:literal,)?
+    ) => {
+        $(fn get_name(&self) -> &'static str {
+            $name
+        })?
+
+        $(fn find_node(&self) -> Option<$crate::id::NodeId> {
+            Some(self.$node.into())
+        })?
+
+        $(fn get_fields(&mut self) -> $crate::plan::action::kind::Fields<'_> {
+            let duration = None$(.or(Some(&mut self.$duration)))?;
+            $crate::plan::action::kind::Fields::new(Some(&mut self.$client), duration)
+        })?
+
+        $(fn find_membership(&self) -> Option<($crate::id::ClientId, $crate::id::NotebookId)> {
+            Some((self.$member, self.$notebook))
+        }
+
+        fn set_notebook(&mut self, notebook: $crate::id::NotebookId) {
+            self.$notebook = notebook;
+        })?
+
+        $(fn restarts_process(&self) -> bool {
+            $restarts_process
+        })?
+    };
+}
+
+pub(super) use declare_properties;

@@ -4,53 +4,32 @@
 //! Each kind is one module, with its fields, description, limits, effect and weaker forms. It
 //! implements [`ActionKind`] and has one line in `define_actions!`.
 
-mod altered_response;
-mod backend_restore;
-mod clock_drift;
-mod clock_shift;
-mod connection_reset;
-mod crash;
+mod access;
+mod backend;
+mod device;
 mod edit;
 mod environment;
-mod error_response;
-mod eviction;
 mod fault_point;
-mod grant;
-mod half_open_connection;
 mod kind;
-mod late_join;
-mod message_fault;
-mod network;
-mod offline;
-mod permanent_error;
+mod link;
+mod proxy;
 mod read;
-mod read_only_member;
-mod restore;
-mod revoke;
-mod service_crash;
-mod stale_response;
-mod storage_error;
-mod suspension;
-mod sync_latency;
-mod tab;
-mod upgrade;
 mod values;
-mod wipe;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::backend::service_crash::ServiceFailure;
+pub use self::device::tab::TabChange;
 pub use self::environment::Environment;
 pub use self::kind::{ActionKind, Fields, WeakerFault};
-pub use self::service_crash::ServiceFailure;
-pub use self::tab::TabChange;
 use super::limits::{LimitError, check_duration};
 use crate::id::{ClientId, NodeId};
 use crate::time::VirtualDuration;
 
 /// Defines [`Action`] and everything that lists its variants.
 macro_rules! define_actions {
-    ($($variant:ident($module:ident::$kind:ident),)+) => {
-        $(pub use self::$module::$kind;)+
+    ($($variant:ident($kind:ident in $($module:ident)::+),)+) => {
+        $(pub use self::$($module::)+$kind;)+
 
         /// What a step does.
         #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,35 +67,35 @@ macro_rules! define_actions {
 
 // Saved builds know a variant by its name and its index, so a new one goes last.
 define_actions! {
-    Edit(edit::EditIntent),
-    Offline(offline::Offline),
-    ResetConnections(connection_reset::ResetConnections),
-    HalfOpenConnections(half_open_connection::HalfOpenConnections),
-    Suspend(suspension::Suspend),
-    JoinLate(late_join::JoinLate),
-    Crash(crash::Crash),
-    Wipe(wipe::Wipe),
-    Restore(restore::Restore),
-    ShiftClock(clock_shift::ShiftClock),
-    DriftClock(clock_drift::DriftClock),
-    Network(network::Network),
-    MessageFault(message_fault::MessageFaultPlan),
-    SyncLatency(sync_latency::SyncLatency),
-    FaultPoint(fault_point::FaultPoint),
-    Read(read::Read),
-    Grant(grant::Grant),
-    Revoke(revoke::Revoke),
-    RestoreBackend(backend_restore::RestoreBackend),
-    FailRequests(error_response::FailRequests),
-    Upgrade(upgrade::Upgrade),
-    ServiceCrash(service_crash::ServiceCrash),
-    StorageError(storage_error::StorageError),
-    Evict(eviction::Evict),
-    Tab(tab::Tab),
-    RefuseRequest(permanent_error::RefuseRequest),
-    RepeatResponses(stale_response::RepeatResponses),
-    AlterResponses(altered_response::AlterResponses),
-    ReadOnlyMember(read_only_member::ReadOnlyMember),
+    Edit(EditIntent in edit),
+    Offline(Offline in link::offline),
+    ResetConnections(ResetConnections in link::connection_reset),
+    HalfOpenConnections(HalfOpenConnections in link::half_open_connection),
+    Suspend(Suspend in device::suspension),
+    JoinLate(JoinLate in device::late_join),
+    Crash(Crash in device::crash),
+    Wipe(Wipe in device::wipe),
+    Restore(Restore in device::restore),
+    ShiftClock(ShiftClock in device::clock_shift),
+    DriftClock(DriftClock in device::clock_drift),
+    Network(Network in link::network),
+    MessageFault(MessageFaultPlan in link::message_fault),
+    SyncLatency(SyncLatency in device::sync_latency),
+    FaultPoint(FaultPoint in fault_point),
+    Read(Read in read),
+    Grant(Grant in access::grant),
+    Revoke(Revoke in access::revoke),
+    RestoreBackend(RestoreBackend in backend::backend_restore),
+    FailRequests(FailRequests in proxy::error_response),
+    Upgrade(Upgrade in device::upgrade),
+    ServiceCrash(ServiceCrash in backend::service_crash),
+    StorageError(StorageError in device::storage_error),
+    Evict(Evict in device::eviction),
+    Tab(Tab in device::tab),
+    RefuseRequest(RefuseRequest in proxy::permanent_error),
+    RepeatResponses(RepeatResponses in proxy::stale_response),
+    AlterResponses(AlterResponses in proxy::altered_response),
+    ReadOnlyMember(ReadOnlyMember in access::read_only_member),
 }
 
 impl Action {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use crate::id::{ClientId, NodeId, StepId};
+use super::kind::{ActionKind, WeakerFault, declare_properties};
+use crate::id::{ClientId, StepId};
 use crate::time::VirtualTime;
 
 /// The client's user looks at all its notebooks. A client that is stopped or suspended is read when
@@ -22,16 +22,11 @@ pub struct Read {
 }
 
 impl ActionKind for Read {
-    fn get_name(&self) -> &'static str {
-        "read"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
+    declare_properties! {
+        name: "read",
+        node: client,
+        client: client,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -48,10 +43,6 @@ impl ActionKind for Read {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.queue_read(self.message_count);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

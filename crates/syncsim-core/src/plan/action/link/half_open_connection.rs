@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::describe_node;
-use super::{Action, ResetConnections};
 use crate::contract::FaultKind;
 use crate::id::{ClientId, NodeId, StepId};
+use crate::plan::action::ResetConnections;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::describe_node;
 use crate::time::VirtualTime;
 
 /// The client's connections stop delivering.
@@ -23,12 +23,10 @@ pub struct HalfOpenConnections {
 }
 
 impl ActionKind for HalfOpenConnections {
-    fn get_name(&self) -> &'static str {
-        "half_open_connection"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
+    declare_properties! {
+        name: "half_open_connection",
+        node: client,
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -53,14 +51,6 @@ impl ActionKind for HalfOpenConnections {
     fn begin(&self, environment: &mut dyn Environment) {
         let broken_count = environment.break_connections(&|node, _| self.notified == Some(node));
         environment.count_fault(FaultKind::HalfOpenConnection, broken_count);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

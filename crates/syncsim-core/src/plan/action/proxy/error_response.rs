@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, ResetConnections};
 use crate::engine::error_response::ErrorStatus;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
+use crate::plan::action::{Action, ResetConnections};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// A proxy answers each request of the client with `status`, and closes its connection.
@@ -26,16 +26,10 @@ pub struct FailRequests {
 }
 
 impl ActionKind for FailRequests {
-    fn get_name(&self) -> &'static str {
-        "error_response"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    declare_properties! {
+        name: "error_response",
+        client: client, duration: duration,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -58,10 +52,6 @@ impl ActionKind for FailRequests {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.end_proxy_responses();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::describe_node;
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::describe_node;
 use crate::plan::limits::{LimitError, check_duration};
 use crate::time::{ClockOffset, VirtualDuration, VirtualTime, list_round_durations};
 
@@ -24,12 +24,10 @@ pub struct ShiftClock {
 }
 
 impl ActionKind for ShiftClock {
-    fn get_name(&self) -> &'static str {
-        "clock_shift"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.node)
+    declare_properties! {
+        name: "clock_shift",
+        node: node,
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -56,10 +54,6 @@ impl ActionKind for ShiftClock {
             false => FaultKind::ClockOffset,
         };
         environment.count_fault(fault, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Crash};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Crash;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use crate::plan::parameters::UnsyncedWrites;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -38,12 +38,9 @@ pub enum TabChange {
 }
 
 impl ActionKind for Tab {
-    fn get_name(&self) -> &'static str {
-        "tab"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
+    declare_properties! {
+        name: "tab",
+        node: client,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -90,10 +87,6 @@ impl ActionKind for Tab {
 
     fn restarts_process(&self) -> bool {
         matches!(self.change, TabChange::Open | TabChange::Reload(_))
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

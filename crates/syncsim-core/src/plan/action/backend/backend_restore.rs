@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Crash};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::Crash;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use crate::plan::parameters::UnsyncedWrites;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -24,8 +24,9 @@ pub struct RestoreBackend {
 }
 
 impl ActionKind for RestoreBackend {
-    fn get_name(&self) -> &'static str {
-        "backend_restore"
+    declare_properties! {
+        name: "backend_restore",
+        restarts_process: true,
     }
 
     fn find_node(&self) -> Option<NodeId> {
@@ -66,14 +67,6 @@ impl ActionKind for RestoreBackend {
     fn end(&self, environment: &mut dyn Environment) {
         environment.restore_backend(self.downtime);
         environment.count_fault(FaultKind::BackendRestore, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        true
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

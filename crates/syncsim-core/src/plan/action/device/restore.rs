@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Wipe};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Wipe;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The client's synced data is backed up now. Later it stops, and starts again from the backup.
@@ -24,12 +24,10 @@ pub struct Restore {
 }
 
 impl ActionKind for Restore {
-    fn get_name(&self) -> &'static str {
-        "restore"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
+    declare_properties! {
+        name: "restore",
+        node: client,
+        restarts_process: true,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -55,14 +53,6 @@ impl ActionKind for Restore {
     fn end(&self, environment: &mut dyn Environment) {
         environment.restore_disk(self.downtime);
         environment.count_fault(FaultKind::Restore, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        true
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

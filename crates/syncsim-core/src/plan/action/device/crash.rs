@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::{describe_node, format_ordinal};
-use super::{Action, Offline};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::{describe_node, format_ordinal};
+use crate::plan::action::{Action, Offline};
 use crate::plan::limits::LimitError;
 use crate::plan::parameters::{CrashTrigger, EffectKind, UnsyncedWrites};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -30,7 +30,11 @@ pub struct Crash {
 
 impl Crash {
     /// Writes the description with `subject` for the process that crashes.
-    pub(super) fn write_crash(&self, output: &mut Formatter<'_>, subject: &str) -> fmt::Result {
+    pub(in crate::plan) fn write_crash(
+        &self,
+        output: &mut Formatter<'_>,
+        subject: &str,
+    ) -> fmt::Result {
         write!(
             output,
             "{subject} crashes{}, {} and restarts after {}",
@@ -40,7 +44,7 @@ impl Crash {
         )
     }
 
-    pub(super) fn list_simpler_crashes(&self) -> Vec<Self> {
+    pub(in crate::plan) fn list_simpler_crashes(&self) -> Vec<Self> {
         let triggers = list_simpler_triggers(self.trigger).into_iter();
         let modes = [
             UnsyncedWrites::Keep,
@@ -61,15 +65,16 @@ impl Crash {
 }
 
 impl ActionKind for Crash {
+    declare_properties! {
+        node: node,
+        restarts_process: true,
+    }
+
     fn get_name(&self) -> &'static str {
         match self.node {
             NodeId::Backend => "backend_crash",
             NodeId::Client(_) => "client_crash",
         }
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.node)
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -89,10 +94,6 @@ impl ActionKind for Crash {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.crash_process(self.trigger, self.unsynced_writes, self.downtime);
-    }
-
-    fn restarts_process(&self) -> bool {
-        true
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,13 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::describe_node;
 use crate::contract::FaultKind;
 use crate::distribution::Distribution;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::describe_node;
 use crate::plan::limits::{LimitError, MAX_DRIFT_PARTS_PER_MILLION, check_range};
 use crate::time::VirtualTime;
 
@@ -25,12 +24,10 @@ pub struct DriftClock {
 }
 
 impl ActionKind for DriftClock {
-    fn get_name(&self) -> &'static str {
-        "clock_drift"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.node)
+    declare_properties! {
+        name: "clock_drift",
+        node: node,
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -54,14 +51,6 @@ impl ActionKind for DriftClock {
     fn begin(&self, environment: &mut dyn Environment) {
         environment.set_clock_drift(self.parts_per_million);
         environment.count_fault(FaultKind::ClockDrift, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, _: VirtualTime) -> Option<WeakerFault> {

@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::{describe_node, describe_service};
-use super::{Action, Crash};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::{describe_node, describe_service};
+use crate::plan::action::{Action, Crash};
 use crate::plan::parameters::UnsyncedWrites;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -28,16 +28,16 @@ pub struct Upgrade {
 }
 
 impl ActionKind for Upgrade {
+    declare_properties! {
+        node: node,
+    }
+
     fn get_name(&self) -> &'static str {
         if self.is_postponed {
             "previous_version"
         } else {
             "upgrade"
         }
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.node)
     }
 
     fn find_service(&self) -> Option<&str> {

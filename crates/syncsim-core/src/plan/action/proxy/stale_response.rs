@@ -4,10 +4,10 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, ResetConnections};
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::ResetConnections;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// A cache answers each request of the client for which it has a reusable response, and closes its
@@ -22,16 +22,10 @@ pub struct RepeatResponses {
 }
 
 impl ActionKind for RepeatResponses {
-    fn get_name(&self) -> &'static str {
-        "stale_response"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    declare_properties! {
+        name: "stale_response",
+        client: client, duration: duration,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -54,14 +48,6 @@ impl ActionKind for RepeatResponses {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.end_proxy_responses();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, NotebookId, StepId};
+use crate::id::{ClientId, NotebookId, StepId};
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The client stops being a member of one of its notebooks.
@@ -29,24 +29,15 @@ pub struct Revoke {
 }
 
 impl ActionKind for Revoke {
-    fn get_name(&self) -> &'static str {
-        "revoke"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
+    declare_properties! {
+        name: "revoke",
+        node: client,
+        membership: (client, notebook),
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
         Fields::new(Some(&mut self.client), self.duration.as_mut())
-    }
-
-    fn find_membership(&self) -> Option<(ClientId, NotebookId)> {
-        Some((self.client, self.notebook))
-    }
-
-    fn set_notebook(&mut self, notebook: NotebookId) {
-        self.notebook = notebook;
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -73,10 +64,6 @@ impl ActionKind for Revoke {
         environment.count_fault(FaultKind::Grant, has_changed.into());
     }
 
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
     fn list_simpler_actions(&self) -> Vec<Action> {
         let duration = None;
         let permanent = self.duration.map(|_| Self { duration, ..*self }.into());
@@ -91,7 +78,7 @@ impl ActionKind for Revoke {
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {
-        let weaker = super::Grant {
+        let weaker = super::grant::Grant {
             client: self.client,
             notebook: self.notebook,
         };

@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::describe_service;
-use super::{Action, Crash};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault};
+use crate::plan::action::values::describe_service;
+use crate::plan::action::{Action, Crash};
 use crate::plan::limits::LimitError;
 use crate::plan::parameters::{CrashTrigger, UnsyncedWrites};
 use crate::time::{VirtualDuration, VirtualTime};

@@ -4,11 +4,10 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::VirtualTime;
 
 /// The client's connections close at both ends.
@@ -20,7 +19,7 @@ pub struct ResetConnections {
 }
 
 impl ResetConnections {
-    pub(super) fn create_weaker_fault(client: ClientId, at: VirtualTime) -> WeakerFault {
+    pub(in crate::plan) fn create_weaker_fault(client: ClientId, at: VirtualTime) -> WeakerFault {
         WeakerFault {
             kind: FaultKind::ConnectionReset,
             at,
@@ -30,16 +29,11 @@ impl ResetConnections {
 }
 
 impl ActionKind for ResetConnections {
-    fn get_name(&self) -> &'static str {
-        "connection_reset"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
+    declare_properties! {
+        name: "connection_reset",
+        node: client,
+        client: client,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -49,14 +43,6 @@ impl ActionKind for ResetConnections {
     fn begin(&self, environment: &mut dyn Environment) {
         let broken_count = environment.break_connections(&|_, _| true);
         environment.count_fault(FaultKind::ConnectionReset, broken_count);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, _: VirtualTime) -> Option<WeakerFault> {

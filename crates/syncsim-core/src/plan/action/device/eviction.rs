@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Wipe};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Wipe;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The client loses every file and key, and its processes keep running.
@@ -20,16 +20,11 @@ pub struct Evict {
 }
 
 impl ActionKind for Evict {
-    fn get_name(&self) -> &'static str {
-        "eviction"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
+    declare_properties! {
+        name: "eviction",
+        node: client,
+        client: client,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -42,14 +37,6 @@ impl ActionKind for Evict {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.evict_storage();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

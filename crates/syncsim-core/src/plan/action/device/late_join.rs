@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Offline};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Offline;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::VirtualTime;
 
 /// The client starts for the first time now, not at time 0.
@@ -20,16 +20,11 @@ pub struct JoinLate {
 }
 
 impl ActionKind for JoinLate {
-    fn get_name(&self) -> &'static str {
-        "late_join"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
+    declare_properties! {
+        name: "late_join",
+        node: client,
+        client: client,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -43,14 +38,6 @@ impl ActionKind for JoinLate {
     fn begin(&self, environment: &mut dyn Environment) {
         environment.end_downtime();
         environment.count_fault(FaultKind::LateJoin, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::{describe_node, describe_probability, list_constant_latencies};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::{describe_node, describe_probability, list_constant_latencies};
 use crate::plan::limits::{LimitError, check_delay};
 use crate::plan::parameters::NetworkCondition;
 use crate::time::{VirtualDuration, VirtualTime};
@@ -30,6 +30,10 @@ pub struct Network {
 }
 
 impl ActionKind for Network {
+    declare_properties! {
+        restarts_process: false,
+    }
+
     fn get_name(&self) -> &'static str {
         match self.condition {
             NetworkCondition::Latency(_) => "latency",
@@ -37,10 +41,6 @@ impl ActionKind for Network {
             NetworkCondition::Duplication(_) => "random_duplication",
             NetworkCondition::Reordering { .. } => "random_reordering",
         }
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -86,10 +86,6 @@ impl ActionKind for Network {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.remove_network_condition();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, ResetConnections};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
+use crate::plan::action::{Action, ResetConnections};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The client has no network, and sees its connections close at once.
@@ -24,16 +24,11 @@ pub struct Offline {
 }
 
 impl ActionKind for Offline {
-    fn get_name(&self) -> &'static str {
-        "offline"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    declare_properties! {
+        name: "offline",
+        node: client,
+        client: client, duration: duration,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -58,10 +53,6 @@ impl ActionKind for Offline {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.end_outage();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, ResetConnections};
 use crate::engine::error_response::ErrorStatus;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
+use crate::plan::action::{Action, ResetConnections};
 use crate::time::VirtualTime;
 
 /// A proxy answers one request of the client with `status`, and closes its connection. The backend
@@ -25,16 +25,10 @@ pub struct RefuseRequest {
 }
 
 impl ActionKind for RefuseRequest {
-    fn get_name(&self) -> &'static str {
-        "permanent_error"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), None)
+    declare_properties! {
+        name: "permanent_error",
+        client: client,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -55,10 +49,6 @@ impl ActionKind for RefuseRequest {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.refuse_request(self.client, self.status, self.skip_count);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::{describe_node, format_ordinal};
 use crate::id::{NodeId, StepId};
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::{describe_node, format_ordinal};
 use crate::plan::parameters::{StorageCondition, StorageFailure};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -25,12 +25,10 @@ pub struct StorageError {
 }
 
 impl ActionKind for StorageError {
-    fn get_name(&self) -> &'static str {
-        "storage_error"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.node)
+    declare_properties! {
+        name: "storage_error",
+        node: node,
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -72,10 +70,6 @@ impl ActionKind for StorageError {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.remove_storage_condition();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {

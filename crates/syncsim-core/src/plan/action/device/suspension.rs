@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Offline};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Offline;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The client handles no event and has no network. While every client is suspended, the backend
@@ -23,16 +23,11 @@ pub struct Suspend {
 }
 
 impl ActionKind for Suspend {
-    fn get_name(&self) -> &'static str {
-        "suspension"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    declare_properties! {
+        name: "suspension",
+        node: client,
+        client: client, duration: duration,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -49,14 +44,6 @@ impl ActionKind for Suspend {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.end_suspension();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

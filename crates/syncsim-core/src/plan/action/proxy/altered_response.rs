@@ -4,10 +4,10 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, ResetConnections};
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::ResetConnections;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// A captive portal answers each request of the client with its own page, and closes its connection.
@@ -21,16 +21,10 @@ pub struct AlterResponses {
 }
 
 impl ActionKind for AlterResponses {
-    fn get_name(&self) -> &'static str {
-        "altered_response"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.duration))
+    declare_properties! {
+        name: "altered_response",
+        client: client, duration: duration,
+        restarts_process: false,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -52,14 +46,6 @@ impl ActionKind for AlterResponses {
 
     fn end(&self, environment: &mut dyn Environment) {
         environment.end_proxy_responses();
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

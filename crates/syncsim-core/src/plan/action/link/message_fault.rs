@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::{describe_node, format_ordinal};
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::{describe_node, format_ordinal};
 use crate::plan::limits::{LimitError, check_duration};
 use crate::plan::parameters::{MessageFault, MessageSelector};
 use crate::time::{VirtualDuration, VirtualTime, list_round_durations};
@@ -29,16 +29,16 @@ pub struct MessageFaultPlan {
 }
 
 impl ActionKind for MessageFaultPlan {
+    declare_properties! {
+        restarts_process: false,
+    }
+
     fn get_name(&self) -> &'static str {
         match self.fault {
             MessageFault::Drop => "message_drop",
             MessageFault::Duplicate(_) => "message_duplication",
             MessageFault::Delay(_) => "message_delay",
         }
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -87,10 +87,6 @@ impl ActionKind for MessageFaultPlan {
     }
 
     fn begin(&self, _: &mut dyn Environment) {}
-
-    fn restarts_process(&self) -> bool {
-        false
-    }
 
     fn list_simpler_actions(&self) -> Vec<Action> {
         let skip_counts = 0..self.get_skip_count().min(4);

@@ -4,11 +4,11 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::{Action, Crash};
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, StepId};
+use crate::plan::action::Crash;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, WeakerFault, declare_properties};
 use crate::plan::parameters::UnsyncedWrites;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -23,16 +23,11 @@ pub struct Wipe {
 }
 
 impl ActionKind for Wipe {
-    fn get_name(&self) -> &'static str {
-        "wipe"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        Some(self.client.into())
-    }
-
-    fn get_fields(&mut self) -> Fields<'_> {
-        Fields::new(Some(&mut self.client), Some(&mut self.downtime))
+    declare_properties! {
+        name: "wipe",
+        node: client,
+        client: client, duration: downtime,
+        restarts_process: true,
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
@@ -46,14 +41,6 @@ impl ActionKind for Wipe {
     fn begin(&self, environment: &mut dyn Environment) {
         environment.wipe_disk(self.downtime);
         environment.count_fault(FaultKind::Wipe, 1);
-    }
-
-    fn restarts_process(&self) -> bool {
-        true
-    }
-
-    fn list_simpler_actions(&self) -> Vec<Action> {
-        Vec::new()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

@@ -4,12 +4,12 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Action;
-use super::environment::Environment;
-use super::kind::{ActionKind, Fields, WeakerFault};
-use super::values::list_constant_latencies;
 use crate::distribution::Distribution;
-use crate::id::{NodeId, StepId};
+use crate::id::StepId;
+use crate::plan::action::Action;
+use crate::plan::action::environment::Environment;
+use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
+use crate::plan::action::values::list_constant_latencies;
 use crate::plan::limits::{LimitError, check_delay};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -22,12 +22,9 @@ pub struct SyncLatency {
 }
 
 impl ActionKind for SyncLatency {
-    fn get_name(&self) -> &'static str {
-        "sync_latency"
-    }
-
-    fn find_node(&self) -> Option<NodeId> {
-        None
+    declare_properties! {
+        name: "sync_latency",
+        restarts_process: false,
     }
 
     fn get_fields(&mut self) -> Fields<'_> {
@@ -44,10 +41,6 @@ impl ActionKind for SyncLatency {
 
     fn begin(&self, environment: &mut dyn Environment) {
         environment.set_sync_latency(&self.latency);
-    }
-
-    fn restarts_process(&self) -> bool {
-        false
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {
