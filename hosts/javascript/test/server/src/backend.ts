@@ -1,5 +1,6 @@
 /** The service `api` forwards requests to `store`, which appends each new card to a file. */
 
+import assert from "node:assert";
 import { once } from "node:events";
 import { promises as fs, readFileSync } from "node:fs";
 import { createServer, type IncomingMessage, request, type ServerResponse } from "node:http";
@@ -29,6 +30,23 @@ function startApi(): void {
   });
 }
 
+/** The build's files lie over the disk, which has the log. */
+async function checkAssets(): Promise<void> {
+  const asset = join(__dirname, "settings.json");
+  const attempts = await Promise.allSettled([
+    fs.writeFile(asset, ""),
+    fs.unlink(asset),
+    fs.rename(asset, `${asset}.old`),
+    fs.rmdir(__dirname),
+    fs.mkdir(__dirname),
+  ]);
+  const codes = attempts.map(
+    (attempt) => attempt.status === "rejected" && (attempt.reason as NodeJS.ErrnoException).code,
+  );
+  assert.equal(codes.join(), "EROFS,EROFS,EROFS,EROFS,EEXIST");
+  assert.ok((await fs.readdir(__dirname)).includes("settings.json"));
+}
+
 async function startStore(defect: string): Promise<void> {
   const settings = readFileSync(new URL("settings.json", import.meta.url), "utf8");
   const log = await fs.open(
@@ -38,6 +56,7 @@ async function startStore(defect: string): Promise<void> {
   // A torn write leaves an invalid line, and each write starts a new one.
   const cards = new Set((await log.readFile("utf8")).match(/^\d+\/card \d+;$/gm));
   await log.sync();
+  await checkAssets();
 
   async function answerRequest(incoming: IncomingMessage, outgoing: ServerResponse): Promise<void> {
     const received = (await json(incoming).catch(() => [])) as string[];
