@@ -52,11 +52,11 @@ impl Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     /// Raft starts from whatever the disk holds.
-    SkipRecovery,
+    UncheckedDisk,
     /// A resent result counts again.
-    SkipDuplicateCheck,
+    DoubleCounting,
     /// Recovery asks all peers once instead of twice.
-    SkipSecondRound,
+    SingleRecoveryRound,
     /// A leader answers a read without asking a majority.
-    SkipReadQuorum,
+    LocalRead,
 }

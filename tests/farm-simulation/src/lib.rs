@@ -75,10 +75,10 @@ pub enum Defect {
 impl Defect {
     fn to_store_defect(self) -> Option<syncsim_store::Defect> {
         match self {
-            Self::SkipRecovery => Some(syncsim_store::Defect::SkipRecovery),
-            Self::SkipDuplicateCheck => Some(syncsim_store::Defect::SkipDuplicateCheck),
-            Self::SkipSecondRound => Some(syncsim_store::Defect::SkipSecondRound),
-            Self::SkipReadQuorum => Some(syncsim_store::Defect::SkipReadQuorum),
+            Self::SkipRecovery => Some(syncsim_store::Defect::UncheckedDisk),
+            Self::SkipDuplicateCheck => Some(syncsim_store::Defect::DoubleCounting),
+            Self::SkipSecondRound => Some(syncsim_store::Defect::SingleRecoveryRound),
+            Self::SkipReadQuorum => Some(syncsim_store::Defect::LocalRead),
             Self::SkipFsync | Self::SkipGenerationCheck | Self::SkipDiscard => None,
         }
     }

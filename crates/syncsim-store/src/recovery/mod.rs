@@ -46,7 +46,7 @@ pub(crate) async fn recover(node: &Arc<Node>) -> Result<RecoveryPath, StoreError
 
 async fn attempt_recovery(node: &Arc<Node>) -> Result<RecoveryPath, PeerError> {
     let boot_id = node.peers.renew_boot_id()?;
-    let skips_recovery = node.config.settings.has_defect(Defect::SkipRecovery);
+    let skips_recovery = node.config.settings.has_defect(Defect::UncheckedDisk);
     let path = if skips_recovery {
         RecoveryPath::BlankEntry
     } else {

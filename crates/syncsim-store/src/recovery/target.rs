@@ -41,7 +41,7 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
         RoundOutcome::Complete(round) => round,
         RoundOutcome::BlankEntry(target) => return Ok(target),
     };
-    let second_round = match node.config.settings.has_defect(Defect::SkipSecondRound) {
+    let second_round = match node.config.settings.has_defect(Defect::SingleRecoveryRound) {
         true => first_round.clone(),
         false => match query_peers(node).await? {
             RoundOutcome::Complete(round) => round,

@@ -249,7 +249,7 @@ impl RequestContext<'_> {
     ) -> Result<T, FarmError> {
         // A write or read of this request has already proved that the state is current enough.
         let is_current = self.confirmed_log_id.lock().unwrap().is_some();
-        if !is_current && !self.node.config.settings.has_defect(Defect::SkipReadQuorum) {
+        if !is_current && !self.node.config.settings.has_defect(Defect::LocalRead) {
             self.leadership.wait_until_current().await?;
         }
         let (applied, result) = self

@@ -180,7 +180,7 @@ impl Transaction<'_> {
             }
         };
         let is_resend = state.slot.execution_ids.contains(&result.execution_id)
-            && !self.settings.has_defect(Defect::SkipDuplicateCheck);
+            && !self.settings.has_defect(Defect::DoubleCounting);
         if is_resend || !state.add_result(result, machine) {
             return Ok(false);
         }
