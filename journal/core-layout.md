@@ -95,6 +95,8 @@ the task once more if the probe fails and someone observes it. Buffering them in
 This deleted what resumed a plan: its delay in the scheduler and in every send, saved conditions and armed crashes, and repeated outages.
 An engine that passes probes pays for the repeated prefixes. The threshold doubles, so for steady activity they sum to less than twice the plan.
 A loop that proves to be a poll is probed once. An execution without a probe, or with a failing one, costs the same.
+Probes are rare: none of 38 traces of the reference engine, eight JavaScript builds and two process builds had one (seeds 1 to 3 of `quick`, and
+seed 1 of `release` for the five builds that reached its barrier within 100 s).
 
 ## Pairs and chains of faults
 

@@ -57,14 +57,31 @@ segments of every length. The Rust one had accepted any two bytes after a chunk 
 and read only the first of two `Content-Length` or `Transfer-Encoding` headers. The JavaScript one failed three rows on the syntax of a size.
 They still differ on malformed heads, which the JavaScript one accepts as Chromium does. The simulated proxy then leaves the stream alone.
 
-## What is still written twice
+## What was still written twice
 
-- The binary protocol of remote engines has its own four variants for edits and reads. Saved builds freeze their indexes, and those of
-  the variants after them, which a fifth request from a shared declaration would move. The async runtime, the stdio host, the process host
-  and the driver share `ClientRequest`.
-- `oracle/view/conflict.rs` and `model/history/write_order.rs` both say which write may win. The first judges a read during the plan, where
-  any undelivered or optional write counts. The second judges the final state, where only a required write supersedes another.
+A review found five pairs. Four had been kept for reasons that were **wrong guesses**: they showed that the
+two sides had different inputs, not that they needed different logic.
+
+| Pair | Why it had been kept | Now |
+| --- | --- | --- |
+| A client's four requests, in `ClientRequest` and `RemoteHandler` | Saved builds freeze the indexes of the variants. | `with_client_requests!` inserts them at those indexes, and a test pins the bytes. A nested enum would have added a byte, and an internally tagged one has no postcard encoding. |
+| Which edit wins, in the `view` oracle and the model | One judges a read, and the other the final state. | `model/conflict_rule.rs`. The state is a parameter of one of its rules. For a deletion, the read's rule proved to be the model's with no evidence from the clocks. |
+| The overlay, in the process host and the JavaScript host | One is Rust and the other TypeScript. | `engine/overlay.rs`. The JavaScript host's calls pass through a Rust runner, which now applies it. |
+| Version 1 of the result types and their conversion, in `runner/layout` and the farm | Released data fixes both. | It fixes the same bytes. The farm's 11 frozen types and its conversion through JSON are gone. |
+| The binary records, in Rust and TypeScript | None; they were new. | One table expands to the Rust codec, and a test generates the TypeScript with the calls that were handwritten. Interpreting the table at run time was not tried: it would make each field's access polymorphic. |
+
+The two overlays had drifted apart. JavaScript reported `ENOENT` for the removal of an asset, let a rename onto one succeed without effect,
+and synced an existing directory again after each restart. That sync seemed to protect against a crash between `mkdir` and its sync, but the
+disk commits a directory's creation with any synced entry beneath it. The process host's behavior was chosen, so its trace hashes stay.
+
+The merges did not save lines. A generator or an adapter is about as long as the copy that it replaces.
+
+## What stays separate
+
+- **The evidence for the conflict rule.** The model derives happens-before once, from the final ledger, because a write's effect on what its
+  author knew depends on whether it is required. A read is judged with the edits and restores before it, so its ancestors come from two links in
+  each write. The model's relation would give a read knowledge of later events.
+- **The farm's own fields** keep `since_version_N`, 43 lines. Layouts would need a frozen description of every message and row in two versions, and a
+  conversion of each row of an older store. Version 2 embeds core values as JSON, and released stores fix those bytes.
+- **The content of a fixed file** is read by its host: the process host maps it, and Node reads it from the build.
 - The handlers of `Node` are forwarded by hand, once in each direction. `clippy::missing_trait_methods` finds a missing one.
-- The read-only files of a build lie over the disk in both the process host and the JavaScript host. One is Rust and the other TypeScript.
-- `runner/layout` and the farm's encoding both version postcard messages. The first converts by name for runners that the executor
-  cannot rebuild, and the second writes rows that must be byte for byte those of a released store. Released data fixes both.

@@ -19,7 +19,8 @@ Only the last was built.
 | One set of types, with fields that exist from a version on | Chosen. The version is a thread-local, because serde gives adapters no context. |
 
 Core values are JSON inside postcard from version 2 on, except `Outcome::Pass`, which stays one byte: a pass record has the
-same bytes in both versions. For version 1 they are converted by name to frozen copies, so no conversion lists their fields.
+same bytes in both versions. For version 1 they are converted by name, so no conversion lists their fields: at first to frozen copies,
+and [later](engine-boundary.md) by the runner's layout.
 
 A row has no room for a version tag, since any first byte is valid in version 1. The version is added to the seed of the
 row's checksum instead, and a reader tries the newest first. So rows migrate when they change, and opening costs nothing.
