@@ -75,6 +75,8 @@ and synced an existing directory again after each restart. That sync seemed to p
 disk commits a directory's creation with any synced entry beneath it. The process host's behavior was chosen, so its trace hashes stay.
 
 The merges did not save lines. A generator or an adapter is about as long as the copy that it replaces.
+Seeds 0 to 3 of `full_scale.toml` kept their trace hashes, and took 9,402 million instructions before and 9,387 million after (callgrind). That
+includes the change of the [idle probe](core-layout.md); the merges were not measured one by one.
 
 ## What stays separate
 

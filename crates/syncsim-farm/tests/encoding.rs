@@ -1,17 +1,17 @@
 //! Each protocol version keeps its layout while the core's types grow.
 
 use serde_json::json;
-use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome, Violation};
+use syncsim_core::id::{EditId, Seed, TraceHash};
+use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome, Violation};
 use syncsim_core::trace::Checkpoints;
-use syncsim_farm::encoding::core_value::Embedded;
+use syncsim_farm::encoding::core_value::{CoreValue, Embedded};
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion, encode_canonically};
 use syncsim_farm::id::ExecutionId;
 use syncsim_farm::message::WorkerState;
 use syncsim_farm::record::ResultRecord;
 use syncsim_farm::verdict::Verdict;
-use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::{AttemptFailureCause, ContainmentLevel, ExecutionLimits};
 
 const FIRST: ProtocolVersion = ProtocolVersion::FIRST;
 const CURRENT: ProtocolVersion = ProtocolVersion::CURRENT;
@@ -109,4 +109,40 @@ fn canonical_bytes_are_those_of_version_1_or_json_without_empty_fields() {
     };
     assert_eq!(encode_key("model"), [4, 1, b'k', 0]);
     assert_eq!(encode_key("view"), br#"{"kind":"k","oracle":"view"}"#);
+}
+
+/// The byte after the value shows that decoding takes exactly the value's bytes.
+#[track_caller]
+fn assert_version_1_bytes<T: CoreValue + std::fmt::Debug>(value: T, expected_bytes: &[u8]) {
+    let row = (Embedded(value), 0xff_u8);
+    let bytes = [expected_bytes, &[0xff]].concat();
+    assert_eq!(FIRST.encode(&row).unwrap(), bytes);
+    let decode_row = |bytes| FIRST.decode::<(Embedded<T>, u8)>(bytes);
+    assert_eq!(decode_row(&bytes).unwrap(), row);
+    assert!((0..bytes.len()).all(|length| decode_row(&bytes[..length]).is_err()));
+}
+
+#[test]
+fn version_1_keeps_the_released_bytes_of_core_values() {
+    let mut violation = Violation::new(Oracle::Model, "k", "m");
+    violation.witness.edit = Some(EditId(300));
+    violation.details = vec!["d".into()];
+    assert_version_1_bytes(
+        Outcome::Fail(violation),
+        &[1, 4, 1, b'k', 1, b'm', 1, 172, 2, 0, 0, 0, 1, 1, b'd'],
+    );
+    let coverage = Coverage {
+        timer_counts: [("t".into(), 2)].into(),
+        entropy_call_count: 3,
+        ..Coverage::default()
+    };
+    assert_version_1_bytes(coverage, &[0, 0, 1, 1, b't', 2, 0, 0, 0, 3]);
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 7,
+        memory_limit_bytes: 8,
+        ..ExecutionLimits::default()
+    };
+    assert_version_1_bytes(limits, &[7, 8]);
+    assert_version_1_bytes(AttemptFailureCause::WorkerLost, &[2]);
+    assert_version_1_bytes(ContainmentLevel::Wasm, &[4]);
 }
