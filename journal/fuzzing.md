@@ -58,3 +58,15 @@ With new corpora, two of the eleven targets failed within two minutes, although 
 | A snapshot row with a truncated key made the store panic when it listed its builds. | The receiver verifies each row's checksum, which covers the key. Before, only the sender did. |
 
 One passing run is therefore weak evidence. After the fixes, those two targets passed nine runs of ten minutes each.
+
+## Ten further targets
+
+The targets that only decode found nothing. Those that use the decoded value did: `remote_calls` answers each call with a real world,
+and `shrink_state` resumes the search. [The review](code-review.md) has their findings. `store_requests` starts three nodes for each
+input and reaches only about 30 inputs a second, so its pass is the weakest evidence.
+
+`peer_messages` could no longer record its seed inputs, because they named campaign 1 and IDs had become random. CI only lints
+the targets, so nothing had noticed.
+
+The HTTP parser of the JavaScript host ran once on 15.8 million mutations of the corpus of `stream_bytes`, without coverage
+guidance. It gave the same messages and errors for whole and for divided input.

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use syncsim_farm::client::TransportError;
 use syncsim_farm::document::Document;
-use syncsim_farm::id::StoreId;
+use syncsim_farm::id::{CampaignId, StoreId};
 use syncsim_farm::identity::{Identity, TeamName};
-use syncsim_farm::message::{NodeRole, Request};
+use syncsim_farm::message::{NodeRole, Request, Response};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_store::{Node, PeerChannel, PeerTransport};
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::store_node::{Frame, NODE_COUNT, Origin, encode_frames, open_node, run_in_virtual_time};
@@ -75,16 +76,12 @@ impl Farm {
     }
 
     /// Starts a node on an empty disk, which supersedes an earlier one with that ID.
-    pub async fn start_node(&self, node_id: StoreId, unix_millis: u64) {
+    pub async fn start_node(&self, node_id: StoreId, unix_millis: u64) -> JoinHandle<()> {
         let transport = Arc::new(Endpoint(self.clone(), node_id));
         let is_bootstrap = node_id != 1 && unix_millis == 1;
         let node = open_node(node_id, unix_millis, is_bootstrap, transport).await;
         self.0.lock().unwrap().nodes.insert(node_id, node.clone());
-        tokio::spawn(async move {
-            node.run(std::future::pending())
-                .await
-                .expect("no request stops a node")
-        });
+        tokio::spawn(async move { drop(node.run(std::future::pending()).await) })
     }
 
     /// Each node holds the farm through its transport, so neither is freed without this.
@@ -110,7 +107,9 @@ impl Farm {
 
     async fn run_workload(&self) {
         let (_, leader) = self.wait_for_leader(2).await;
+        let mut campaign = None;
         for mut request in list_farm_requests() {
+            replace_campaign_ids(&mut request, campaign.as_slice());
             remove_documents(&mut request);
             let identity = match request {
                 Request::Exchange(_) => Identity::Worker,
@@ -119,7 +118,10 @@ impl Farm {
                 },
             };
             let reply = leader.handle_request(identity, request).await;
-            reply.result.expect("the sample requests are valid");
+            if let Response::Campaign(status) = reply.result.expect("the sample requests are valid")
+            {
+                campaign = Some(status.overview.id);
+            }
         }
     }
 
@@ -127,6 +129,35 @@ impl Farm {
     async fn take_input(&self) -> Vec<u8> {
         sleep(Duration::from_secs(1)).await;
         encode_frames(&std::mem::take(&mut self.0.lock().unwrap().frames))
+    }
+}
+
+/// A store's IDs are random. So the ID 1 stands for the first campaign, and 2 for the first leased task queue.
+pub fn replace_campaign_ids(request: &mut Request, campaigns: &[CampaignId]) {
+    let replace_id = |id: &mut CampaignId| {
+        *id = *campaigns.get(id.0.wrapping_sub(1) as usize).unwrap_or(id);
+    };
+    match request {
+        Request::Exchange(exchange) => {
+            let batches = exchange.batches.iter_mut().map(|batch| &mut batch.campaign);
+            let leases = exchange
+                .worker
+                .leases
+                .iter_mut()
+                .map(|held| &mut held.lease.campaign);
+            let timings = exchange.worker.timings.iter_mut().map(|(id, _)| id);
+            batches.chain(leases).chain(timings).for_each(replace_id);
+        }
+        Request::GetCampaign { campaign, .. }
+        | Request::CancelCampaign { campaign }
+        | Request::DeleteCampaign { campaign }
+        | Request::ListVerdicts { campaign, .. }
+        | Request::ListFailures { campaign, .. }
+        | Request::ListMachines { campaign, .. }
+        | Request::ListRevisions { campaign, .. }
+        | Request::SaveConclusions { campaign, .. }
+        | Request::ListConclusions { campaign, .. } => replace_id(campaign),
+        _ => {}
     }
 }
 

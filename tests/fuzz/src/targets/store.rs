@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::message::{Reply, Request, Response};
 use syncsim_runner::protocol::{decode_value, encode_value};
@@ -11,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::farm::{list_requests, list_version_3_requests};
 use crate::framing::{join_frames, split_frames};
-use crate::peer_recording::Farm;
+use crate::peer_recording::{Farm, remove_documents, replace_campaign_ids};
 use crate::store_node::{NODE_COUNT, run_in_virtual_time};
 
 const MAX_REQUEST_COUNT: usize = 48;
@@ -27,8 +26,9 @@ pub fn check_input(input: &[u8]) {
 fn send_requests(requests: impl Iterator<Item = Request>) -> Vec<Reply> {
     run_in_virtual_time(async {
         let farm = Farm::default();
+        let mut nodes = Vec::new();
         for node_id in 1..=NODE_COUNT {
-            farm.start_node(node_id, 1).await;
+            nodes.push(farm.start_node(node_id, 1).await);
         }
         let (_, leader) = farm.wait_for_leader(1).await;
         sleep(REQUEST_TIMEOUT).await;
@@ -60,46 +60,19 @@ fn send_requests(requests: impl Iterator<Item = Request>) -> Vec<Reply> {
             replies.extend(reply);
         }
         sleep(REQUEST_TIMEOUT).await;
+        assert!(
+            !nodes.iter().any(|node| node.is_finished()),
+            "a request has stopped a node"
+        );
         farm.remove_nodes();
         replies
     })
 }
 
-/// A store's IDs are random. So the ID 1 stands for the first campaign, and 2 for the first leased task queue.
-fn replace_campaign_ids(request: &mut Request, campaigns: &[CampaignId]) {
-    let replace_id = |id: &mut CampaignId| {
-        *id = *campaigns.get(id.0.wrapping_sub(1) as usize).unwrap_or(id);
-    };
-    match request {
-        Request::Exchange(exchange) => {
-            let batches = exchange.batches.iter_mut().map(|batch| &mut batch.campaign);
-            let leases = exchange
-                .worker
-                .leases
-                .iter_mut()
-                .map(|held| &mut held.lease.campaign);
-            let timings = exchange.worker.timings.iter_mut().map(|(id, _)| id);
-            batches.chain(leases).chain(timings).for_each(replace_id);
-        }
-        Request::GetCampaign { campaign, .. }
-        | Request::CancelCampaign { campaign }
-        | Request::DeleteCampaign { campaign }
-        | Request::ListVerdicts { campaign, .. }
-        | Request::ListFailures { campaign, .. }
-        | Request::ListMachines { campaign, .. }
-        | Request::ListRevisions { campaign, .. }
-        | Request::SaveConclusions { campaign, .. }
-        | Request::ListConclusions { campaign, .. } => replace_id(campaign),
-        _ => {}
-    }
-}
-
 pub fn list_inputs() -> Vec<Vec<u8>> {
     let create_input = |suffix: Vec<Request>| {
         let mut requests = [list_requests(), suffix].concat();
-        requests
-            .iter_mut()
-            .for_each(crate::peer_recording::remove_documents);
+        requests.iter_mut().for_each(remove_documents);
         for reply in send_requests(requests.iter().cloned()) {
             reply.result.expect("the sample requests are valid");
         }
