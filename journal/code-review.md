@@ -7,7 +7,7 @@ read the models, the `view` oracle or Raft, which have their own exhaustive chec
 
 ## Findings
 
-Each was reproduced first, and has a test.
+Each was reproduced first, and each fix of the product has a test.
 
 | Finding | Found by | Fix |
 | --- | --- | --- |
@@ -20,6 +20,7 @@ Each was reproduced first, and has a test.
 | A runner's layout of a million nested options overflowed the stack of its decoder, which runs in the worker. postcard has no recursion limit. | Reading. Inputs of 32 KiB are too short to find it. | 64 levels, as for values |
 | With `SIGCHLD` ignored by the parent, no execution of any host had a result. With all signals blocked, the process host hung until `--timeout`. `exec` keeps both settings. | Varying the environment | The command and each runner reset them. |
 | A large event count from a runner or a saved state overflowed the shrinker's budget. Release builds wrap. | `shrink_state` | The first fix bounded one use, and the fuzzer found the next. The count is now bounded where it enters. |
+| A test wrote to a build's read-only file, so `scripts/test` passed only as root. | A user who is not root | The test changes the mode for the write. |
 | The manual named 3 of the 14 Debian packages that the tests need. | A user who is not root | CONTRIBUTING.md lists them. |
 
 A first test of the deferred read passed without the fix, because its queue ran empty. It now has a heartbeat.

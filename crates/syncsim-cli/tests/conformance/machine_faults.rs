@@ -20,8 +20,10 @@ type Change = fn(&Path) -> io::Result<()>;
 /// Each gets the directory of the build's files.
 const CHANGES: [(&str, Change); 7] = [
     ("delete", |files| fs::remove_file(files.join("lib/0"))),
-    ("overwrite", |files| fs::write(files.join("lib/0"), "b")),
-    ("truncate", |files| fs::write(files.join("lib/0"), "")),
+    ("overwrite", |files| {
+        write_in_place(&files.join("lib/0"), "b")
+    }),
+    ("truncate", |files| write_in_place(&files.join("lib/0"), "")),
     ("add", |files| fs::write(files.join("lib/new"), "a")),
     ("chmod", |files| {
         fs::set_permissions(files.join("lib/0"), Permissions::from_mode(0o0))
@@ -33,6 +35,16 @@ const CHANGES: [(&str, Change); 7] = [
         fs::remove_dir_all(files.parent().unwrap())
     }),
 ];
+
+/// A build's files are read-only, so a user other than root changes the mode for the write and restores it.
+fn write_in_place(path: &Path, content: &str) -> io::Result<()> {
+    fs::write(path, content).or_else(|_| {
+        let permissions = path.metadata()?.permissions();
+        fs::set_permissions(path, Permissions::from_mode(0o700))?;
+        fs::write(path, content)?;
+        fs::set_permissions(path, permissions)
+    })
+}
 
 fn find_files_directory(marker: &str) -> PathBuf {
     let entries = fs::read_dir(std::env::temp_dir()).unwrap().flatten();
