@@ -123,6 +123,11 @@ fn tombstones_that_are_purged_after_90_days_fail() {
 }
 
 #[test]
+fn ignoring_operations_that_are_dated_a_year_ahead_fails() {
+    find_failing_plan(SetEngine::FutureOperationsIgnored);
+}
+
+#[test]
 fn client_without_heartbeat_or_keepalive_fails() {
     assert_defect_is_reported(
         "no_keepalive",

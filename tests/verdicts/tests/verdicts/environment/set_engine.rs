@@ -30,6 +30,8 @@ pub enum SetEngine {
     AnswerWithoutSync,
     /// The backend forgets a deleted note after 90 days.
     TombstonesPurged,
+    /// The backend ignores an operation whose author's clock was more than a year ahead of its own.
+    FutureOperationsIgnored,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ struct Operation {
     note: ItemId,
     /// `None` deletes the note.
     title: Option<String>,
+    author_wall_clock: Duration,
     /// When the backend stored it, on the monotonic clock.
     commit_time: Option<Duration>,
 }
@@ -91,7 +94,9 @@ impl SetBackend {
     fn commit_operations(&mut self, context: &mut Context<'_>, operations: Vec<Operation>) {
         let mut new_ids = Vec::new();
         for mut operation in operations {
-            if !self.operations.contains_key(&operation.id) {
+            let is_ignored = self.engine == SetEngine::FutureOperationsIgnored
+                && operation.author_wall_clock > context.get_wall_clock() + 366 * DAY;
+            if !is_ignored && !self.operations.contains_key(&operation.id) {
                 operation.commit_time = Some(context.get_monotonic_time());
                 new_ids.push(operation.id);
                 store_operation(context, &mut self.operations, operation);
@@ -267,6 +272,7 @@ impl Client<NotebookModel> for SetClient {
             notebook,
             note: edit.get_note_id(),
             title,
+            author_wall_clock: context.get_wall_clock(),
             commit_time: None,
         };
         store_operation(context, &mut self.operations, operation.clone());
@@ -315,7 +321,10 @@ impl Engine for SetEngine {
             Self::AnswerBeforeSync | Self::AnswerWithoutSync => {
                 _ = contract.edit_kinds.remove(&EditKind::DeleteNote)
             }
-            Self::Correct | Self::TruncatingWithWipes | Self::TombstonesPurged => {}
+            Self::Correct
+            | Self::TruncatingWithWipes
+            | Self::TombstonesPurged
+            | Self::FutureOperationsIgnored => {}
         }
         contract
     }
