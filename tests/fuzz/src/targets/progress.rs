@@ -113,7 +113,7 @@ pub fn list_conclusions() -> Vec<Vec<u8>> {
     ];
     error.violation.details = details.map(String::from).into();
     let conclusions = [
-        Conclusion::Cleared,
+        Conclusion::Cleared(None),
         Conclusion::New(failure),
         Conclusion::Regression(Some(error)),
     ];
