@@ -29,12 +29,14 @@ fn limit_edit_sizes(mut plan: Plan) -> Plan {
     plan
 }
 
-/// Returns the result of each `quick` seed, from 0 on.
-fn execute_seeds<const VARIANT: u8>(seed_count: u64) -> impl Iterator<Item = ExecutionResult> {
+/// Returns the result of each of the `quick` seeds.
+fn execute_seeds<const VARIANT: u8>(
+    seeds: std::ops::Range<u64>,
+) -> impl Iterator<Item = ExecutionResult> {
     let scenario = Scenario::get_preset("quick").unwrap();
     let engine = RelayEngine::<Document<VARIANT>>::configure(&EngineOptions::new()).unwrap();
     let contract = engine.get_contract();
-    (0..seed_count).map(move |seed| {
+    seeds.map(move |seed| {
         let plan = limit_edit_sizes(generate_plan(&scenario, &contract, Seed(seed)).unwrap());
         execute_plan(&engine, &plan, Box::new(NullObserver))
     })
@@ -42,7 +44,7 @@ fn execute_seeds<const VARIANT: u8>(seed_count: u64) -> impl Iterator<Item = Exe
 
 fn assert_passes<const VARIANT: u8>() -> Coverage {
     let mut coverage = Coverage::default();
-    for (seed, result) in execute_seeds::<VARIANT>(CORRECT_SEED_COUNT).enumerate() {
+    for (seed, result) in execute_seeds::<VARIANT>(0..CORRECT_SEED_COUNT).enumerate() {
         assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
         coverage.merge(&result.coverage);
     }
@@ -55,7 +57,7 @@ fn assert_fails<const VARIANT: u8>(expected: &str) {
         Outcome::Fail(violation) => format!("{} {}", violation.oracle, violation.kind) == expected,
         _ => false,
     };
-    let seed = execute_seeds::<VARIANT>(MAX_SEED_COUNT).position(is_expected);
+    let seed = execute_seeds::<VARIANT>(0..MAX_SEED_COUNT).position(is_expected);
     println!("{expected}: seed {seed:?}");
     assert!(seed.is_some(), "no seed fails with {expected}");
 }
@@ -78,6 +80,12 @@ fn a_correct_library_passes_every_edit_kind_and_check() {
 #[test]
 fn an_element_may_follow_its_moved_neighbor() {
     assert_passes::<FOLLOWS_NEIGHBORS>();
+}
+
+#[test]
+fn an_update_may_restore_an_element_of_a_recreated_item_at_any_index() {
+    let result = execute_seeds::<NO_DEFECT>(7_678..7_679).next().unwrap();
+    assert_eq!(result.outcome, Outcome::Pass);
 }
 
 #[test]

@@ -229,8 +229,13 @@ impl ListHistory {
             }
         }
         self.presence.check_occurrences(&counts, report, &describe);
-        let is_lost = self.presence.find_unanchored_elements(&counts, report);
-        (self.order).check_order(&self.resolve_elements(list), &is_lost, report, &describe);
+        let mut is_lost = self.presence.find_unanchored_elements(&counts, report);
+        for (element, is_lost) in (0..).zip(&mut is_lost) {
+            *is_lost |= self.may_outlive_insertion(element, report);
+        }
+        let mut elements = self.resolve_elements(list);
+        elements.retain(|&element| !self.may_outlive_insertion(element, report));
+        (self.order).check_order(&elements, &is_lost, report, &describe);
         for (element, index, content) in self.list_histories(list) {
             let history = &self.elements[index as usize];
             // A replica may have dropped the updates that it got while the element was deleted.
@@ -258,5 +263,14 @@ impl ListHistory {
                     && (self.policy.uses_wall_clock()
                         || !report.precedes_in_program_order(update, deletion))
             })
+    }
+
+    /// Returns true if an update may have restored `element` after the loss of its insertion, as in a
+    /// re-creation of the item.
+    fn may_outlive_insertion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
+        let mut updates = self.elements[element as usize].updates.iter();
+        self.update_may_win
+            && !report.is_required(self.presence.get_origin(element).0)
+            && updates.any(|&update| !report.is_rejected(update))
     }
 }

@@ -10,7 +10,7 @@ use crate::model::history::ElementIndex;
 use crate::model::schema::edit::Change;
 use crate::model::schema::item::{Element, ElementId};
 use crate::model::view::cell::{CellKind, Value};
-use crate::model::view::item::{InvalidValue, ItemCells, Misordering};
+use crate::model::view::item::{InvalidValue, ItemCells, Misordering, PRESENCE_CELL};
 
 struct ElementCells {
     /// `None` in a list of counters.
@@ -266,7 +266,11 @@ impl ListCells {
             positions[cell.element as usize] = None;
         }
         for (position, insertion) in positions.iter_mut().zip(&self.insertions) {
-            position.take_if(|_| table.cells[insertion.cell].has_write(Value::ABSENT));
+            let presence = &table.cells[insertion.cell];
+            // An update may also restore an element that was deleted with its item.
+            let may_be_restored =
+                presence.writes.len() > 1 && table.cells[PRESENCE_CELL].has_write(Value::ABSENT);
+            position.take_if(|_| presence.has_write(Value::ABSENT) || may_be_restored);
         }
         for insertion in list_misordered_insertions(&self.insertions, &positions) {
             let value = InvalidValue::MisorderedList(name.into(), get_edit(insertion));

@@ -1,6 +1,8 @@
 //! Sets, counters, text and lists: the elements that edits insert and remove.
 
-use syncsim_core::model::schema::{Change, Element, ElementType, FieldPolicy, FieldType, Item};
+use syncsim_core::model::schema::{
+    Change, Element, ElementType, FieldPolicy, FieldType, Item, Value,
+};
 
 use super::ItemRules;
 use super::register::Unit;
@@ -67,17 +69,22 @@ impl<'a> ItemRules<'a> {
         let Some(element) = history.events[edit].removed.first() else {
             return false;
         };
-        let updates = self
-            .select_updates(|event| find_target(event) == find_target(&history.events[edit]))
-            & self.accepted
-            & !self.select_element_edits();
         let is_concurrent =
             |update| history.uses_wall_clock() || !history.precedes_in_program_order(update, edit);
         (history.field.field_type != FieldType::Text
             && list_edits(self.select_insertions(element))
                 .any(|insertion| !history.is_order_kept(insertion, edit)))
-            || (history.field.policy == Some(FieldPolicy::UpdateMayWin)
-                && list_edits(updates).any(is_concurrent))
+            || list_edits(self.select_winning_updates(edit)).any(is_concurrent)
+    }
+
+    /// Returns the updates that the policy lets restore the element of `edit`.
+    fn select_winning_updates(&self, edit: usize) -> EditSet {
+        if self.history.field.policy != Some(FieldPolicy::UpdateMayWin) {
+            return 0;
+        }
+        self.select_updates(|event| find_target(event) == find_target(&self.history.events[edit]))
+            & self.accepted
+            & !self.select_element_edits()
     }
 
     pub fn allows_elements(&self, item: &Item) -> bool {
@@ -101,7 +108,18 @@ impl<'a> ItemRules<'a> {
             lost |= EditSet::from(self.select_dependencies(edit) & lost != 0) << edit;
         }
         if self.history.field.field_type != FieldType::Text {
-            return self.allows_list_order(item, lost);
+            // An update may restore an element whose insertion is lost, at any index.
+            let mut item = item.clone();
+            for insertion in list_edits(self.select_element_edits() & !self.required) {
+                let event = &self.history.events[insertion];
+                if event.removed.is_empty() && self.select_winning_updates(insertion) != 0 {
+                    let mut list = item.get_list(FIELD).to_vec();
+                    list.retain(|element| Some(element.id) != find_target(event));
+                    item.set_field(FIELD, Value::List(list));
+                    lost |= 1 << insertion;
+                }
+            }
+            return self.allows_list_order(&item, lost);
         }
         let mut atoms = list_elements(&self.history.field, item);
         atoms.retain(|atom| self.select_insertions(atom) & lost == 0);
