@@ -30,6 +30,8 @@ Ratios are CPU time after over before.
 | All of these, with no optimization in a fork's first 0.7 s and a loop for short ASCII fields: `quick`; `release` | 0.84; 0.80 | 0.84; 0.84 | 0.78; 0.83 | 0.76; 0.83 |
 | `release`: fast paths in fake-indexeddb for keys, transactions and events | | | 0.97 | 0.97 |
 | `quick`: the major collection before the replay, instead of after it | 0.82 | 0.93 | 0.87 | 0.91 |
+| Node 22, the replay and its thresholds instead of V8's defaults: `quick`; `release` | 0.56; 0.78 | 0.72; 0.85 | 0.69; 0.73 | 0.89; 0.89 |
+| The same for Node 24 | 0.61; 0.86 | 0.71; 0.78 | 0.72; 0.73 | 0.63; 0.74 |
 
 ## Design
 

@@ -26,7 +26,7 @@ const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fork-server.node"
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
-const NODE_COMMAND: [&str; 8] = [
+const NODE_COMMAND: [&str; 9] = [
     "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
@@ -34,6 +34,8 @@ const NODE_COMMAND: [&str; 8] = [
     "--max-old-space-size=65536",
     // Nearly all that a node's start allocates stays alive, so early collections free little.
     "--initial-old-space-size=192",
+    // The default of Node 20. A larger one costs memory and saves no time.
+    "--max-semi-space-size=16",
     // V8 would take a fork for a page that has become idle, and collect to return memory.
     "--no-memory-reducer",
     // A fork has no other thread, and the process is pinned to one core anyway.

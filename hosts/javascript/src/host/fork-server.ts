@@ -8,7 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
 import { createSpareContexts } from "./contexts.js";
-import { configureTieringOfForks, configureTieringOfReplay, needsReplay } from "./tiering.js";
+import { needsReplay, startTieringPhase } from "./tiering.js";
 import { transcript } from "./transcript.js";
 
 /** The requests that only this host has. */
@@ -36,7 +36,7 @@ export function finishWarmUp(): boolean {
   if (needsReplay && !transcript.isRecording) return false;
   collectGarbage("major");
   if (!needsReplay) return false;
-  configureTieringOfReplay();
+  startTieringPhase("replay");
   transcript.startReplay();
   return true;
 }
@@ -47,7 +47,7 @@ export function serveForks(descriptor: number): void {
   // Two collections move the survivors to the old generation, so that no fork has to.
   collectGarbage(needsReplay ? "minor" : "major");
   collectGarbage("minor");
-  configureTieringOfForks();
+  startTieringPhase("shortFork");
   process.env[DESCRIPTOR_VARIABLE] = String(descriptor);
   // Loading the addon runs the server.
   process.dlopen({ exports: {} }, resolve(__dirname, ADDON_FILE_NAME));
