@@ -8,13 +8,15 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use rustc_hash::FxHashMap;
+
 use crate::linux::machine::platform::require_success;
 use crate::manifest::{DIRECTORY_MARKER, LINK_SUFFIX};
 
 pub struct Image {
     root: PathBuf,
     /// The paths that were looked up, also those that are absent.
-    entries: RefCell<BTreeMap<String, Option<ImageEntry>>>,
+    entries: RefCell<FxHashMap<String, Option<ImageEntry>>>,
 }
 
 #[derive(Clone)]
@@ -55,6 +57,12 @@ impl Image {
     pub fn find_entry(&self, path: &str) -> Option<ImageEntry> {
         if let Some(entry) = self.entries.borrow().get(path) {
             return entry.clone();
+        }
+        // Most paths are on the disk, beneath a directory that the build lacks.
+        if let Some((parent, _)) = path.rsplit_once('/')
+            && !parent.is_empty()
+        {
+            self.find_entry(parent)?;
         }
         let real_path = self.root.join(&path[1..]);
         let is_absent = |kind| {

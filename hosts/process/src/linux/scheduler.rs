@@ -59,7 +59,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         if let Err(CallError::Unsupported(details)) = call.run_step() {
             call.refuse_call(&details);
         }
-        let has_yielded = call.name == Sysno::sched_yield.name();
+        let has_yielded = call.name == const { Sysno::sched_yield.name() };
         current_thread = Some(thread_id).filter(|_| !has_yielded && call.name != PAUSE_NAME);
         let duration = if has_yielded { YIELD_NANOS } else { CALL_NANOS };
         kernel.now += duration;
@@ -69,6 +69,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
 
 impl Call<'_, '_> {
     /// Continues the thread's call, or runs the thread to its next one and executes that.
+    #[inline(always)]
     fn run_step(&mut self) -> CallResult<()> {
         self.check_limits(false);
         if self.get_thread().spin_deadline.is_none() {
@@ -125,7 +126,7 @@ impl Call<'_, '_> {
 
     /// Runs the thread until it stops for a reason that the guest could notice. `Exit::Interrupt` means
     /// that it spins.
-    #[inline]
+    #[inline(always)]
     fn run_guest_code(&mut self) -> Exit {
         let spin_deadline = self.get_thread().spin_deadline;
         let is_hung =

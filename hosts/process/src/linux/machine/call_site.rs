@@ -31,12 +31,16 @@ fn encode_jump(from: u64, to: u64) -> [u8; 5] {
 
 impl AddressSpace {
     /// Runs a thread of this address space until it stops.
-    #[inline]
+    #[inline(always)]
     pub fn run_thread(&self, state: &mut ThreadState) -> Exit {
-        self.run_thread_with(state, ThreadState::run)
+        self.run_thread_with(
+            state,
+            #[inline(always)]
+            |state| state.run(),
+        )
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn run_thread_with(
         &self,
         state: &mut ThreadState,

@@ -1,7 +1,7 @@
 //! Runs a guest thread's instructions until its next system call or fault.
 
-use std::arch::naked_asm;
 use std::arch::x86_64::__cpuid_count;
+use std::arch::{asm, naked_asm};
 use std::ffi::c_void;
 use std::io;
 use std::mem::offset_of;
@@ -200,12 +200,22 @@ impl ThreadState {
     }
 
     /// Runs the thread in the active process, which must be that of its address space.
-    #[inline]
+    ///
+    /// No `call` or `ret` may lie between this function and the scheduler's loop. The processor would
+    /// mispredict the next returns of both the guest and the simulator.
+    #[inline(always)]
     pub(super) fn run(&mut self) -> Exit {
         self.exit = [0; 3];
         // SAFETY: the guest's code reaches the simulator only through `leave_guest`, which restores
         // all that the C ABI requires. Its addresses are far from the simulator's.
-        unsafe { enter_guest(self) };
+        unsafe {
+            asm!(
+                "lea rax, [rip + 2f]; push rax; jmp {enter_guest}; 2:",
+                enter_guest = sym enter_guest,
+                in("rdi") std::ptr::from_mut(self),
+                clobber_abi("C"),
+            );
+        }
         let bytes = &mut self.vector_state.0;
         // A signal marks the x87 unit as used, which would make all later calls take the slow path.
         if bytes[USED_COMPONENTS_OFFSET] & X87_COMPONENT != 0
@@ -413,7 +423,7 @@ unsafe extern "C" fn leave_guest() {
         "mov rax, [rip + {host_fs_base}]; wrfsbase rax",
         "mov rsp, [rip + {stack_pointer}]",
         "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
-        "ret",
+        "pop rax; jmp rax",
         running = sym RUNNING_THREAD,
         stack_pointer = sym HOST_STACK_POINTER,
         host_fs_base = sym HOST_FS_BASE,
