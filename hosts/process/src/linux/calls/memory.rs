@@ -12,7 +12,7 @@ use crate::linux::kernel::error::{
 };
 use crate::linux::kernel::process::USER_ID;
 use crate::linux::machine::address_space::{
-    BREAK_AREA, CODE_AREA, GUEST_AREA, MAPPING_AREA, READ_WRITE,
+    BREAK_AREA, BREAK_UNIT_BYTES, CODE_AREA, GUEST_AREA, MAPPING_AREA, READ_WRITE,
 };
 use crate::linux::machine::platform::PAGE_BYTES;
 use crate::linux::machine::region::{Backing, Region};
@@ -28,8 +28,6 @@ const MAPPING_FLAGS: i32 = libc::MAP_SHARED
     | libc::MAP_POPULATE
     | libc::MAP_STACK
     | libc::MAP_LOCKED;
-/// The memory of `brk` is mapped in huge pages, of which one costs as much as 25 page faults.
-const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// The flag of the mappings for glibc's `getrandom` in the vDSO and for Go's, which fall back.
 const MAP_DROPPABLE: i32 = 8;
 /// Advice that changes neither the content of memory nor what a child inherits of it.
@@ -182,7 +180,7 @@ impl Call<'_, '_> {
     pub fn set_program_break(&mut self, address: u64) -> CallResult {
         if BREAK_AREA.contains(&address) {
             let breaks = [self.memory.program_break.replace(address), address];
-            let [old_end, new_end] = breaks.map(|end| end.next_multiple_of(HUGE_PAGE_BYTES));
+            let [old_end, new_end] = breaks.map(|end| (end + 1).next_multiple_of(BREAK_UNIT_BYTES));
             if new_end > old_end {
                 self.memory.map_anonymous(old_end..new_end, READ_WRITE);
             } else if new_end < old_end {

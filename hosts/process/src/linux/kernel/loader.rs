@@ -17,7 +17,9 @@ use super::process::USER_ID;
 use super::state::Kernel;
 use super::thread::Thread;
 use crate::linux::image::{Image, ImageEntry, ImageFile};
-use crate::linux::machine::address_space::{AddressSpace, CODE_AREA, GUEST_AREA, STACK_AREA};
+use crate::linux::machine::address_space::{
+    AddressSpace, BREAK_AREA, BREAK_UNIT_BYTES, CODE_AREA, GUEST_AREA, READ_WRITE, STACK_AREA,
+};
 use crate::linux::machine::cpu::ThreadState;
 use crate::linux::machine::cpuid::BASIC_FEATURES_EDX;
 use crate::linux::machine::platform::PAGE_BYTES;
@@ -196,6 +198,10 @@ impl Kernel {
         let executable = open_executable(&self.settings.image, &mut invocation)?;
         let interpreter = executable.open_interpreter(&self.settings.image)?;
         let memory = AddressSpace::spawn(&executable.file);
+        memory.map_anonymous(
+            BREAK_AREA.start..BREAK_AREA.start + BREAK_UNIT_BYTES,
+            READ_WRITE,
+        );
         let base = executable.map_segments(&memory)?.start;
         let entry = base + executable.header.e_entry(LE);
         let (start_address, loader_range) = match interpreter {
@@ -278,7 +284,7 @@ impl Kernel {
         words.extend(auxiliary_values.as_flattened());
         words.extend([libc::AT_NULL, 0]);
         let stack_pointer = (text_address - 8 * words.len() as u64) & !15;
-        memory.map_anonymous(STACK_AREA, PROT_READ | PROT_WRITE);
+        memory.map_anonymous(STACK_AREA, READ_WRITE);
         memory.write_bytes(text_address, &text)?;
         memory.write_bytes(stack_pointer, bytemuck::cast_slice(&words))?;
         Ok(stack_pointer)

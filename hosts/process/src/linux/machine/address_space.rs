@@ -20,6 +20,8 @@ pub const CODE_AREA: Range<u64> = 0x4000_0000..0x7000_0000;
 pub const STUB_AREA: Range<u64> = 0x3fff_0000..0x4000_0000;
 /// The heap of `brk`.
 pub const BREAK_AREA: Range<u64> = 0x80_0000_0000..0x90_0000_0000;
+/// That heap is mapped in units of this size, so that a reused process keeps the pages of a small one.
+pub const BREAK_UNIT_BYTES: u64 = 2 << 20;
 /// The stack of the main thread.
 pub const STACK_AREA: Range<u64> = 0xa0_0000_0000 - (8 << 20)..0xa0_0000_0000;
 /// All other mappings, unless a guest chooses their address. MariaDB reserves half of these 15 TiB.

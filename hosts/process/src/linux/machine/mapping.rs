@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
-use super::address_space::{BREAK_AREA, READ_WRITE, get_length, get_pointer};
+use super::address_space::{READ_WRITE, get_length, get_pointer};
 use super::platform::{PAGE_BYTES, check_status, require_success};
 use super::process::RealProcess;
 use super::region::{Backing, Region};
@@ -24,13 +24,12 @@ impl RealProcess {
             Backing::Private(object) => (libc::MAP_PRIVATE, object.pages.as_raw_fd()),
             Backing::Shared(object) => (libc::MAP_SHARED, object.pages.as_raw_fd()),
         };
-        let length = get_length(&region.range);
         self.activate();
         // SAFETY: `get_length` checks that the range is a guest's, where the simulator has no data.
         let address = unsafe {
             libc::mmap(
                 get_pointer(region.range.start),
-                length,
+                get_length(&region.range),
                 region.get_real_protection(),
                 flags | libc::MAP_FIXED | libc::MAP_NORESERVE,
                 descriptor,
@@ -38,10 +37,6 @@ impl RealProcess {
             )
         };
         require_success("map memory", check_status(address.addr() as i64));
-        if BREAK_AREA.contains(&region.range.start) {
-            // SAFETY: as above. A kernel without huge pages refuses the advice, which changes no content.
-            unsafe { libc::madvise(address, length, libc::MADV_HUGEPAGE) };
-        }
     }
 
     pub(super) fn unmap_range(&self, range: &Range<u64>) {
