@@ -213,11 +213,13 @@ fn one_execution_lists_all_refused_calls() {
 
 #[test]
 fn thread_that_spins_lets_the_others_run_repeatably() {
-    let mut executor = start_action("spin_for_thread");
-    for seed in 0..4 {
-        let [first, second] = [(); 2].map(|()| observe_seed(&mut executor, seed));
-        assert_contains(&first, "seconds=3 ");
-        assert_eq!(first, second);
+    for (action, seed_count) in [("spin_for_thread", 4), ("spin_in_long_loop", 1)] {
+        let mut executor = start_action(action);
+        for seed in 0..seed_count {
+            let [first, second] = [(); 2].map(|()| observe_seed(&mut executor, seed));
+            assert_contains(&first, "seconds=3 ");
+            assert_eq!(first, second);
+        }
     }
 }
 

@@ -135,7 +135,9 @@ impl Call<'_, '_> {
         loop {
             let thread = self.kernel.get_thread(self.thread_id);
             let result = match checks_spin {
-                true => self.memory.confirm_spin(&mut thread.state),
+                true => self
+                    .memory
+                    .confirm_spin(&mut thread.state, thread.spin_deadline.is_some()),
                 false => Err(self.memory.run_thread(&mut thread.state)),
             };
             let Err(exit) = result else {

@@ -149,13 +149,16 @@ fn run_pipeline() -> String {
     )
 }
 
-/// Three threads take turns through a spin lock, and sleep while they hold it.
-fn spin_for_thread() -> String {
+/// Three threads take turns through a spin lock, and sleep while they hold it. Each attempt to take it
+/// executes `NOP_COUNT` further instructions.
+fn spin_for_thread<const NOP_COUNT: usize>() -> String {
     static IS_LOCKED: AtomicBool = AtomicBool::new(false);
     let start = Instant::now();
     let threads = [(); 3].map(|()| {
         std::thread::spawn(move || {
-            while IS_LOCKED.swap(true, SeqCst) {}
+            while IS_LOCKED.swap(true, SeqCst) {
+                unsafe { std::arch::asm!(".fill {}, 1, 0x90", const NOP_COUNT) };
+            }
             std::thread::sleep(Duration::from_secs(1));
             IS_LOCKED.store(false, SeqCst);
             start.elapsed()
@@ -235,7 +238,8 @@ fn main() {
         "regrown_heap" => observation = reuse::regrow_heap(),
         "registers" => observation = reuse::count_changed_registers(),
         "pipeline" => observation = run_pipeline(),
-        "spin_for_thread" => observation = spin_for_thread(),
+        "spin_for_thread" => observation = spin_for_thread::<0>(),
+        "spin_in_long_loop" => observation = spin_for_thread::<200>(),
         "count_while_spinning" => count_while_spinning(),
         "pause" => observation = measure_and_spin_with_pause(),
         "vsyscall" => observation = read_vsyscall_clock(),

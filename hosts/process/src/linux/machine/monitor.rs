@@ -20,7 +20,7 @@ use super::slot::{
 
 const TICK_MICROS: i64 = 50_000;
 const TICKS_PER_MEMORY_CHECK: u64 = 10;
-const TICKS_PER_SPIN_CHECK: u64 = 4;
+pub(super) const TICKS_PER_SPIN_CHECK: u64 = 4;
 
 static TICK_COUNT: AtomicU64 = AtomicU64::new(0);
 static MEMORY_LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);

@@ -4,16 +4,26 @@
 //! notices nothing, and one that does is left in the state of its cycle that has the least hash.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{PROT_READ, PROT_WRITE};
 use syncsim_core::random::RandomKey;
 
 use super::address_space::AddressSpace;
-use super::cpu::{Exit, Registers, ThreadState};
+use super::cpu::{BUSY_TICK_COUNT, Exit, Registers, ThreadState};
+use super::monitor::TICKS_PER_SPIN_CHECK;
 use super::platform::PAGE_BYTES;
 
 /// The most instructions in a cycle. Each costs a trap.
 const MAX_CYCLE_LENGTH: usize = 1024;
+/// Most checks interrupt a computation, so they end after this many.
+const SHORT_CYCLE_LENGTH: usize = 64;
+/// One of the monitor's checks in this many ticks looks for a longer cycle.
+const TICKS_PER_LONG_CHECK: u64 = 4 * TICKS_PER_SPIN_CHECK;
+
+/// Once the execution has had a long cycle, every check looks for one.
+static HAS_LONG_CYCLE: AtomicBool = AtomicBool::new(false);
 
 fn hash_registers(registers: &Registers) -> u64 {
     let words: [u64; 18] = bytemuck::cast(*registers);
@@ -22,14 +32,27 @@ fn hash_registers(registers: &Registers) -> u64 {
 
 impl AddressSpace {
     /// Runs the thread for some instructions. Unless it spins, the error is why it has stopped, which is
-    /// `Exit::Interrupt` if it can simply go on.
-    pub fn confirm_spin(&self, state: &mut ThreadState) -> Result<(), Exit> {
+    /// `Exit::Interrupt` if it can simply go on. Unless it `was_spinning`, a long cycle may need several calls.
+    pub fn confirm_spin(&self, state: &mut ThreadState, was_spinning: bool) -> Result<(), Exit> {
+        let remaining_tick_count =
+            TICKS_PER_LONG_CHECK - BUSY_TICK_COUNT.load(Relaxed) % TICKS_PER_LONG_CHECK;
+        let is_long_check = was_spinning
+            || HAS_LONG_CYCLE.load(Relaxed)
+            || remaining_tick_count <= TICKS_PER_SPIN_CHECK;
+        let max_length = if is_long_check {
+            MAX_CYCLE_LENGTH
+        } else {
+            SHORT_CYCLE_LENGTH
+        };
         // Most loops change a register, so the memory is watched only in a second cycle.
-        self.trace_cycle(state, |_| false)?;
+        let length = self.trace_cycle(state, max_length, |_| false)?.len();
+        HAS_LONG_CYCLE.fetch_or(length > SHORT_CYCLE_LENGTH, Relaxed);
         let start_state = state.clone();
         let mut written_pages = BTreeMap::new();
         self.forbid_stores();
-        let result = self.trace_cycle(state, |address| self.save_page(address, &mut written_pages));
+        let result = self.trace_cycle(state, MAX_CYCLE_LENGTH, |address| {
+            self.save_page(address, &mut written_pages)
+        });
         self.restore_protection();
         let hashes = result.map_err(|exit| match exit {
             // A fault that `forbid_stores` has not caused occurs again.
@@ -60,14 +83,15 @@ impl AddressSpace {
     fn trace_cycle(
         &self,
         state: &mut ThreadState,
+        max_length: usize,
         mut handle_fault: impl FnMut(u64) -> bool,
     ) -> Result<Vec<u64>, Exit> {
         let start_hash = hash_registers(&state.registers);
-        let mut hashes = Vec::with_capacity(MAX_CYCLE_LENGTH);
+        let mut hashes = Vec::with_capacity(max_length);
         loop {
             let exit = self.step_thread(state, |registers| {
                 hashes.push(hash_registers(registers));
-                hashes.last() != Some(&start_hash) && hashes.len() < MAX_CYCLE_LENGTH
+                hashes.last() != Some(&start_hash) && hashes.len() < max_length
             });
             match exit {
                 Exit::Interrupt if hashes.last() == Some(&start_hash) => return Ok(hashes),
