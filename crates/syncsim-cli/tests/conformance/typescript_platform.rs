@@ -213,6 +213,44 @@ fn service_project_needs_no_client() {
 }
 
 #[test]
+fn websocket_events_after_many_blocking_syncs_keep_their_order_in_later_handlers() {
+    let mut executor = start_template_variant(
+        "export default defineEngine({",
+        r#"import { writeFileSync } from "node:fs";
+           import { WebSocketServer } from "ws";
+           export default defineEngine({
+             name: "backlog",
+             model: "rows",
+             startBackend() {
+               new WebSocketServer({ port: 443 }).on("connection", (socket) => {
+                 for (let index = 0; index < 200; index++) socket.send(String(index));
+                 socket.close();
+               });
+             },
+             startClient(node) {
+               const socket = new WebSocket("wss://backend");
+               const times = [];
+               socket.onmessage = ({ data }) => {
+                 node.assertAlways("in order", Number(data) === times.length);
+                 node.assertAlways("at most 32 in a handler", times.at(-32) !== performance.now());
+                 times.push(performance.now());
+                 writeFileSync("last", data, { flush: true });
+               };
+               socket.onclose = () => { throw new Error(`closed after ${times.length} messages`); };
+               return new Promise(() => {});
+             },
+           });
+           const unusedDefinition = ({"#,
+    );
+    let scenario = Scenario::parse(SCENARIO_WITHOUT_FAULTS).unwrap();
+    let (_, violation) = find_failure(&mut executor, &scenario, 1);
+    assert!(
+        violation.message.contains("closed after 200 messages"),
+        "{violation:?}"
+    );
+}
+
+#[test]
 fn note_with_a_repeated_tag_fails() {
     let mut executor = start_template_variant(
         "export default defineEngine({",

@@ -70,6 +70,8 @@ export class Runtime implements Handler {
   handlerCount = 0;
   /** The number of tasks that the current handler has run. */
   handlerTaskCount = 0;
+  /** The number of blocking syncs of a file handle in the current handler. */
+  handlerSyncCount = 0;
   /** The number of tasks that this node start has begun. */
   totalTaskCount = 0;
   /** The events of the node's global object. */
@@ -116,6 +118,7 @@ export class Runtime implements Handler {
     this.#requestId = pendingRequestId[0] = requestId;
     this.handlerCount++;
     this.handlerTaskCount = -1;
+    this.handlerSyncCount = 0;
     this.#nextTask = { run: firstTask };
     return this;
   }
@@ -180,6 +183,7 @@ export class Runtime implements Handler {
   /** Costs an additional round trip. */
   makeCall(call: Call): CallAnswer {
     if (this.#query) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
+    if (call.type === "sync_handle_blocking") this.handlerSyncCount++;
     const answer = channel.makeCall(call);
     this.hasMetStorageFault ||= answer.errno === EIO || answer.errno === ENOSPC;
     return answer;

@@ -6,6 +6,7 @@ import type { RealmServices } from "../active-realm.js";
 import { copyBytes, toBuffer } from "../bytes.js";
 import { HeaderTable } from "../web/fetch/headers.js";
 import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
+import { EventQueue } from "./event-queue.js";
 import { CloseEvent, defineEventHandlers, MessageEvent } from "./events.js";
 import { BACKEND_ORIGIN } from "./network.js";
 import { NO_STATUS_CODE, WebSocketTransport } from "./websocket-transport.js";
@@ -77,19 +78,20 @@ export function createWebSocketClass(realm: RealmServices): object {
         typeof settings.protocols === "string"
           ? [settings.protocols]
           : [...(settings.protocols ?? [])];
+      const events = new EventQueue(realm);
       this.#transport = new WebSocketTransport(
         realm,
         this.#url,
         protocolList,
         settings.headers && parseHeaders(settings.headers),
         {
-          onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
+          onOpen: (protocol) => events.queueEvent(() => this.#dispatchOpen(protocol)),
           onMessage: (data, isBinary) =>
-            runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
+            events.queueEvent(() => this.#dispatchMessage(data, isBinary)),
           onWritten: (byteCount) => this.#recordWrite(byteCount),
-          onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
+          onClosing: () => events.queueEvent(() => (this.#readyState = CLOSING)),
           onClose: (status, hasFailed) =>
-            runtime.tasks.queueTask(() => {
+            events.queueEvent(() => {
               this.#readyState = CLOSED;
               if (hasFailed) fireEvent(this, new Event("error"));
               const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
