@@ -7,12 +7,13 @@ import {
   WebSocketClientAdapter,
   WebSocketServerAdapter,
 } from "@automerge/automerge-repo-network-websocket";
+import { IndexedDBStorageAdapter } from "@automerge/automerge-repo-storage-indexeddb";
+import { NodeFSStorageAdapter } from "@automerge/automerge-repo-storage-nodefs";
 import type { BackendNode, ClientNode, NoteEdit } from "syncsim";
 import { defineEngine, excludeListedFaults } from "syncsim";
 import { WebSocketServer } from "ws";
 
 import { applyEdit, type Notebook, readNote } from "./notes.js";
-import { createStorageAdapter } from "./storage.js";
 
 type OptionName = "interval_millis" | "announce" | "excluded_faults";
 /** The adapter is typed against the CommonJS declarations of `ws`, which differ from the ESM ones. */
@@ -34,19 +35,14 @@ async function openNotebook(repo: Repo, notebook: number): Promise<DocHandle<Not
 async function startClient(node: ClientNode<OptionName>) {
   const repo = new Repo({
     peerId: `${node.id}-${crypto.randomUUID()}` as PeerId,
-    storage: createStorageAdapter(node.storage),
+    storage: new IndexedDBStorageAdapter(),
     network: [new WebSocketClientAdapter("wss://backend", Number(node.options.interval_millis))],
   });
   const handles = new Map<number, DocHandle<Notebook>>();
   for (const notebook of node.notebooks) handles.set(notebook, await openNotebook(repo, notebook));
   const getHandle = (notebook: number) => handles.get(notebook) as DocHandle<Notebook>;
   return {
-    async applyEdit(notebook: number, edit: NoteEdit) {
-      const handle = getHandle(notebook);
-      handle.change((doc) => applyEdit(doc, edit));
-      await repo.flush([handle.documentId]);
-      node.acknowledgeEdit(edit.id, "local");
-    },
+    applyEdit: (id: number, edit: NoteEdit) => getHandle(id).change((doc) => applyEdit(doc, edit)),
     listItems: (notebook: number) => Object.keys(getHandle(notebook).doc()).map(Number),
     readItem: (notebook: number, id: number) => readNote(getHandle(notebook).doc(), id),
   };
@@ -58,7 +54,7 @@ function startBackend(node: BackendNode<OptionName>): void {
     documentId !== undefined && members.get(documentId)?.includes(parseInt(peerId)) === true;
   const server = new WebSocketServer({ port: 443 }) as unknown as ServerParameter;
   new Repo({
-    storage: createStorageAdapter(node.storage),
+    storage: new NodeFSStorageAdapter(),
     network: [new WebSocketServerAdapter(server, Number(node.options.interval_millis))],
     sharePolicy: (peerId, documentId) =>
       Promise.resolve(node.options.announce === "members" && isMember(peerId, documentId)),
@@ -70,8 +66,8 @@ export default defineEngine({
   model: "notebook",
   options: { interval_millis: "5000", announce: "members", excluded_faults: "" },
   contract: (options) => ({
-    // The protocol does not say when the server has stored a change.
-    acknowledgementLevels: ["local"],
+    // No storage adapter syncs, and the protocol does not say when the server has stored a change.
+    acknowledgementLevels: [],
     survivedFaults: excludeListedFaults(options.excluded_faults),
   }),
   startClient,

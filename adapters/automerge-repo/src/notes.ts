@@ -3,53 +3,34 @@
 import { Counter, ImmutableString, splice } from "@automerge/automerge";
 import { type Note, type NoteEdit, resolveParent } from "syncsim";
 
-interface StoredNote {
+interface StoredNote extends Pick<Note, "body" | "parent"> {
   title: ImmutableString;
   tags: Record<string, true>;
   counter: Counter;
-  parent: number | null;
-  body: string;
 }
 
 export type Notebook = Partial<Record<string, StoredNote>>;
 
 /** `notebook` is the argument of a `change` callback. */
-export function applyEdit(notebook: Notebook, edit: NoteEdit): unknown {
+export function applyEdit(notebook: Notebook, edit: NoteEdit): void {
   const key = String(edit.note);
-  const note = notebook[key] as StoredNote;
-  switch (edit.kind) {
-    case "create_note": {
-      const title = new ImmutableString(edit.title);
-      return (notebook[key] = { title, tags: {}, counter: new Counter(), parent: null, body: "" });
-    }
-    case "delete_note":
-      return Reflect.deleteProperty(notebook, key);
-    case "move_note":
-      return (note.parent = edit.parent);
-    case "set_title":
-      return (note.title = new ImmutableString(edit.title));
-    case "add_tag":
-      return (note.tags[edit.tag] = true);
-    case "remove_tag":
-      return Reflect.deleteProperty(note.tags, edit.tag);
-    case "increment_counter":
-      return note.counter.increment(edit.amount);
-    case "insert_text":
-      return splice(notebook, [key, "body"], edit.offset, 0, edit.text);
-    case "delete_text":
-      return splice(notebook, [key, "body"], edit.start, edit.end - edit.start);
-  }
+  const [note, body] = [notebook[key] as StoredNote, [key, "body"]];
+  if (edit.kind === "create_note") {
+    const title = new ImmutableString(edit.title);
+    notebook[key] = { title, tags: {}, counter: new Counter(), parent: null, body: "" };
+  } else if (edit.kind === "delete_note") Reflect.deleteProperty(notebook, key);
+  else if (edit.kind === "move_note") note.parent = edit.parent;
+  else if (edit.kind === "set_title") note.title = new ImmutableString(edit.title);
+  else if (edit.kind === "add_tag") note.tags[edit.tag] = true;
+  else if (edit.kind === "remove_tag") Reflect.deleteProperty(note.tags, edit.tag);
+  else if (edit.kind === "increment_counter") note.counter.increment(edit.amount);
+  else if (edit.kind === "insert_text") splice(notebook, body, edit.offset, 0, edit.text);
+  else splice(notebook, body, edit.start, edit.end - edit.start);
 }
 
 export function readNote(notebook: Notebook, id: number): Note | undefined {
-  const note = notebook[id];
-  return (
-    note && {
-      title: note.title.toString(),
-      tags: Object.keys(note.tags),
-      counter: note.counter.value,
-      parent: resolveParent(id, (id) => notebook[id]?.parent ?? null),
-      body: note.body,
-    }
-  );
+  if (!notebook[id]) return undefined;
+  const { title, tags, counter, body } = notebook[id];
+  const parent = resolveParent(id, (id) => notebook[id]?.parent ?? null);
+  return { title: title.toString(), tags: Object.keys(tags), counter: counter.value, parent, body };
 }

@@ -1,190 +1,82 @@
-/**
- * Yjs behind a relay that holds no document: it numbers the updates of each notebook and compacts
- * them with `Y.mergeUpdates`. Messages are dropped, duplicated and reordered, and the clients never
- * exchange state vectors, so Yjs itself must cope with every order of updates.
- */
+/** Yjs behind a relay that holds no document, and serves its log with `Y.mergeUpdates`. */
 
-import {
-  type BackendNode,
-  type ClientNode,
-  type Connection,
-  defineEngine,
-  excludeFaults,
-  type NotebookClient,
-} from "syncsim";
+import { decodeAny, encodeAny } from "lib0/buffer";
+import { type Connection, defineEngine, excludeFaults, type KeyValueStore } from "syncsim";
 import * as Y from "yjs";
 
-import { applyEdit, listNotes, readNote } from "./notes.js";
+import { applyEdit, getNotes, readNote } from "./notes.js";
 
-const RETRY_INTERVAL_MILLIS = 30_000;
-const MAX_LOG_LENGTH = 8;
+/** `range` has indexes in the notebook's log, and `keys` are those of entries in the outbox. */
+type Message = { id: number; range: number[]; keys: string[]; update?: Uint8Array };
 
-/** Updates are base64. A cursor is the number of a notebook's updates that a client has. */
-type Message =
-  | { type: "push"; notebook: number; keys: string[]; update: string }
-  | { type: "stored"; keys: string[] }
-  | { type: "pull"; cursors: [notebook: number, cursor: number][] }
-  | { type: "updates"; notebook: number; start: number; end: number; update: string };
-
-/** `snapshot` merges the first `snapshotEnd` updates of a notebook, and `log` has the others. */
-interface History {
-  snapshot: string[];
-  snapshotEnd: number;
-  log: string[];
-}
-
-const encodeUpdate = (update: Uint8Array) => Buffer.from(update).toString("base64");
-const decodeUpdate = (text: string) => new Uint8Array(Buffer.from(text, "base64"));
-const mergeUpdates = (updates: string[]) => encodeUpdate(Y.mergeUpdates(updates.map(decodeUpdate)));
-const parseMessage = (bytes: Uint8Array) => JSON.parse(Buffer.from(bytes).toString()) as Message;
-const sendMessage = (to: Connection | undefined, message: Message) =>
-  to?.send(JSON.stringify(message));
-
-function startBackend(node: BackendNode): void {
-  const connections = new Map<unknown, Connection>();
-  const histories = new Map<number, History>();
-  for (const notebook of node.members.keys()) {
-    const stored = node.storage.getText(String(notebook));
-    histories.set(
-      notebook,
-      stored ? (JSON.parse(stored) as History) : { snapshot: [], snapshotEnd: 0, log: [] },
-    );
-  }
-  // What a crash left readable may still be unsynced, and no client may see it before it is durable.
-  node.storage.syncBlocking();
-
-  function appendUpdate(notebook: number, update: string): void {
-    const history = histories.get(notebook) as History;
-    const end = history.snapshotEnd + history.log.push(update);
-    if (history.log.length === MAX_LOG_LENGTH) {
-      history.snapshot = [mergeUpdates([...history.snapshot, ...history.log.splice(0)])];
-      history.snapshotEnd = end;
-    }
-    node.storage.put(String(notebook), JSON.stringify(history));
-    node.storage.syncBlocking();
-    for (const client of node.members.get(notebook) ?? []) {
-      sendMessage(connections.get(client), {
-        type: "updates",
-        notebook,
-        start: end - 1,
-        end,
-        update,
-      });
-    }
-  }
-
-  function sendMissingUpdates(connection: Connection, notebook: number, start: number): void {
-    const { snapshot, snapshotEnd, log } = histories.get(notebook) as History;
-    const updates = start < snapshotEnd ? [...snapshot, ...log] : log.slice(start - snapshotEnd);
-    if (updates.length === 0) return;
-    const end = snapshotEnd + log.length;
-    sendMessage(connection, {
-      type: "updates",
-      notebook,
-      start,
-      end,
-      update: mergeUpdates(updates),
-    });
-  }
-
-  node.acceptConnections((connection) => {
-    connections.set(connection.peer, connection);
-    connection.onMessage = (payload) => {
-      const message = parseMessage(payload);
-      if (message.type === "pull") {
-        for (const [notebook, cursor] of message.cursors)
-          sendMissingUpdates(connection, notebook, cursor);
-      } else if (message.type === "push") {
-        appendUpdate(message.notebook, message.update);
-        sendMessage(connection, { type: "stored", keys: message.keys });
-      }
-    };
-  });
-}
-
-function startClient(node: ClientNode): NotebookClient {
-  const { storage } = node;
-  const docs = new Map(node.notebooks.map((notebook) => [notebook, new Y.Doc()]));
-  const getDoc = (notebook: number) => docs.get(notebook) as Y.Doc;
-  const getCursor = (notebook: number) => Number(storage.getText(`cursor/${notebook}`) ?? 0);
-  const storedUpdates = storage.scanPrefix("update/");
-  let updateCount = storedUpdates.length;
-  const createKey = (notebook: number) => `${notebook}/${String(updateCount++).padStart(9, "0")}`;
-  for (const [key, update] of storedUpdates)
-    Y.applyUpdate(getDoc(Number(key.split("/")[1])), update);
-  storage.syncBlocking();
-  let connection: Connection | undefined;
-  let isConnecting = false;
-
-  function receiveMessage(message: Message): void {
-    if (message.type === "stored") storage.writeBatch(message.keys.map((key) => [key, null]));
-    if (message.type !== "updates") return;
-    const { notebook, start, end } = message;
-    const update = decodeUpdate(message.update);
-    Y.applyUpdate(getDoc(notebook), update);
-    storage.put(`update/${createKey(notebook)}`, update);
-    const cursor = getCursor(notebook);
-    if (start <= cursor && end > cursor) storage.put(`cursor/${notebook}`, String(end));
-  }
-
-  /** Sends the outbox entries whose keys start with `prefix` as one update. */
-  function pushUpdates(notebook: number, prefix: string): void {
-    const entries = storage.scanPrefix(prefix);
-    if (entries.length === 0) return;
-    const update = encodeUpdate(Y.mergeUpdates(entries.map(([, update]) => update)));
-    sendMessage(connection, { type: "push", notebook, keys: entries.map(([key]) => key), update });
-  }
-
-  function exchangeUpdates(): void {
-    if (connection) {
-      for (const notebook of node.notebooks) pushUpdates(notebook, `outbox/${notebook}/`);
-      sendMessage(connection, {
-        type: "pull",
-        cursors: node.notebooks.map((id) => [id, getCursor(id)]),
-      });
-    } else if (navigator.onLine && !isConnecting) {
-      const attempt = node.connect("backend");
-      isConnecting = true;
-      attempt.onOpen = () => {
-        connection = attempt;
-        exchangeUpdates();
-      };
-      attempt.onMessage = (payload) => receiveMessage(parseMessage(payload));
-      attempt.onClose = () => ([connection, isConnecting] = [undefined, false]);
-    }
-  }
-  setInterval(exchangeUpdates, RETRY_INTERVAL_MILLIS);
-  addEventListener("online", exchangeUpdates);
-  exchangeUpdates();
-
-  return {
-    applyEdit(notebook, edit) {
-      const doc = getDoc(notebook);
-      const saveUpdate = (update: Uint8Array): void => {
-        const key = createKey(notebook);
-        storage.writeBatch([`update/${key}`, `outbox/${key}`].map((key) => [key, update]));
-        storage.syncBlocking();
-        pushUpdates(notebook, `outbox/${key}`);
-      };
-      doc.on("update", saveUpdate);
-      doc.transact(() => applyEdit(doc, edit));
-      doc.off("update", saveUpdate);
-      node.acknowledgeEdit(edit.id, "local");
-    },
-    listItems: (notebook) => listNotes(getDoc(notebook)),
-    readItem: (notebook, id) => readNote(getDoc(notebook), id),
-  };
-}
+const merge = (updates: Uint8Array[]) => (updates.length ? Y.mergeUpdates(updates) : undefined);
+const getCursor = (store: KeyValueStore, id: number) => Number(store.getText(`cursor/${id}`) ?? 0);
+const survivedFaults = excludeFaults("wipe", "restore");
 
 export default defineEngine({
   name: "yjs",
   model: "notebook",
-  contract: {
-    transportMode: "unordered",
-    acknowledgementLevels: ["local"],
-    // If a device is lost while an earlier update of it is missing, its later ones never apply.
-    survivedFaults: excludeFaults("wipe", "restore"),
+  contract: { transportMode: "unordered", acknowledgementLevels: ["local"], survivedFaults },
+  startBackend(node) {
+    const [storage, peers] = [node.storage, new Map<unknown, Connection>()];
+    storage.syncBlocking();
+    function answerRequest(connection: Connection, payload: Uint8Array): void {
+      const { id, range, keys, update } = decodeAny(payload) as Message;
+      const [start, end] = [range[0], getCursor(storage, id)];
+      peers.set(connection.peer, connection);
+      const entries = Array.from({ length: end - start }, (_, index) => `${id}/${start + index}`);
+      const missing = merge(entries.map((key) => storage.get(key) as Uint8Array));
+      if (missing) connection.send(encodeAny({ id, range: [start, end], update: missing }));
+      if (!update) return;
+      storage.put(`${id}/${end}`, update);
+      storage.put(`cursor/${id}`, String(end + 1));
+      storage.syncBlocking();
+      for (const client of node.members.get(id) ?? [])
+        peers.get(client)?.send(encodeAny({ id, range: [end, end + 1], update }));
+      connection.send(encodeAny({ keys }));
+    }
+    node.acceptConnections((peer) => (peer.onMessage = (payload) => answerRequest(peer, payload)));
   },
-  startClient,
-  startBackend,
+  startClient(node) {
+    const { storage, notebooks } = node;
+    const docs = Object.fromEntries(notebooks.map((id) => [id, new Y.Doc()]));
+    for (const id of notebooks)
+      for (const [, update] of storage.scanPrefix(`update/${id}/`)) Y.applyUpdate(docs[id], update);
+    storage.syncBlocking();
+    let [connection, isConnecting] = [undefined as Connection | undefined, false];
+    const createKey = (id: number) => `${id}/${1e9 + node.allocateSerialNumber()}`;
+    function sendRequest(id: number, prefix = `${id}/`, start = getCursor(storage, id)): void {
+      const outbox = new Map(storage.scanPrefix(`outbox/${prefix}`));
+      const update = merge([...outbox.values()]);
+      connection?.send(encodeAny({ id, range: [start], keys: [...outbox.keys()], update }));
+    }
+    function exchangeUpdates(): void {
+      if (connection) for (const id of notebooks) sendRequest(id);
+      if (isConnecting || !navigator.onLine) return;
+      const attempt = node.connect("backend");
+      isConnecting = true;
+      attempt.onOpen = () => ((connection = attempt), exchangeUpdates());
+      attempt.onClose = () => ([connection, isConnecting] = [undefined, false]);
+      attempt.onMessage = (payload) => {
+        const { id, range, keys, update } = decodeAny(payload) as Message;
+        if (!update) return storage.writeBatch(keys.map((key) => [key, null]));
+        Y.applyUpdate(docs[id], update);
+        storage.put(`update/${createKey(id)}`, update);
+        if (range[0] === getCursor(storage, id)) storage.put(`cursor/${id}`, String(range[1]));
+      };
+    }
+    setInterval(exchangeUpdates, 30_000);
+    exchangeUpdates();
+    return {
+      applyEdit(id, edit) {
+        const [key, update] = [createKey(id), applyEdit(docs[id], edit)];
+        storage.writeBatch([`update/${key}`, `outbox/${key}`].map((key) => [key, update]));
+        storage.syncBlocking();
+        sendRequest(id, key, Infinity);
+        node.acknowledgeEdit(edit.id, "local");
+      },
+      listItems: (id) => [...getNotes(docs[id]).keys()].map(Number),
+      readItem: (id, note) => readNote(docs[id], note),
+    };
+  },
 });
