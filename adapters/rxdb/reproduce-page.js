@@ -58,6 +58,21 @@ const DEFECTS = {
   async after_reload() {
     return `client: expected second, got ${(await rows.findOne("1").exec(true)).name}`;
   },
+  async lost_resync() {
+    // A long transaction stands for a slow disk, so the second row waits in the queue of the pull.
+    const request = indexedDB.open("rxdb-dexie-client--0--rows");
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const store = request.result.transaction("docs", "readwrite").objectStore("docs");
+    const endMillis = Date.now() + 10_000;
+    const extendTransaction = () => {
+      if (Date.now() < endMillis) store.count().onsuccess = extendTransaction;
+    };
+    extendTransaction();
+    await fetch("/insert-around-reconnect");
+    await sleep(40_000);
+    const names = JSON.stringify((await rows.find().exec()).map((row) => row.name));
+    return `client: expected ${await readBackend()}, got ${names}`;
+  },
   async clock_rollback() {
     // The clock is a minute ahead until the reload.
     const getTime = Date.now;

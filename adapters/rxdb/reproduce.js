@@ -3,6 +3,7 @@
 
 import { createServer } from "node:http";
 import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { buildSync } from "esbuild";
 import { createRxDatabase } from "rxdb";
@@ -20,7 +21,7 @@ const database = await createRxDatabase({
   storage: getRxStorageMemory(),
   multiInstance: false,
 });
-/** @type {{ rows: import("rxdb").RxCollection<{ name: string }> }} */
+/** @type {{ rows: import("rxdb").RxCollection<{ id: string, name: string }> }} */
 const { rows } = await database.addCollections({ rows: { schema } });
 const entryPoints = [path.join(import.meta.dirname, "reproduce-page.js")];
 const [script] = buildSync({
@@ -54,6 +55,14 @@ await printPageResult(httpServer, {
   "/refuse-one-connection"() {
     refusesConnection = true;
     for (const socket of server.clients) socket.close();
+  },
+  async "/insert-around-reconnect"() {
+    for (const name of ["first", "second"]) {
+      await rows.insert({ id: name, name });
+      await sleep(1000);
+    }
+    for (const socket of server.clients) socket.close();
+    await rows.insert({ id: "third", name: "third" });
   },
   "/drop-next-response"() {
     for (const socket of server.clients) socket.send = () => socket.terminate();
