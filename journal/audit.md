@@ -156,3 +156,45 @@ Two runs of 20 minutes, and one on separate machines with 7 power losses and 5 p
 
 `--operations` failed because an idle team knew no address after all five store nodes had been replaced. The audit had omitted a step of the
 documented recipe. docs/guarantees.md has the runs after both fixes, which were on one machine.
+
+## Fourth version: other hosts and concurrent edits
+
+The audit had run no JavaScript or process engine, and its model knew only sequential edits.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Which engines | One small log engine in TypeScript and in Python, with one protocol, so that they also compose | The templates have the row model and log no state. Compiling the process template takes minutes, so it and wasm are `--extra-build`. |
+| How to get wrong states that all clients agree on | After the barrier, each client omits, repeats or postpones one edit, chosen by a checksum of the log. About half of the results are still right. | A defect during the plan also fails `view`, so a right final state would not imply a pass. One such defect, a missing sync, is checked in the other direction only. |
+| How to model happens-before | Two bounds: what the author read for that edit, and all that its replica had | The documentation does not say which other items the harness reads before an edit |
+| When the baselines run | Beside the load, in runs of a minute or more | Before it they took 11 minutes, at a load average of 130 |
+
+### Does it detect anything?
+
+| 1,473 executions on commit fcb74147 | The model allows | It forbids | Undecided |
+| --- | --- | --- | --- |
+| Pass | 879 | 0 | 9 |
+| Fail | 13, all `view` with the missing sync | 568 | 4 |
+
+An engine that logged the altered state but returned the right one gave 10 violations in 20 seeds, and so did the reverse. Unit tests
+cover each rule and excuse in both directions, and show that an unconfined process can do all four operations of the confinement probe.
+
+### Review of the restore step
+
+An earlier repair gave the registry to all three idle teams, so none had to learn an address or authority. Commit fcb74147 gives it only to a
+team that knows no current address, which is the documented condition. The registry has its addresses in plain text with their ports, so the
+substring search is exact. A run of 15 minutes with 5 nodes and six rotations reached the restore and passed. The longer the run, the more likely
+that every node is replaced, and then only the command team must learn addresses.
+
+### Wrong guesses
+
+- That step seemed to lack the case of more than six missed rotations. But a client that still had the address of a node
+  reached it after 12 rotations and a restart. An exception would only have loosened the test.
+- The first long run was refused during its uploads: 29 workloads exceeded the team's limit of 20 campaigns before any worker ran. The uploads
+  of costly workloads are now canceled. The limit, seed and duration stayed.
+- One `trace` exited with 3, and passed when repeated. The audit had dropped its message. The change times of `node` and its libraries were in that
+  minute, and a changed runtime is documented to give no result. The audit now prints that message.
+
+### Cost
+
+Run at the same time as their predecessors, at a load average of 130, the two audits of 15 s took 297 and 302 s of CPU time instead of 257 and 266 s,
+and 12% and 13% more wall time.
