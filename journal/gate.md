@@ -142,7 +142,8 @@ the observer, but an `engine_error` is a location in the code. So the rule no lo
 
 **Without a baseline,** a masked failure had to have known step kinds, although no file of the campaign can list those of a failure that it
 masks. The rules for masked failures are now the same with and without a baseline. Repeating 100 seeds with their own files then exited with 0 for 14 of 16 bugs.
-It is 16 of 16 since the step kinds need not include a fault, and a variant may have any known symptom. A remainder with a known symptom is no
+It is 16 of 16 since the step kinds need not include a fault, and a variant may have any known symptom. With other seeds it is 16 of 16 too, and was 7 of 16. Of the 24 campaigns with a rare second bug, 23 exit with 1 without a baseline. All did before, some
+of them also by a false alarm. A remainder with its seed's own symptom is no
 longer shrunk without a baseline, because the result could not differ; those shrinks were half of the work. We did not take the files' own build as an implicit
 baseline: it would end with the next compilation, and would accept a second bug that is masked in every seed.
 

@@ -73,6 +73,7 @@ pub fn judge_seed(
     let mut judgement = Judgement {
         executor,
         known_failures,
+        seed_plan: seed.plan,
         is_thorough: seed.is_thorough,
         has_equal_traces: false,
         trigger: list_actions(failure),
@@ -109,6 +110,7 @@ impl From<GateError> for Interruption {
 struct Judgement<'a> {
     executor: &'a mut dyn PlanExecutor,
     known_failures: &'a [KnownFailure],
+    seed_plan: &'a Plan,
     is_thorough: bool,
     /// See [`Classifier::has_equal_traces`].
     has_equal_traces: bool,
@@ -145,7 +147,7 @@ impl Judgement<'_> {
         let Some(remainder) = self.find_passing_remainder(seed)? else {
             return Ok(false);
         };
-        self.restore_steps(seed, &remainder)?;
+        self.restore_steps(&remainder)?;
         Ok(true)
     }
 
@@ -233,7 +235,7 @@ impl Judgement<'_> {
             {
                 return Ok(None);
             }
-            let result = self.execute_remainder(&mut plan, seed)?;
+            let result = self.execute_remainder(&mut plan)?;
             match result.map(|result| result.outcome) {
                 Some(Outcome::Pass) => return Ok(Some(plan)),
                 Some(Outcome::Fail(next_violation)) => violation = *next_violation,
@@ -243,12 +245,8 @@ impl Judgement<'_> {
     }
 
     /// A rare bug seldom survives the changes that have led to `remainder`, so further plans make up for those.
-    fn restore_steps(
-        &mut self,
-        seed: &FailingSeed<'_>,
-        remainder: &Plan,
-    ) -> Result<(), Interruption> {
-        let mut restoration = Restoration::new(seed.plan, remainder);
+    fn restore_steps(&mut self, remainder: &Plan) -> Result<(), Interruption> {
+        let mut restoration = Restoration::new(self.seed_plan, remainder);
         let plan_count = match self.is_thorough {
             true => THOROUGH_RESTORED_PLAN_COUNT,
             false => RESTORED_PLAN_COUNT,
@@ -258,7 +256,7 @@ impl Judgement<'_> {
                 break;
             }
             let mut plan = restoration.create_plan(index);
-            let outcome = (self.execute_remainder(&mut plan, seed)?).map(|result| result.outcome);
+            let outcome = (self.execute_remainder(&mut plan)?).map(|result| result.outcome);
             if let Some(Outcome::Fail(violation)) = &outcome {
                 self.judge_failing_plan(&plan, violation, Source::KnownTrigger)?;
             }
@@ -269,14 +267,10 @@ impl Judgement<'_> {
 
     /// Executes `plan` on the current build. If it has long gaps and exceeds `remainder_event_limit`, it is replaced
     /// by the plan with shortened gaps.
-    fn execute_remainder(
-        &mut self,
-        plan: &mut Plan,
-        seed: &FailingSeed<'_>,
-    ) -> Result<Option<ExecutionResult>, GateError> {
+    fn execute_remainder(&mut self, plan: &mut Plan) -> Result<Option<ExecutionResult>, GateError> {
         if let Some(shortened_plan) = shorten_gaps(plan) {
             let bounded_plan = Plan {
-                event_limit: self.get_remainder_event_limit(seed)?.min(plan.event_limit),
+                event_limit: self.get_remainder_event_limit()?.min(plan.event_limit),
                 ..plan.clone()
             };
             let result = (self.executor).execute_plan(BuildRole::Current, &bounded_plan, None)?;
@@ -292,11 +286,11 @@ impl Judgement<'_> {
         self.execute_counted(BuildRole::Current, plan)
     }
 
-    fn get_remainder_event_limit(&mut self, seed: &FailingSeed<'_>) -> Result<u64, GateError> {
+    fn get_remainder_event_limit(&mut self) -> Result<u64, GateError> {
         if let Some(event_limit) = self.remainder_event_limit {
             return Ok(event_limit);
         }
-        let result = (self.executor).execute_plan(BuildRole::Current, seed.plan, None)?;
+        let result = (self.executor).execute_plan(BuildRole::Current, self.seed_plan, None)?;
         let event_count = result.map_or(0, |result| result.event_count);
         let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
         Ok(*self.remainder_event_limit.insert(event_limit))
@@ -316,9 +310,18 @@ impl Judgement<'_> {
             ),
             false => Comparison::NoResult,
         };
-        let is_suspect = comparison == Comparison::OtherResult;
-        let is_known = is_covered(self.known_failures, violation)
-            || self.related_symptoms.contains(&violation.into());
+        let is_classified = self.related_symptoms.contains(&violation.into());
+        let is_suspect = match comparison {
+            Comparison::SameFailure => false,
+            Comparison::OtherResult => true,
+            // A baseline may be able to execute the shrunk plan.
+            Comparison::NoResult => {
+                self.is_thorough
+                    && plan != self.seed_plan
+                    && (self.executor.has_baseline() || !is_classified)
+            }
+        };
+        let is_known = is_classified || is_covered(self.known_failures, violation);
         if is_known && !(is_suspect && self.shrink_count < MAX_SHRINK_COUNT) {
             return Ok(());
         }

@@ -35,6 +35,8 @@ const SUSPEND: Action = Action::Suspend(Suspend {
 });
 const KNOWN_KIND: &str = "known";
 const OTHER_KIND: &str = "other";
+/// The result of an engine that cannot execute a plan.
+const UNSUPPORTED: &str = "unsupported";
 
 /// Returns the failure kind of a plan, or `None` if it passes.
 type Engine = fn(&Plan) -> Option<&'static str>;
@@ -79,6 +81,7 @@ impl PlanExecutor for ScriptedExecutor {
                 reason: HarnessErrorReason::EventLimit,
                 message: String::new(),
             }),
+            Some(UNSUPPORTED) => return Ok(None),
             Some(kind) => Outcome::Fail(Violation::new(Oracle::Model, kind, "")),
             None => Outcome::Pass,
         };
@@ -109,8 +112,13 @@ impl ScriptedExecutor {
         }
     }
 
-    /// `plan` is its own shrunk plan. The only known failure is an edit and a reset that fail with `KNOWN_KIND`.
+    /// `plan` is its own shrunk plan.
     fn judge_plan(&mut self, plan: Plan) -> Conclusion {
+        self.judge_shrunk_plan(&plan, plan.clone())
+    }
+
+    /// The only known failure is an edit and a reset that fail with `KNOWN_KIND`.
+    fn judge_shrunk_plan(&mut self, seed_plan: &Plan, plan: Plan) -> Conclusion {
         let failure = create_failure(create_plan(&[EDIT, RESET]), KNOWN_KIND);
         let known_failure = KnownFailure {
             signatures: [failure.get_signature()].into(),
@@ -119,7 +127,7 @@ impl ScriptedExecutor {
         let kind = (self.current)(&plan).unwrap();
         let failure = create_failure(plan, kind);
         let seed = FailingSeed {
-            plan: &failure.plan,
+            plan: seed_plan,
             violation: &failure.violation,
             shrunk_failure: Some(&failure),
             is_thorough: true,
@@ -321,4 +329,22 @@ fn plan_with_exact_timing_is_a_regression_unless_the_baseline_fails_with_another
         |plan| fail_rarely_from(plan, 40_000_000),
     );
     assert_presumed(&conclusion, PresumptionRule::ExactTiming, KNOWN_KIND);
+}
+
+#[test]
+fn remainder_that_the_baseline_cannot_execute_is_compared_after_shrinking() {
+    // The new bug has the known kind, and needs only an edit.
+    let current: Engine = |plan| has_action(plan, &EDIT).then_some(KNOWN_KIND);
+    let baseline: Engine = |plan| match has_action(plan, &SUSPEND) {
+        true => Some(UNSUPPORTED),
+        false => fail_after_reset(plan),
+    };
+    let conclusion = ScriptedExecutor::new(current, baseline).judge_shrunk_plan(
+        &create_plan(&[EDIT, RESET, SUSPEND]),
+        create_plan(&[EDIT, RESET]),
+    );
+    assert!(
+        matches!(conclusion, Conclusion::Regression(Some(_))),
+        "{conclusion:?}"
+    );
 }
