@@ -1,7 +1,7 @@
 # The cost of the process host
 
-The goal was a quarter of the CPU time of commit 823fabe on `release`, and a fifth on `quick`, without a change to an engine. It is **missed**: whole campaigns cost what they did.
-[docs/performance.md](../docs/performance.md#the-process-host) has the result. The figures here are shares of profiles, or single runs
+The goal was a quarter of the CPU time of commit 823fabe on `release`, and a fifth on `quick`, without a change to an engine. This first attempt **missed** it: whole campaigns cost what they had.
+[The second attempt](guest-forks-and-starts.md) built the fork that is rejected below. The figures here are shares of profiles, or single runs
 on a machine with a load average of 100 to 170, where equal runs differed by 40%. No change was timed by itself.
 
 ## Where the time goes
@@ -46,26 +46,6 @@ virtual hours, so a mapped file with more than 256 records is now written back a
 
 With the guests at two thirds of `release`, even a free simulator would give 1.5 times. The rest is the engine's own code, so the template now
 has an index and implements `read_item`. That is a change of the engine, and is reported separately.
-
-## Less idle time
-
-`release` with a `max_device_time` of 30 minutes to 6 hours in 20 of 24 seeds, and up to 10 days in the others, keeps the long sessions. These
-are failure rates of `scripts/benchmark-detection detection`, as the mean of three ranges of new seeds with 60 failures each:
-
-| Bug | 6 hours to 10 days | Shorter |
-| --- | --- | --- |
-| `ack_before_sync` | 46.7% | 47.5% |
-| `arrival_order_tiebreak` | 76.9% | 79.8% |
-| `backend_ack_before_write` | 14.9% | 12.1% |
-| `compaction_deletes_snapshot` | 13.8% | 15.2% |
-| `echo_resurrects_note` | 60.1% | 60.6% |
-| `move_cycle` | 12.4% | 15.8% |
-| `pending_update_stuck` | 75.9% | 72.3% |
-| Four bugs that fail nearly every seed | 95 to 100% | 94 to 100% |
-| `late_snapshot_drops_edit`, in 18,000 seeds | 44 | 47 |
-
-The reference engine's seeds cost 12% less. `backend_ack_before_write` was rarer in all three ranges, by about two standard errors in all. Six
-reference bugs, the engines of tests/verdicts and the libraries' defects were not measured. So the presets are unchanged.
 
 ## A later comparison
 
