@@ -9,7 +9,7 @@ import { getHeapStatistics, setFlagsFromString } from "node:v8";
 const LARGE_HEAP_BYTES = 2 ** 29;
 /** Between two full collections, a large heap grows by half of its distance to this size. */
 const TARGET_HEAP_BYTES = 2 ** 31;
-const MIN_GROWTH_BYTES = 2 ** 27;
+const MIN_GROWTH_BYTES = 2 ** 26;
 
 /** 0 selects V8's own factor. */
 let growthPercent = 0;
