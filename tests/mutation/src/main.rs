@@ -2,6 +2,7 @@
 //! runs it, and docs/bug-detection.md describes the method.
 
 mod classification;
+mod combined_build;
 mod engine;
 mod execution;
 mod generator;

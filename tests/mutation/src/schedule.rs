@@ -1,6 +1,6 @@
 //! Distributes mutants and seeds over threads.
 //!
-//! A thread builds a mutant and runs its first seeds alone, because most mutants fail one of them.
+//! A thread runs the first seeds of a mutant alone, because most mutants fail one of them.
 //! All threads then share the other seeds of the few that remain.
 
 use std::ops::Range;
@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use anyhow::{Context, Result};
 use syncsim_executor::Build;
 
+use crate::combined_build::CombinedBuild;
+use crate::engine::Engine;
 use crate::execution::{Preset, Subject};
 use crate::mutant::Mutant;
 use crate::project::Project;
@@ -86,12 +88,22 @@ impl Stage<'_> {
         mutants: &'a [Mutant],
         report: Reporter<'_>,
     ) -> Result<Vec<Candidate<'a>>> {
+        let is_rust = (mutants.iter()).all(|mutant| mutant.engine != Engine::Typescript);
+        let combined = is_rust.then(|| CombinedBuild::create(project, mutants));
+        let combined = combined.transpose()?;
+        let project = Mutex::new(project);
         let next_index = AtomicUsize::new(0);
         let candidates = run_threads(0..self.thread_count.min(mutants.len()), |_| {
-            let project = project.copy()?;
             let mut candidates = Vec::new();
-            while let Some(mutant) = mutants.get(next_index.fetch_add(1, Relaxed)) {
-                let Some(build) = project.build_mutant(mutant)? else {
+            while let index = next_index.fetch_add(1, Relaxed)
+                && let Some(mutant) = mutants.get(index)
+            {
+                let mut build =
+                    (combined.as_ref()).map_or(Ok(None), |build| build.select_mutant(index))?;
+                if build.is_none() {
+                    build = (project.lock().expect("no holder panics")).build_mutant(mutant)?;
+                }
+                let Some(build) = build else {
                     report(mutant, Status::Unviable)?;
                     continue;
                 };
@@ -120,9 +132,13 @@ impl Stage<'_> {
         let next_seeds: Vec<_> = (candidates.iter())
             .map(|_| AtomicU64::new(self.seeds.start))
             .collect();
+        let next_index = AtomicUsize::new(0);
         run_threads(0..self.thread_count, |_| {
-            (candidates.iter().zip(&next_seeds))
-                .try_for_each(|(candidate, next_seed)| self.test_candidate(candidate, next_seed))
+            // Starting a mutant costs as much as many seeds, so threads share only the last ones.
+            let unstarted = std::iter::repeat_with(|| next_index.fetch_add(1, Relaxed));
+            (unstarted.take_while(|&index| index < candidates.len()))
+                .chain(0..candidates.len())
+                .try_for_each(|index| self.test_candidate(&candidates[index], &next_seeds[index]))
         })?;
         Ok(())
     }
@@ -130,6 +146,9 @@ impl Stage<'_> {
     /// Seeds start in ascending order, so the lowest failing one is always executed.
     fn test_candidate(&self, candidate: &Candidate<'_>, next_seed: &AtomicU64) -> Result<()> {
         let lock_detection = || candidate.detection.lock().expect("no holder panics");
+        if lock_detection().is_some() || next_seed.load(Relaxed) >= self.seeds.end {
+            return Ok(());
+        }
         let mut subject = Subject::start(&candidate.build, self.original)?;
         while lock_detection().is_none()
             && let seed = next_seed.fetch_add(1, Relaxed)

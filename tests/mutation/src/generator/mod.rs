@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
+pub use self::rust_syntax::Syntax;
 use crate::engine::Engine;
 use crate::mutant::Mutant;
 

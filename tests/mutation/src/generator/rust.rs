@@ -15,7 +15,14 @@ use crate::mutant::{Mutant, Position, create_mutants};
 use crate::process::run_command;
 
 /// Prefixes of the paths that hold injected defects, the contract or the entry point.
-const EXCLUDED_PATHS: [&str; 4] = ["defects/", "client/injection.rs", "engine.rs", "main.rs"];
+const EXCLUDED_PATHS: [&str; 6] = [
+    "defects/",
+    "client/injection.rs",
+    "client/missing_notes.rs",
+    "client/tombstone_cache.rs",
+    "engine.rs",
+    "main.rs",
+];
 
 #[derive(Deserialize)]
 struct ListedMutation {

@@ -11,12 +11,14 @@ use crate::mutant::Mutation;
 
 /// Calls that report to the simulator or inject a leak.
 const EXCLUDED_METHODS: [&str; 3] = ["log", "assert_sometimes", "leak_into_commit"];
-/// Only injected bugs call these.
-const EXCLUDED_FUNCTIONS: [&str; 4] = [
+/// Only injected bugs or the contract call these.
+const EXCLUDED_FUNCTIONS: [&str; 6] = [
     "get_name",
     "get_timestamp",
     "has_pending_pages",
     "is_unconfirmed",
+    "list_previous_versions",
+    "list_services",
 ];
 
 pub struct Syntax<'a> {
@@ -71,6 +73,11 @@ impl<'a> Syntax<'a> {
                 !name.is_some_and(|name| EXCLUDED_FUNCTIONS.contains(&name))
             })
             .collect()
+    }
+
+    /// Returns them in source order, each with its braces.
+    pub fn list_function_bodies(self) -> impl Iterator<Item = Range<usize>> {
+        self.functions.into_iter().map(|(range, _)| range)
     }
 
     fn find_function_name(&self, offset: usize) -> Option<String> {
