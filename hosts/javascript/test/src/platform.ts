@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import timers from "node:timers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
 import { type ClientNode, resolveParent } from "syncsim";
 
@@ -57,6 +58,8 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     assert.ok(new Date() instanceof Date && new Date().constructor === Date);
     const format = new Intl.DateTimeFormat("en", { timeStyle: "full", dateStyle: "full" });
     assert.equal(format.format(), format.format(Date.now()));
+    const event = new Event("x");
+    assert.equal(Number(/timeStamp: ([\d.]+)/.exec(inspect(event))?.[1]), event.timeStamp);
     hashValues(
       node,
       Date(),

@@ -4,6 +4,7 @@
  */
 
 import querystring from "node:querystring";
+import { inspect, type InspectOptions } from "node:util";
 
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
@@ -81,6 +82,19 @@ function patchBlob(): void {
   Object.assign(Blob.prototype, methods);
 }
 
+/** Node formats an event with a private field that has the real time. */
+function patchEvent(): void {
+  Object.defineProperty(Event.prototype, "timeStamp", {
+    get: () => getActiveRuntime().monotonicMicros / 1000,
+  });
+  function formatEvent(this: Event, depth: number, options: InspectOptions): string {
+    const { constructor, type, defaultPrevented, cancelable, timeStamp } = this;
+    const fields = { type, defaultPrevented, cancelable, timeStamp };
+    return depth < 0 ? constructor.name : `${constructor.name} ${inspect(fields, options)}`;
+  }
+  Reflect.set(Event.prototype, inspect.custom, formatEvent);
+}
+
 /** The patches that make Node load a module, and the globals that need each. */
 const pendingPatches = new Map<() => void, string[]>([
   [patchAbortSignal, ["AbortSignal"]],
@@ -110,9 +124,7 @@ export function prepareSharedGlobals(): void {
   adoptResults(URLSearchParams.prototype, "getAll");
   adoptResults(Buffer.prototype as object, "toJSON");
   adoptResults(querystring, "parse");
-  Object.defineProperty(Event.prototype, "timeStamp", {
-    get: () => getActiveRuntime().monotonicMicros / 1000,
-  });
+  patchEvent();
 }
 
 /** Defines a writable property whose first value is computed on first use. */
