@@ -47,7 +47,29 @@ now stay in the heap, which costs 3 to 38 MiB until a fork's first major collect
 **A fork copies the heap at once.** Copy-on-write faults were 9.6% of `quick` on the template and Yjs, and are 2% now. The earlier attempt had shown no gain
 within its noise. This one keeps the young generation small until the fork, and moves each copied range into position with `mremap`.
 
-**A heap above 512 MiB returns to the earlier thresholds,** because Hocuspocus's largest seeds are near the memory limit.
+**A heap above 512 MiB returns to the earlier thresholds,** because Hocuspocus's largest seeds are near the memory limit. That was not enough. Its seed 599,
+together with the runner, peaked at 3,326 MiB in two runs before, and at 3,405 and 3,426 after. Optimized code was only 4 MiB of it, and we did not find the cause.
+The least growth between two major collections is now 64 MiB instead of 128, and the peak 3,311 MiB in one run. That seed gains no time: 792 s, against 762 and 814.
+
+## Result
+
+The ratios compare commits fcb74147 and f54e5a99 in one run of new seeds from 9000 on: 16 of the template, 12 of Yjs and 4 of the others. They include nine new
+binary records, which were not measured alone, and that day's changes to the simulator. They are worse than the product of the rows above.
+No setting was chosen on the last four stacks, but we had profiled three of them.
+
+| Stack | `quick`, after over before | Warm-up in seconds, before; after | Floor on `release` | Outside the engine |
+| --- | --- | --- | --- | --- |
+| The template | 0.67 | 0.5; 1.0 | 26% | 74% |
+| Yjs | 0.82 | 0.7; 1.2 | 56% | 44% |
+| Hocuspocus | 0.76 | 1.5; 2.6 | 43% | 57% |
+| RxDB | 0.80 | 3.3; 6.3 | 47% | 53% |
+| automerge-repo | 0.89 | 5.5; 9.1 | 72% | 28% |
+| TinyBase | Not measured | | 74% | 26% |
+| Evolu | 0.88 | 6.2; 11.3 | 62% | 38% |
+| PouchDB | Not measured | | 65% | 35% |
+
+The floor is the bundle's own code with its proportion of collection and compilation, and for PouchDB its server's user time too. The shares are from seeds 9000 to 9002,
+each for at most 15 s. Only automerge-repo and TinyBase are within 1.5 times their floor. No file of the host had more than 4% of a profile on `release`.
 
 ## Tried and dropped
 
@@ -71,6 +93,8 @@ kernel time are 6 to 19% of a profile, and half of that is the switch and the wa
 
 ## Wrong guesses
 
+- We assumed that equal results imply equal messages. Logs are not in the trace hash, and Node formatted a logged `Event` with the real time, so TinyBase's replay
+  differed and it got no forks. Events are now formatted with the virtual time. An engine whose logs differ for another reason still gets new processes.
 - We expected wasm to run as baseline code for most of automerge-repo's time. Its JavaScript has about three times the share of its wasm.
 - We suspected that the hypervisor's mitigations make indirect calls slow. One costs 1.8 ns. But a random access to 16 MiB costs 140 to 155 ns on this loaded machine,
   and each event touches the feedback and the hidden classes of another context.

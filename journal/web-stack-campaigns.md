@@ -22,7 +22,7 @@ for 160 running nodes, and what grew was Yjs's items, in each replica of one doc
 | Half of the distance to 2 GiB, and at least 128 MiB | 3,002 MiB. It passes in 1,070 s, in one execution with `--handler-timeout 60s` on an overloaded machine. |
 
 The last was chosen. It changes nothing below a heap of 512 MiB. Its cost in CPU time above that was not measured. The margin is small, and a plan with
-200 such replicas may need a higher `--memory-limit`.
+200 such replicas may need a higher `--memory-limit`. The least growth [is now 64 MiB](javascript-warm-up.md).
 
 ## False alarms
 
