@@ -66,3 +66,34 @@ as a `handler_timeout`. A check could fail storage that grows in quiescence, but
 The template now drops the edits that it knows (typescript-execution-cost.md), so that mutant is equivalent, but the check is still missing.
 
 These checks came later; see [leaks-and-late-activity.md](leaks-and-late-activity.md).
+
+## One build for all mutants
+
+The reference engine had grown to 1,224 mutants, and the score covered 686. Nearly all of a run was compilation. The times below
+are from a machine with a load of three to five times its cores, on which the run got between half a core and four.
+
+| Option | Result |
+| --- | --- |
+| A build for each mutant, incremental again | 53 results in about 13 minutes, and 8 GB for the copies of eight threads |
+| One build, with a `match` arm for each mutant of a function | rustc had taken 15 CPU minutes and 27 GB when it was stopped: `inline(always)` copied all arms of a callee into each arm of its caller. |
+| The same with `inline(never)` there (chosen) | 35 CPU minutes for all builds and the first 20 seeds of every mutant. The 53 have the same status, seed and oracle as before. |
+
+`cargo check` finds the arms that do not compile, 119 of them. Each is then built alone, because it may only conflict with another arm, as in a
+function that returns `impl Iterator`. Starting a mutant on every thread also cost more than its seeds, so threads now share only the last
+mutants. The 426 that had no result after 20 seeds then took 17 CPU minutes for 1,000 `quick` and 10 `release` seeds; that change was not measured singly.
+
+The first full run ended with an error at a mutant of the contract's services, and lost the state of all mutants that had passed so far. The contract's
+functions are now excluded, as are two files that only injected bugs use. That leaves 1,194.
+
+### Results
+
+304 survived those seeds. 37 were selected by reading, mostly because they looked like defects, and ran 300 `release` seeds, which caught 9. The 42 caught mutants
+that were run again on the release commit, among them all that had needed 100 or more seeds, were caught at the same seeds. All labels are model-labelled, and no
+failing plan was constructed for a gap.
+
+- Three mutants that were listed as equivalent are now caught. Two keep a request's retry timer after its connection has ended.
+- Over 50 new survivors are in the poll of a head, which is only a hint. 14 of them leak streams. The leak checks repeat idle time and faults,
+  but not edits, so a resource that leaks for each edit passes. A round of edits after the other oracles would show it.
+- Seven show a weak aim. The chain `handover` closes a tab after an offline edit, and the reference engine reads the shared outbox at each
+  reconnect. A variant that stays online and loses the push would need the notification. Neither it nor the round of edits is built.
+- Texts of more than 32 blocks and notes with more than 32 tags looked out of reach after 10 `release` seeds. Seed 12 has both.
