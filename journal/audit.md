@@ -76,7 +76,7 @@ Recovery fetched only the builds whose file was missing, and left verification t
 every build first, four at a time. A restart so reads all builds once, which a node with many large builds will notice.
 
 After that fix, 30 minutes with 5 and with 3 store nodes (seeds 88006 and 88007, commit `7bc8012`) and 4 minutes on separate machines
-found no violation. Fuzzing and the fleet then led to three more fixes, and the audit was repeated after them (docs/guarantees.md).
+found no violation. Fuzzing and the fleet then led to three more fixes, and the audit was repeated after them (see the last section).
 
 ## Third version: upgrades, certificates, replacements and restores
 
@@ -155,7 +155,7 @@ Two runs of 20 minutes, and one on separate machines with 7 power losses and 5 p
 `syncsim trace` gave another hash than the campaign. Two new fields of the trace had copied a name onto the heap. They now borrow it.
 
 `--operations` failed because an idle team knew no address after all five store nodes had been replaced. The audit had omitted a step of the
-documented recipe. docs/guarantees.md has the runs after both fixes, which were on one machine.
+documented recipe. The last section has the runs after both fixes, which were on one machine.
 
 ## Fourth version: other hosts and concurrent edits
 
@@ -198,3 +198,37 @@ that every node is replaced, and then only the command team must learn addresses
 
 Run at the same time as their predecessors, at a load average of 130, the two audits of 15 s took 297 and 302 s of CPU time instead of 257 and 266 s,
 and 12% and 13% more wall time.
+
+### Runs
+
+No run had a violation: 10 minutes on commit fcb74147 (seed 710901, 905 campaigns), 6 minutes with 5 nodes on cf2b0688 (seed 710904, 400 campaigns),
+and those of docs/guarantees.md on f54e5a99.
+
+## Runs of earlier versions
+
+| Run | Result |
+| --- | --- |
+| 30 minutes, 5 store nodes (seed 88302, release 0.1, 7,956 campaigns) | No violation |
+| 30 minutes, 3 store nodes (seed 88201, a preview of release 0.1, 8,434 campaigns) | No violation |
+| 7 minutes each, 3 and 5 store nodes (seeds 640917 and 640918, 2,463 campaigns) | No violation |
+| `--operations`, 8 minutes, 5 store nodes (seed 640920, 1,385 campaigns) | No violation |
+
+Five store nodes and 40 workers (a preview of release 0.1) ran two campaigns in a loop: one of the correct engine, and one that
+fails a third of its seeds, so that shrink tasks were hit too. All 57 campaigns had the verdicts and hashes of the first,
+undisturbed ones, both when they completed and when they were exported again at the end.
+
+| Fault | Saving, as seen by two workers |
+| --- | --- |
+| Power loss of the leader | Resumed after 1.7 s, with a further gap of 1.9 s |
+| Power loss of two nodes | No gap over 2 s |
+| Power loss of all five | Resumed 1.3 s after they were started |
+| One-way partitions of two nodes, in either direction | No gap over 2 s |
+| A three-way partition without a majority | Nothing confirmed; resumed within 1 s of healing |
+| Disks capped at 100 operations a second; a full disk; clock jumps of 2 days; a node destroyed and replaced | No gap over 2 s. The node with the full disk stopped with its message. |
+
+Afterwards one of 50 teams submitted 2,000 campaigns in 51 s. Each submission was answered within 0.3 s. 1,870 of that
+team's were refused and none of another's, and every accepted campaign ran all its seeds.
+
+`scripts/audit --farm` (release 0.1, 5 store nodes, 6 workers, 150 s, 1,032 campaigns, with the workers' histories)
+found no violation under power loss of one, two and all store nodes and of a worker, the loss of two disks, and one-way,
+two-way and three-way partitions.

@@ -34,7 +34,7 @@ stops the farm until the fifth returns.
 ## Faults on separate machines
 
 Five store nodes and 40 workers of 8 cores ran two campaigns in a loop for five minutes: 3,000 `release` seeds of which
-1,006 fail and are shrunk, and 2,000 correct full-scale seeds. docs/guarantees.md has the faults and figures. Nothing
+1,006 fail and are shrunk, and 2,000 correct full-scale seeds. [audit.md](audit.md#runs-of-earlier-versions) has the faults and figures. Nothing
 failed. It did not find what the audit then found on one machine, a leader that can send but not receive and stalls saving
 for 8 s, although it had one-way partitions: they were not aimed at the leader.
 
