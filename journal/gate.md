@@ -160,3 +160,13 @@ The other four were masked failures. Two are accepted now that such a search nee
 never on the baseline; the change seems to give the known bug a new trigger. The earlier gate reported one of them too.
 
 No rule of this kind is sound, so every seed that needs one is now counted and named, with a file.
+
+## New seeds
+
+The three missed campaigns now exit with 1, and with `--seed 41` all 60 known bugs alone exit with 0. The rules were fitted on those. The release
+build with `--seed 57` has 59 of 60 pairs, 47 of 48 old bugs and 58 of 60 known bugs alone. It finds 188 masked regressions where the second bugs alone fail 187 seeds.
+
+- `move_cycle` alone fails only seed 632929106181 of its 50. Beside `retry_after_close`, that seed has no passing remainder, like 15 others, so no
+  steps return. We tried to start such a seed from its edits without any fault. That did not find the bug in any of the 41 seeds, and reported another error of the
+  known bug as new, so it was dropped.
+- Both false alarms are `missing_edit` of `echo_resurrects_note` after a re-creation, which its 500 committed seeds lack.
