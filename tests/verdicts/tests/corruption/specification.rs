@@ -88,11 +88,16 @@ fn reflects_write(item: Option<&Item>, write: &Edit, unit: &Edit) -> bool {
     }
 }
 
-/// Returns the elements between which `edit` moves its element in `seen_item`, or none if it is no move.
-fn list_move_neighbors<'a>(edit: &Edit, seen_item: Option<&'a Item>) -> Vec<&'a Element> {
+/// Returns the elements between which `edit` inserts or moves its element in `seen_item`.
+fn list_neighbors<'a>(edit: &Edit, seen_item: Option<&'a Item>) -> Vec<&'a Element> {
     let (
         Change::MoveElement {
             element, new_index, ..
+        }
+        | Change::InsertElement {
+            element,
+            index: new_index,
+            ..
         },
         Some(item),
     ) = (&edit.change, seen_item)
@@ -143,11 +148,12 @@ impl Specification<'_> {
                 && !self.is_in_program_order(other, target)
         });
         // A move may follow a neighbor that is deleted concurrently.
-        let neighbors = list_move_neighbors(&unit, target.seen_item.as_ref());
-        let has_deleted_neighbor = self.list_edits(unit.item).any(|(other_index, other)| {
-            matches!(other.edit.change, Change::DeleteElement { element, .. }
+        let neighbors = list_neighbors(&unit, target.seen_item.as_ref());
+        let has_deleted_neighbor = is_move(&unit)
+            && self.list_edits(unit.item).any(|(other_index, other)| {
+                matches!(other.edit.change, Change::DeleteElement { element, .. }
                 if other_index < index && neighbors.iter().any(|neighbor| neighbor.id == element))
-        });
+            });
         let changes_order = is_move(&unit) || corruption.kind == CorruptionKind::Misplace;
         // An element that an update has restored may be at any index.
         let may_restore_element = (self.may_update_win)(&unit)
@@ -164,11 +170,14 @@ impl Specification<'_> {
             && self
                 .list_writes(&unit)
                 .any(|(_, other)| matches!(other.edit.change, Change::DeleteElement { .. }));
-        // So may one that has outlived an optional deletion.
+        // So may one that has outlived an optional deletion, and what was placed next to it.
+        let is_involved = |id| {
+            find_element(&unit.change) == Some(id) || neighbors.iter().any(|other| other.id == id)
+        };
         let list = item.map_or(&[][..], |item| item.get_list(&unit.field));
         let has_outlived_deletion = self.list_edits(unit.item).any(|(_, other)| {
             matches!(other.edit.change, Change::DeleteElement { element, .. }
-                if list.iter().any(|shown| shown.id == element))
+                if is_involved(element) && list.iter().any(|shown| shown.id == element))
                 && self.find_loss_allowance(other).is_some()
         });
         if (has_other_move || has_deleted_neighbor || may_restore_element || has_outlived_deletion)
@@ -413,18 +422,31 @@ impl Specification<'_> {
             .all(|atom| (self.list_edits(unit.item)).any(|(_, other)| deletes_atom(other, atom)))
     }
 
-    /// Returns true if `item` has no atom of an optional insertion that the edit at `index` may build on.
+    /// Returns true if `item` has no atom of an optional insertion next to which the edit at `index`
+    /// inserted its text, also indirectly.
     fn has_lost_text(&self, index: usize, item: Option<&Item>) -> bool {
-        let edit = &self.history.edits[index];
-        let has_atom_of = |item: Option<&Item>, text: &str| {
-            let body = item.map_or("", |item| item.get_string(&edit.edit.field));
-            (body.split_inclusive(' ')).any(|atom| text.split_inclusive(' ').any(|own| own == atom))
-        };
-        self.list_edits(edit.edit.item).any(|(_, other)| {
-            matches!(&other.edit.change, Change::InsertText { text, .. }
-                if has_atom_of(edit.seen_item.as_ref(), text) && !has_atom_of(item, text))
-                && self.find_loss_allowance(other).is_some()
-        })
+        let target = &self.history.edits[index].edit;
+        let body = item.map_or("", |item| item.get_string(&target.field));
+        let shown_atoms = BTreeSet::from_iter(body.split_inclusive(' '));
+        let mut neighbors = BTreeSet::new();
+        for (other_index, other) in self.history.edits[..=index].iter().enumerate().rev() {
+            let (Change::InsertText { offset, text }, Some(seen_item)) =
+                (&other.edit.change, &other.seen_item)
+            else {
+                continue;
+            };
+            let atoms = BTreeSet::from_iter(text.split_inclusive(' '));
+            if other_index != index && atoms.is_disjoint(&neighbors) {
+                continue;
+            }
+            if atoms.is_disjoint(&shown_atoms) && self.find_loss_allowance(other).is_some() {
+                return true;
+            }
+            let (left, right) = seen_item.get_string(&target.field).split_at(offset.bytes);
+            neighbors.extend(left.split_inclusive(' ').next_back());
+            neighbors.extend(right.split_inclusive(' ').next());
+        }
+        false
     }
 
     fn find_dependency_allowance(&self, index: usize) -> Option<Allowance> {
