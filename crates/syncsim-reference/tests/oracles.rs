@@ -1,5 +1,6 @@
 //! The correct engine passes, and each bug fails its oracle.
 
+use syncsim::testing::TestRunner;
 use syncsim::{Engine, EngineOptions, Seed};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
@@ -165,4 +166,10 @@ fn each_leak_changes_an_outcome() {
             .any(|plan| get_failed_oracle(&engine, &plan) != get_failed_oracle(&engine, &plan));
         assert!(has_differed, "{leak} never changed an outcome");
     }
+}
+
+#[test]
+fn plans_of_former_false_alarms_pass() {
+    TestRunner::start(env!("CARGO_BIN_EXE_syncsim-reference"), &[])
+        .assert_saved_failures_pass("regressions");
 }

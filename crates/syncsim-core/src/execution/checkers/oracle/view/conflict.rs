@@ -104,7 +104,7 @@ impl ReadContext<'_> {
                 && shown.is_some_and(|shown| {
                     cell.writes[shown.write_index].origin.index == creation.index
                         && shown.start_count == self.reader.start_count
-                        && shown.time <= self.get_record(write).time
+                        && shown.edit_count <= write.origin.index
                 })
         };
         let mut cells = self.item.cells.iter();

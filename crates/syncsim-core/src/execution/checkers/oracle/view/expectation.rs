@@ -18,6 +18,8 @@ pub(super) struct ShownWrite {
     /// The first read that showed it, and the process that made that read.
     pub time: VirtualTime,
     pub start_count: u32,
+    /// The number of edits before that read, which orders it among those of the same time.
+    pub edit_count: u32,
     /// The latest process that showed it.
     pub last_start_count: u32,
 }
@@ -148,6 +150,7 @@ impl ReadContext<'_> {
                 write_index,
                 edit_time,
                 time: self.reader.time,
+                edit_count: self.reader.edit_count,
                 start_count,
                 last_start_count: start_count,
             }),
