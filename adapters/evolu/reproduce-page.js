@@ -58,7 +58,10 @@ async function runWorker(query) {
 async function openTimestampStorage() {
   const name = Evolu.SimpleName.orThrow(`timestamps${location.hash.slice(1)}`);
   const openDatabase = Evolu.createSqlite({ createSqliteDriver: createWasmSqliteDriver });
-  const deps = { sqlite: Evolu.getOrThrow(await openDatabase(name)), random: Evolu.createRandom() };
+  const deps = {
+    sqlite: Evolu.getOrThrow(await openDatabase(name)),
+    random: Evolu.createRandomWithSeed(name),
+  };
   const storage = Protocol.createBaseSqliteStorage(deps)({
     onStorageError: console.error,
     isOwnerWithinQuota: () => true,
