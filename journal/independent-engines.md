@@ -387,3 +387,67 @@ none of 100. Neither failed more than 1 of 3,000 `quick` seeds before or after, 
 
 A freeze of a tab stops its device's timeouts, because a late acknowledgement then equals a wait for a frozen leader, which need not hold a lock. Every
 seed without a freeze still judges the timeout. The bound of 256 unsynced directory changes stays too, since real file systems commit them in the background.
+
+## Round 5: every host
+
+### Problem
+
+Earlier rounds had mostly engines whose clients never repair the backend. This one has 38 defective and 11 correct variants of four designs,
+written from the user docs, the templates and `cargo doc` alone.
+
+| Design | Host | Optional faults | Correct variants besides the plain one |
+| --- | --- | --- | --- |
+| A set of operations with hybrid clocks and version vectors, with text and moves | Rust, native and wasm | All but `service_crash` and `stale_response` | No disk; a sync after 20 s; a connection for 20 s in every 2 minutes; a restart at each access change |
+| Server order, with an outbox in IndexedDB and a Node server | TypeScript | Tabs, storage errors, evictions, proxies | Relaxed commits, acknowledged after 45 s |
+| Last-writer-wins cells with digests of buckets, unordered | Go on stdio | None | Gossip between clients; wall clocks |
+| A segmented log on TCP, and a file for each pending edit | Go in the process host | None | |
+
+Each defect ran on up to 1,000 `quick` seeds and then on `release`, until a range of seeds had a failure. The machine was overloaded, so
+timeouts ended several runs early.
+
+### Results
+
+35 defects were found, and 3 passed.
+
+| Result | Defects |
+| --- | --- |
+| `quick`, Rust and wasm (10) | A close unsubscribes the client's other connections; replica IDs from the start time; a 32-bit uptime; reconnects end after 90 failures, or after 100 in all; tabs are notified after the sync; a 16-bit stored length; a migration's flag precedes its data; the clock is not restored; the status ignores unsubscribed notebooks |
+| `quick`, TypeScript (7) | A portal's status 200 confirms; an older patch of another tab is applied; another tab's outbox is cleared; `local` before the commit, or 20 s after a relaxed one; UTF-8 is decoded for each chunk; idempotency keys expire after 7 days |
+| `quick`, stdio (3) | A digest sums timestamps; a response confirms all pending edits; wall clocks in seconds |
+| `quick`, process host (5) | A line limit of 64 KiB; a torn tail is kept; segments are named by the wall clock; a sync outside the lock; no sync of a rename |
+| `release` (10) | Tombstones expire after 90 days; at most 64 tags, 8 ancestors, 10 subscriptions, 1,000 missed operations or 1 MiB in a request; subscriptions expire after a day, or after 6 idle hours; a revocation unsubscribes one tab; a logical counter of 10 bits |
+| Passed 1,000 `quick` and 218 `release` | `far_future_clock_reset`: a hybrid clock that is over a year ahead is reset |
+| Passed 1,000 and 322 | `failed_sync_repeated`: the backend repeats a failed sync, and then acknowledges |
+| Passed 1,000 and 78 | `no_sync_after_recovery`: the backend acknowledges what it has recovered from the page cache |
+
+The request limit was run on two `release` seeds that were selected for their imports, and failed both. Each of the three that passed fails
+a scenario that was written for it, so it is a defect.
+
+The correct variants passed 224 to 1,000 `quick` seeds each, and ten of them 1 to 100 `release` seeds. The relaxed one first failed, and
+rightly: it declared `storage_error`, which can undo a relaxed commit. The docs did not say so.
+
+### Changes
+
+**Clients refilled the backend.** The first recovery stage cut the backend's power and restarted the clients, which uploaded what it had
+lost. Only the second stage wiped them. So even a backend that never syncs passed a plan without faults. One seed in 8 now wipes all clients
+at the power loss, and restarts them afterwards. These options were weighed by argument:
+
+- Reordering the existing full wipe would lose its second restart of the backend, which reads what the first has written.
+- The power loss pretends to follow the last acknowledgement. With no client left, that would blame a backend that leaves an unacknowledged
+  edit, or an upload after its restore, to the writeback. In such plans the writeback completes first.
+
+The cost is that those seeds no longer restart clients on the disks that the plan has left.
+
+**No clock was wrong by much more than a month.** The presets now have jumps of up to 1,500 days. A factor in swarm variation would have
+exceeded the bounds that users' scenarios state. 3,650 days would take a backend past 2038, where some databases do not start.
+
+On the release commit, all 38 defects fail. The correct variants in Rust pass 1,000 `quick` seeds, and the others 100.
+
+| Defect | Failing seeds afterwards |
+| --- | --- |
+| `far_future_clock_reset` | 5 of 100 `quick` |
+| `failed_sync_repeated` | 1 of 100 `quick` |
+| `no_sync_after_recovery` | None of the first 1,000 `quick`, 7 of the next 10,000, and 1 of 1,000 `release` |
+
+The last is still found only barely. Any later sync repairs it, so the backend must crash at one of its last writes, and no chain of faults aims
+at that. Its `release` seed, 915, fails `durability` and had not been run before, so that failure is no evidence for the change.
