@@ -39,3 +39,9 @@ A first test of the deferred read passed without the fix, because its queue ran 
   by the documented rule, and the output does not say so.
 - `scenario_postcard` found an invalid plan for a contract with two services of one name. A runner refuses that contract, so the
   target now does too.
+
+## A deadlock that a benchmark found
+
+One run of the shrinking benchmark stopped with every thread waiting. A rayon thread held the lock of an extraction and waited in another pool's `install`. While it waits,
+such a thread runs jobs of its own pool, and one of those took the same lock. `check`, `replay` and `compare` start executors in the same way. `map_in_parallel` now uses
+scoped threads, whose caller runs nothing else.

@@ -133,3 +133,9 @@ TypeScript failures pass. An engine that leaks one resend timer for each edit fa
 
 False alarm 13 and the three that were not run have been fixed since: a child sends its effects in parts, and
 [leaks-and-late-activity.md](leaks-and-late-activity.md) has the others.
+
+## A tie in virtual time
+
+100,000 `quick` seeds of the reference engine from 12,000,000 on had one false `read_regressed`, which the previous commit of the oracle had too (seed 12,040,948). A slow sync
+held back an edit and two messages, which then ran at one virtual time. The messages re-created the item. The oracle compared the times of the edit and of the first read of the new item,
+took equal times for "read before", and required the edit. It now compares positions in the ledger.
