@@ -170,3 +170,7 @@ build with `--seed 57` has 59 of 60 pairs, 47 of 48 old bugs and 58 of 60 known 
   steps return. We tried to start such a seed from its edits without any fault. That did not find the bug in any of the 41 seeds, and reported another error of the
   known bug as new, so it was dropped.
 - Both false alarms are `missing_edit` of `echo_resurrects_note` after a re-creation, which its 500 committed seeds lack.
+- The large campaign exits with 1, for one masked `read_regressed` among 11,199 failing seeds. The correct engine failed that plan too: `view` ordered an edit and
+  a later read of the same instant by time. It now compares edit counts. A smaller campaign with 5,505 failing seeds had exited with 0.
+- Repeating 200 seeds without a baseline exits with 0 for 15 of 16 bugs. Behind seed 23, `stale_connection_state` fails `syncing_after_settlement` after a partition of
+  services, and no file has that symptom or that fault.
