@@ -61,3 +61,7 @@ cannot rule out a loss. They are CPU seconds an execution. A timeout of 90 s cut
 | PostgreSQL, `quick` | 1.6, 3.0, 1.7 | 2.8, 1.9 |
 | The reference engine, `release` | 0.136, 0.138, 0.117 | 0.149, 0.146 |
 | The reference engine, `quick` | 0.0031, 0.0034, 0.0027 | 0.0039, 0.0038 |
+
+## Ten times the edits
+
+On 3 clients, in one run of two seeds, 10,000 edits cost 11 times as much as 1,000 once the template had `read_item`, and 30 times before.
