@@ -174,3 +174,5 @@ build with `--seed 57` has 59 of 60 pairs, 47 of 48 old bugs and 58 of 60 known 
   a later read of the same instant by time. It now compares edit counts. A smaller campaign with 5,505 failing seeds had exited with 0.
 - Repeating 200 seeds without a baseline exits with 0 for 15 of 16 bugs. Behind seed 23, `stale_connection_state` fails `syncing_after_settlement` after a partition of
   services, and no file has that symptom or that fault.
+
+After the fix of that false alarm of `view`, `large` with seed 57 exited with 0.
