@@ -163,11 +163,10 @@ fn released_farm_upgrades_node_by_node_under_load() {
             .iter()
             .all(|line| line["verdict"] != "harness_error")
     );
-    for (earlier, later) in early_verdicts.iter().zip(&verdicts) {
-        assert!(
-            earlier["verdict"] == "pending" || earlier == later,
-            "{earlier} {later}"
-        );
+    // An export may have no line for a pending seed, so the indexes of two exports differ.
+    for earlier in (early_verdicts.iter()).filter(|line| line["verdict"] != "pending") {
+        let later = verdicts.iter().find(|line| line["seed"] == earlier["seed"]);
+        assert_eq!(later, Some(earlier));
     }
 
     farm.kill_store(last_id);
