@@ -171,7 +171,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
 
     farm.kill_store(last_id);
     let refusal = start_store(&released, last_id).wait_for_exit(Some(2));
-    assert_contains(&refusal, "format version 3");
+    assert_contains(&refusal, "format version 4");
 }
 
 #[test]

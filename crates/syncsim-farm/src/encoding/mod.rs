@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-pub use self::added_field::{since_version_2, since_version_3};
+pub use self::added_field::{since_version_2, since_version_3, since_version_4};
 
 /// The layout of messages and stored data, and the verdicts that they can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ impl ProtocolVersion {
     /// The version of the second release.
     pub const SECOND: Self = Self(2);
     /// The highest version that this program knows.
-    pub const CURRENT: Self = Self(3);
+    pub const CURRENT: Self = Self(4);
 
     /// Returns the versions that this program knows, newest first.
     pub fn list_known() -> impl Iterator<Item = Self> {
