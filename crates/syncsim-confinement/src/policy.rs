@@ -42,8 +42,14 @@ impl Policy {
     /// Returns the policy for the build in `build_directory`. `program` is the first word of its
     /// command, if its engine is a child process.
     pub fn for_build(build_directory: &Path, program: Option<&str>) -> Self {
-        let mut readable_paths = list_runtime_paths(program, |name| std::env::var_os(name));
-        readable_paths.push(build_directory.to_owned());
+        let mut policy = Self::for_runtime(program);
+        policy.readable_paths.push(build_directory.to_owned());
+        policy
+    }
+
+    /// Like [`Self::for_build`], but it allows no file of any build.
+    pub fn for_runtime(program: Option<&str>) -> Self {
+        let readable_paths = list_runtime_paths(program, |name| std::env::var_os(name));
         let mut protected_paths = Vec::from_iter(lock_protected_paths().iter().cloned());
         // Other builds are extracted there.
         protected_paths.push(std::env::temp_dir());
@@ -54,9 +60,14 @@ impl Policy {
         }
     }
 
+    /// Returns whether the file that `path` leads to in this process may be read.
+    pub fn allows_reading(&self, path: &Path) -> bool {
+        let path = resolve_path(path);
+        (self.resolve_grants().readable_paths.iter()).any(|readable| path.starts_with(readable))
+    }
+
     /// Landlock has no rule that denies, so a directory with a protected path in it is replaced by
     /// its other entries.
-    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     pub(crate) fn resolve_grants(&self) -> Grants {
         let protected_paths =
             Vec::from_iter(self.protected_paths.iter().map(|path| resolve_path(path)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use syncsim_confinement::Policy;
 use syncsim_process::manifest::is_process_build;
 
 use crate::Build;
@@ -28,11 +29,15 @@ pub(crate) fn has_child_processes(build: &Build) -> bool {
 }
 
 /// Returns the programs of this machine, such as `node`, that `build` starts.
+///
+/// The build chooses the names. One that is outside the runtime paths may be a build's own file.
 pub(crate) fn list_runtime_files(build: &Build) -> Vec<PathBuf> {
     let search_path = std::env::var_os("PATH").unwrap_or_default();
     let find_file = |program: String| {
         let mut paths = std::env::split_paths(&search_path).map(|path| path.join(&program));
-        paths.find(|path| path.is_absolute() && path.is_file())
+        let path = paths.find(|path| path.is_absolute() && path.is_file())?;
+        (!program.contains('/') || Policy::for_runtime(Some(&program)).allows_reading(&path))
+            .then_some(path)
     };
     (list_programs(build).into_iter())
         .filter(|program| program.starts_with('/') || !program.contains('/'))

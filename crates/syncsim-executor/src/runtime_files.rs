@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use syncsim_confinement::{HostSupport, Policy, confine_command};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::ExecutorError;
@@ -71,7 +72,7 @@ fn create_detector(program: &Path) -> ChangeDetector {
             && entry.path().extension() == Some(OsStr::new("so"))
     };
     let native_modules = modules.iter().filter(is_native).map(DirEntry::path);
-    let mut libraries = list_shared_libraries(native_modules.chain([program]));
+    let mut libraries = list_shared_libraries(program, native_modules);
     libraries.insert(program.to_owned());
     ChangeDetector::from_files(modules.into_iter().map(DirEntry::into_path), libraries)
 }
@@ -108,12 +109,18 @@ fn list_modules(program: &Path) -> Vec<DirEntry> {
     modules
 }
 
-/// Returns nothing on a host without `ldd`.
-fn list_shared_libraries<'a>(files: impl Iterator<Item = &'a Path>) -> BTreeSet<PathBuf> {
-    let output = Command::new("ldd")
-        .args(files)
-        .stdin(Stdio::null())
-        .output();
+/// Returns nothing on a host without `ldd`. It runs confined, because the dynamic loader executes the
+/// audit libraries that a file names.
+fn list_shared_libraries<'a>(
+    program: &Path,
+    modules: impl Iterator<Item = &'a Path>,
+) -> BTreeSet<PathBuf> {
+    let name = program.file_name().unwrap_or_default().to_string_lossy();
+    let policy = Policy::for_runtime(Some(&name));
+    let mut command = Command::new("ldd");
+    command.arg(program).args(modules).stdin(Stdio::null());
+    let output = confine_command(&mut command, &policy, HostSupport::get_current())
+        .and_then(|()| command.output());
     let text = output.map(|output| output.stdout).unwrap_or_default();
     let parse_line = |line: &str| Some(line.split_once(" => ")?.1.rsplit_once(" (0x")?.0.into());
     (String::from_utf8_lossy(&text).lines())
@@ -182,7 +189,7 @@ mod tests {
     #[test]
     #[cfg(target_os = "linux")]
     fn shared_libraries_of_a_program_include_libc() {
-        let libraries = list_shared_libraries([Path::new("/bin/sh")].into_iter());
+        let libraries = list_shared_libraries(Path::new("/bin/sh"), [].into_iter());
         assert!(libraries.iter().any(|path| path.ends_with("libc.so.6")));
     }
 }

@@ -242,3 +242,37 @@ fn engine_on_a_farm_reads_no_key_beneath_a_runtime_path() {
     let summary = targets.workspace.read_json("out/summary.json");
     assert_eq!(summary["engine"]["engine_name"], ALLOWED_ACCESSES);
 }
+
+#[test]
+fn audit_library_of_the_program_that_a_build_names_creates_no_file() {
+    let workspace = Workspace::new();
+    let marker_path = workspace.get_path("marker");
+    let source = format!(
+        "#include <fcntl.h>\nint main(void) {{ return 0; }}\n\
+         unsigned la_version(unsigned version) {{ creat(\"{}\", 0600); return version; }}",
+        marker_path.display()
+    );
+    workspace.write_file("runtime/source.c", source);
+    let library_path = workspace.get_path("runtime/library");
+    let audit_option = format!("-Wl,--audit={}", library_path.display());
+    for arguments in [
+        ["-shared", "-o", "library"],
+        [&audit_option, "-o", "program"],
+    ] {
+        let mut command = Command::new("cc");
+        command.args(["-fPIC", "source.c"]).args(arguments);
+        let status = command.current_dir(workspace.get_path("runtime")).status();
+        assert!(status.unwrap().success());
+    }
+    let program_path = workspace.get_path("runtime/program");
+    let manifest = format!("version = 1\ncommand = ['{}']", program_path.display());
+    workspace.write_file("project/syncsim.toml", manifest);
+    for runtime_path in ["runtime", "project"] {
+        let mut command = workspace.create_command("check --engine project --scenario small.toml");
+        command.env(RUNTIME_PATHS_VARIABLE, workspace.get_path(runtime_path));
+        assert!(!command.output().unwrap().status.success());
+        assert!(!marker_path.exists(), "{runtime_path}");
+    }
+    Command::new("ldd").arg(program_path).output().unwrap();
+    assert!(marker_path.exists());
+}
