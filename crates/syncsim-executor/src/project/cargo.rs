@@ -12,6 +12,8 @@ use crate::ExecutorError::{self, InvalidInput};
 /// The `bin` directory of the Rust toolchain for wasm builds, if it is not the one in `PATH`.
 const WASM_TOOLCHAIN_VARIABLE: &str = "SYNCSIM_WASM_TOOLCHAIN";
 const WASM_TARGET: &str = "wasm32-unknown-unknown";
+/// In Cargo's target directory, it has one subdirectory for each checkout.
+const CHECKOUTS_DIRECTORY_NAME: &str = "syncsim-checkouts";
 /// Profiles of their own leave the artifacts of the user's `cargo build` and `cargo test` valid.
 const RELEASE_PROFILE: &[&str] = &[
     "--profile=syncsim",
@@ -70,6 +72,37 @@ impl CargoOptions {
 #[derive(Deserialize)]
 struct Metadata {
     packages: Vec<Package>,
+    workspace_root: PathBuf,
+    target_directory: PathBuf,
+    /// Cargo has it since 1.91.
+    build_directory: Option<PathBuf>,
+}
+
+impl Metadata {
+    fn load(directory: &Path, target: BuildTarget) -> Result<Self, ExecutorError> {
+        let mut command = create_cargo_command(directory, target)?;
+        command.args(["metadata", "--no-deps", "--format-version=1"]);
+        serde_json::from_str(&run_cargo(&mut command, directory, "")?)
+            .map_err(|error| InvalidInput(format!("cannot parse `cargo metadata`: {error}")))
+    }
+
+    /// Makes `command` write into directories that only this checkout uses.
+    ///
+    /// Cargo identifies a package by its path within the workspace, and compares only modification
+    /// times. In a shared directory, one checkout would thus get the executable of another.
+    fn separate_artifacts(&self, command: &mut Command) {
+        let hash = blake3::hash(self.workspace_root.as_os_str().as_encoded_bytes());
+        let subdirectory = Path::new(CHECKOUTS_DIRECTORY_NAME).join(&hash.to_hex()[..16]);
+        command.env(
+            "CARGO_TARGET_DIR",
+            self.target_directory.join(&subdirectory),
+        );
+        // The variable is a template that has no escape for braces. Without it, Cargo uses the target directory.
+        let is_template = |path: &&PathBuf| path.to_string_lossy().contains(['{', '}']);
+        if let Some(directory) = (self.build_directory.as_ref()).filter(|path| !is_template(path)) {
+            command.env("CARGO_BUILD_BUILD_DIR", directory.join(&subdirectory));
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -95,8 +128,10 @@ pub fn build_cargo_project(
     target: BuildTarget,
     options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
-    let binary_name = select_binary(directory, target)?;
+    let metadata = Metadata::load(directory, target)?;
+    let binary_name = select_binary(directory, &metadata)?;
     let mut command = create_cargo_command(directory, target)?;
+    metadata.separate_artifacts(&mut command);
     command
         .args([
             "rustc",
@@ -140,6 +175,7 @@ pub fn build_executables(
     options: &CargoOptions,
 ) -> Result<Vec<PathBuf>, ExecutorError> {
     let mut command = create_cargo_command(directory, BuildTarget::Native)?;
+    Metadata::load(directory, BuildTarget::Native)?.separate_artifacts(&mut command);
     command
         .args([
             "build",
@@ -162,13 +198,9 @@ pub fn build_executables(
 }
 
 /// Returns the package's only binary, its only binary named `*runner`, or its `default-run`.
-fn select_binary(directory: &Path, target: BuildTarget) -> Result<String, ExecutorError> {
-    let mut command = create_cargo_command(directory, target)?;
-    command.args(["metadata", "--no-deps", "--format-version=1"]);
-    let metadata: Metadata = serde_json::from_str(&run_cargo(&mut command, directory, "")?)
-        .map_err(|error| InvalidInput(format!("cannot parse `cargo metadata`: {error}")))?;
+fn select_binary(directory: &Path, metadata: &Metadata) -> Result<String, ExecutorError> {
     let manifest_path = directory.join("Cargo.toml");
-    let package = (metadata.packages.into_iter())
+    let package = (metadata.packages.iter())
         .find(|package| {
             package.manifest_path.canonicalize().ok() == manifest_path.canonicalize().ok()
         })
@@ -248,4 +280,36 @@ fn run_cargo(
         )));
     }
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn checkouts_that_share_a_directory_get_their_own_executables() {
+        for key in ["target-dir", "build-dir"] {
+            let root = tempfile::tempdir().unwrap();
+            let write_file = |path: &str, text: &str| {
+                let path = root.path().join(path);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            };
+            write_file(".cargo/config.toml", &format!("build.{key} = 'shared'"));
+            let names = ["current", "previous"];
+            for name in names {
+                let manifest = "[package]\nname = 'notes'\nedition = '2024'\n[workspace]";
+                write_file(&format!("{name}/Cargo.toml"), manifest);
+                let source = format!("fn main() {{ print!({name:?}) }}");
+                write_file(&format!("{name}/src/main.rs"), &source);
+            }
+            for name in names.repeat(2) {
+                let paths = build_executables(&root.path().join(name), &Default::default());
+                let output = Command::new(&paths.unwrap()[0]).output().unwrap();
+                assert_eq!(String::from_utf8_lossy(&output.stdout), name, "{key}");
+            }
+        }
+    }
 }

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use serde::Deserialize;
 use syncsim_blob::map_in_parallel;
+use walkdir::{DirEntry, WalkDir};
 
 use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
 use crate::Build;
@@ -71,7 +72,7 @@ pub fn create_stdio_build(
     let mut file_paths = BTreeMap::new();
     let mut budget = SizeBudget::default();
     for root in paths.iter().map(|path| directory.join(path)) {
-        for entry in walkdir::WalkDir::new(root).follow_links(true) {
+        for entry in walk_project_files(&root, |_| true) {
             let entry = entry.map_err(|error| InvalidInput(error.to_string()))?;
             let path = entry.path();
             let components = path.strip_prefix(directory).unwrap_or(path).iter();
@@ -93,6 +94,25 @@ pub fn create_stdio_build(
     let files = map_in_parallel(file_paths, read_file).into_iter();
     metadata.insert("command".into(), serde_json::json!(command).to_string());
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
+}
+
+/// Follows links. It skips the output directories beneath `root`, which change with each campaign and
+/// may hold private keys.
+pub fn walk_project_files(
+    root: &Path,
+    is_included: impl Fn(&str) -> bool,
+) -> impl Iterator<Item = Result<DirEntry, walkdir::Error>> {
+    let is_output_directory = |entry: &DirEntry| {
+        entry.file_type().is_dir()
+            && (entry.file_name() == "syncsim-output"
+                || ["campaign.json", "builds"]
+                    .iter()
+                    .all(|name| entry.path().join(name).exists()))
+    };
+    (WalkDir::new(root).follow_links(true).into_iter()).filter_entry(move |entry| {
+        entry.depth() == 0
+            || (is_included(&entry.file_name().to_string_lossy()) && !is_output_directory(entry))
+    })
 }
 
 /// Runs a manifest's `build_command` in `directory`, unless it is empty.
@@ -126,6 +146,30 @@ pub fn run_tool(command: &mut Command) -> Result<(), ExecutorError> {
 mod tests {
     use super::*;
     use crate::project::manifest::MANIFEST_NAME;
+
+    #[test]
+    fn output_directories_are_not_among_the_files_of_a_project() {
+        let directory = tempfile::tempdir().unwrap();
+        let expected = ["data/campaign.json", "engine.py"];
+        let output_paths = [
+            "out/builds/a",
+            "out/campaign.json",
+            "syncsim-output/a/farm/private.key",
+        ];
+        for path in expected.iter().chain(&output_paths) {
+            let path = directory.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, "").unwrap();
+        }
+        let entries = walk_project_files(directory.path(), |_| true).map(Result::unwrap);
+        let mut paths = Vec::from_iter(
+            entries
+                .map(DirEntry::into_path)
+                .filter(|path| path.is_file()),
+        );
+        paths.sort();
+        assert_eq!(paths, expected.map(|path| directory.path().join(path)));
+    }
 
     #[test]
     fn invalid_manifests_name_the_value() {

@@ -3,6 +3,7 @@
 mod cargo;
 mod command;
 mod manifest;
+mod npm_packages;
 mod process;
 mod services;
 mod typescript;

@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use include_dir::{Dir, include_dir};
-use syncsim_runner::text_file::read_text_file;
 use syncsim_runner::warm_up::FORK_SERVER_KEY;
 
 use super::command::{create_stdio_build, run_tool};
-use super::manifest::MAX_MANIFEST_BYTES;
+use super::npm_packages::install_declared_packages;
 use crate::Build;
 use crate::ExecutorError::{self, Host, InvalidInput};
 
@@ -51,9 +50,7 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     let (sdk_directory, _lock) = lock_sdk_directory(directory).map_err(report)?;
     write_sdk_files(&sdk_directory).map_err(report)?;
     install_sdk_dependencies(&sdk_directory)?;
-    if has_missing_dependency(directory)? {
-        run_tool(Command::new("npm").arg("install").current_dir(directory))?;
-    }
+    install_declared_packages(directory)?;
     let output_directory = tempfile::tempdir()
         .map_err(|error| Host(format!("cannot create a temporary directory: {error}")))?;
     let bundler = sdk_directory.join("bundler/bundle.js");
@@ -129,24 +126,6 @@ fn install_sdk_dependencies(sdk_directory: &Path) -> Result<(), ExecutorError> {
     )?;
     fs::write(&stamp_path, LOCK_FILE)
         .map_err(|error| Host(format!("cannot write {}: {error}", stamp_path.display())))
-}
-
-/// Looks where Node does, because a member of a workspace has its packages in a parent directory.
-fn has_missing_dependency(directory: &Path) -> Result<bool, ExecutorError> {
-    let path = directory.join("package.json");
-    let text = read_text_file(&path, MAX_MANIFEST_BYTES).map_err(|error| error.to_string());
-    let manifest: serde_json::Value = text
-        .and_then(|text| {
-            serde_json::from_str(text.trim_start_matches('\u{feff}'))
-                .map_err(|error| error.to_string())
-        })
-        .map_err(|problem| InvalidInput(format!("cannot read {}: {problem}", path.display())))?;
-    let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.into());
-    let is_installed = |name: &String| {
-        (directory.ancestors()).any(|ancestor| ancestor.join("node_modules").join(name).exists())
-    };
-    let dependencies = manifest["dependencies"].as_object();
-    Ok(dependencies.is_some_and(|packages| !packages.keys().all(is_installed)))
 }
 
 fn read_node_version() -> Result<String, ExecutorError> {

@@ -18,6 +18,7 @@ use syncsim_process::manifest::{
 use super::instruction_patch::patch_instructions;
 use crate::ExecutorError::{self, InvalidInput};
 use crate::build::{FileContent, SizeBudget, store_file};
+use crate::project::command::walk_project_files;
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -69,10 +70,7 @@ impl FileSet {
         is_included: impl Fn(&str) -> bool,
     ) -> Result<(), ExecutorError> {
         let mut file_paths = BTreeMap::new();
-        let entries = walkdir::WalkDir::new(root).follow_links(true).into_iter();
-        for entry in entries.filter_entry(|entry| {
-            entry.depth() == 0 || is_included(&entry.file_name().to_string_lossy())
-        }) {
+        for entry in walk_project_files(root, is_included) {
             let entry = match entry {
                 // A package may have a symbolic link to a file of one that is not installed.
                 Err(error) if error.depth() > 0 && error.path().is_some_and(Path::is_symlink) => {

@@ -1,0 +1,15 @@
+# A shared target directory gave the other checkout's executable
+
+**Found by** an independent test of a user's workflow. After `--previous-engine`, `--engine .` ran the old version and printed PASS.
+
+**Cause.** Cargo identifies a package by its path within the workspace, and judges freshness by modification times. Two checkouts thus share one fingerprint.
+
+**Fix.** Each workspace root is compiled in its own subdirectory of the target directory and of `build.build-dir`. That holds for the default directory too, which may be a link or a mount, or already hold another checkout's artifacts.
+
+**Test.** `checkouts_that_share_a_directory_get_their_own_executables` in crates/syncsim-executor/src/project/cargo.rs.
+
+**Cost.** Each checkout compiles its dependencies once, and keeps them on disk.
+
+**Rejected.** `cargo clean -p` at each change of checkout keeps the registry's packages shared, but recompiles the vendored SDK twice for every upgrade test, and needs a lock across commands.
+
+**Left.** Sources that are replaced in the same path by files with older modification times mislead Cargo, as they do for `cargo build`.
