@@ -15,7 +15,8 @@ every output, because zero counts were dropped.
 | Compare each failure file with its verdict line | Truncation, another seed's or build's file | An edited shrunk plan, which `replay` catches | Used for failure files |
 | Sign the directory | Deliberate edits | Needs a key that outlives the local farm | Rejected |
 
-`run` writes damaged results again instead of refusing, because every verdict can be recomputed. For the same reason a local
+`run` writes damaged results again instead of refusing, because every verdict can be recomputed (a wrong guess; see
+[the bug](bug-gate-missing-report-discards-verdicts.md)). For the same reason a local
 farm that has lost the data of a majority starts anew; before, its node waited for peers that do not exist. `replay` cannot
 recompute, so it exits with 3 for an altered directory and 4 for a missing file.
 

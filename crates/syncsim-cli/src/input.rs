@@ -99,10 +99,13 @@ pub fn list_saved_failures(directory: &Path) -> CliResult<Vec<PathBuf>> {
 /// directory, with numeric names in numeric order.
 pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
     let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
-    let is_output_directory = failures_directory.is_dir()
-        && CAMPAIGN_FILE_NAMES
-            .iter()
-            .any(|name| directory.join(name).exists());
+    let has_file = |name: &&str| directory.join(name).exists();
+    // A copy that keeps only files lacks an empty directory.
+    if !failures_directory.exists() && CAMPAIGN_FILE_NAMES.iter().all(has_file) {
+        return Ok(Vec::new());
+    }
+    let is_output_directory =
+        failures_directory.is_dir() && CAMPAIGN_FILE_NAMES.iter().any(has_file);
     let mut paths = list_saved_failures(match is_output_directory {
         true => &failures_directory,
         false => directory,

@@ -103,6 +103,19 @@ async fn unreachable_farm_ends_the_call_but_a_refusal_is_not_retried() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deadline_ends_the_retries_and_leaves_a_later_call_some_time() {
+    let timeout = Duration::from_secs(5);
+    let start = Instant::now();
+    let client = create_client(|_, _| None)
+        .with_retry_timeout(Duration::from_secs(300))
+        .with_deadline(Some((start + timeout).into_std()));
+    for expected in [timeout, timeout + LATE_RETRY_TIMEOUT] {
+        client.call_leader(&REQUEST).await.unwrap_err();
+        assert_eq!(start.elapsed().as_secs(), expected.as_secs());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reply_of_another_farm_is_an_error() {
     let client = create_client(|_, _| {
         Some(Reply {

@@ -208,6 +208,7 @@ async fn export_results(
 ) -> CliResult<ExitStatus> {
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let FarmConnection { client, config, .. } = connect(&target.client)?;
+    let client = client.with_deadline(deadline);
     SignalListener::install()?.exit_on_signal("during the export");
     let status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec).await?;

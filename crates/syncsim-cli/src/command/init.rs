@@ -99,6 +99,13 @@ fn write_sdk(directory: &Path, language: Language) -> CliResult<PathBuf> {
         return write_typescript_sdk(directory).map_err(CliError::from_io("write to", directory));
     }
     let sdk_directory = directory.join(SDK_PATH_PREFIX).join("syncsim");
+    if let Ok(target) = sdk_directory.read_link() {
+        return Err(CliError::InvalidInput(format!(
+            "{} is a symbolic link to {}, whose files are left unchanged; delete the link to get a copy of the SDK",
+            sdk_directory.display(),
+            target.display()
+        )));
+    }
     // A module that an earlier release had as one file would conflict with its directory.
     remove_path(&sdk_directory.join("crates"))?;
     for (path, content) in RUST_FILES

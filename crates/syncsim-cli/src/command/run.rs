@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
+use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
@@ -16,16 +17,14 @@ use crate::campaign::{
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::{Gate, check_gate_paths};
-use crate::local_farm::{LocalFarm, delete_local_farm};
+use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
-    Analysis, BackgroundTasks, CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME,
-    IntegrityError, LiveReport, OutputDirectory, SavedResults, export_single_failure,
-    print_summary,
+    Analysis, BackgroundTasks, CampaignRecord, EarlierVerdicts, FARM_DIRECTORY_NAME,
+    HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory, SavedResults,
+    export_single_failure, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
-/// How long the export after an interruption retries the farm.
-const INTERRUPTED_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the engine's build may outlast `--timeout`. One that ends in time leaves a summary.
 const LOADING_GRACE_PERIOD: Duration = Duration::from_millis(4500);
 /// How long a local farm may take to confirm a campaign, if `--timeout` leaves it less.
@@ -143,11 +142,11 @@ fn keep_released_cpu_timeout(arguments: &RunArguments, spec: &mut CampaignSpec) 
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
-/// If the gate is unfinished or has other inputs, it analyzes the saved failures again.
+/// If the gate is unfinished or has other inputs, or a report is lost, it analyzes the saved failures again.
 async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summary>> {
     let directory = analysis.directory;
     let results = SavedResults::load(&directory.path, &directory.record)
-        .and_then(|results| results.check_other_files().map(|()| results));
+        .and_then(|results| results.check_exported_files().map(|()| results));
     let results = match results {
         Ok(results) => results,
         Err(IntegrityError::Incomplete) => return Ok(None),
@@ -157,7 +156,10 @@ async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summa
         }
     };
     let status = match analysis.farm {
-        Some(client) => find_saved_campaign(client, directory, &analysis.input.spec).await?,
+        Some(client) => {
+            let client = client.clone().with_deadline(analysis.deadline);
+            find_saved_campaign(&client, directory, &analysis.input.spec).await?
+        }
         None => None,
     };
     // A restored farm may have lost a revision that the summary has.
@@ -165,7 +167,10 @@ async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summa
         return Ok(None);
     }
     let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
-    if saved_digest == analysis.gate.map(|gate| &gate.digest)
+    if let Err(error) = results.check_derived_files() {
+        print_warning(format_args!("{error}; writing the results again"));
+        directory.prepare_inputs(&analysis.input.build, &analysis.input.scenario)()?;
+    } else if saved_digest == analysis.gate.map(|gate| &gate.digest)
         && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete)
     {
         return Ok(Some(results.summary));
@@ -214,7 +219,6 @@ impl CampaignRun<'_> {
             result = self.follow_campaign(status, &mut tasks) => result?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
             reason = signals.wait_for_interruption(start, timeout) => {
-                self.client = self.client.with_retry_timeout(INTERRUPTED_RETRY_TIMEOUT);
                 // A signal ends the later phases as the timeout does.
                 self.deadline = Some(Instant::now());
                 self.report_interruption(&reason);
@@ -224,12 +228,34 @@ impl CampaignRun<'_> {
             farm.stop_workers().await;
         }
         signals.exit_on_signal("during the export");
+        self.client = self.client.with_deadline(self.deadline);
         let analysis = self.create_analysis();
+        let export = async {
+            self.check_earlier_verdicts(campaign).await?;
+            analysis
+                .export_campaign(&self.client, campaign, tasks)
+                .await
+        };
         let summary = tokio::select! {
-            summary = analysis.export_campaign(&self.client, campaign, tasks) => summary?,
+            summary = export => summary?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
         Ok((summary, self.directory))
+    }
+
+    async fn check_earlier_verdicts(&self, campaign: CampaignId) -> CliResult<()> {
+        let directory = &self.directory;
+        let is_recomputing = directory.record.is_recomputing;
+        let Some(verdicts) = is_recomputing
+            .then(|| EarlierVerdicts::find(directory))
+            .flatten()
+        else {
+            return Ok(());
+        };
+        let status = self.client.get_campaign(campaign).await?;
+        verdicts
+            .check_campaign(&self.client, &status, &directory.path)
+            .await
     }
 
     fn create_analysis(&self) -> Analysis<'_> {
@@ -252,6 +278,7 @@ impl CampaignRun<'_> {
         let status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
             None => {
+                directory.record.is_recomputing = EarlierVerdicts::find(directory).is_some();
                 input
                     .submit(&self.client, &directory.record.idempotency_key)
                     .await?
@@ -275,6 +302,15 @@ impl CampaignRun<'_> {
         let mut watcher = CampaignWatcher::new(client.clone(), &status);
         let mut live_report = LiveReport::new(&self.input, &self.directory);
         while !status.overview.state.has_ended() {
+            if self.arguments.farm.is_none() {
+                check_workers_accept_build(&status)?;
+                check_free_disk_space(&self.directory.path.join(FARM_DIRECTORY_NAME))?;
+            }
+            // The earlier results stay as they are until the new ones are known to agree.
+            if self.directory.record.is_recomputing {
+                status = watcher.poll_status().await?;
+                continue;
+            }
             if let Err(error) = live_report.update_page(client, &status).await {
                 let reason = error.to_string();
                 let reason = escape_control_characters(&reason);
@@ -288,9 +324,6 @@ impl CampaignRun<'_> {
                     "Found {}\n  syncsim replay {path}",
                     describe_group(group)
                 ));
-            }
-            if self.arguments.farm.is_none() {
-                check_workers_accept_build(&status)?;
             }
             let analysis = self.create_analysis();
             watcher.judged_count = analysis.feed_gate(tasks, client, &status).await?;

@@ -2,6 +2,7 @@
 //!
 //! Each node `NAME` has the files `NAME.pid` and `NAME.log` in the farm's directory.
 
+mod directory;
 mod node;
 mod process;
 mod supervisor;
@@ -11,12 +12,13 @@ use std::time::Duration;
 
 use syncsim_farm::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
 
+pub use self::directory::{check_free_disk_space, check_no_foreign_farm, delete_local_farm};
 pub use self::node::{LocalNode, list_worker_nodes};
 pub use self::process::{
     NodeProcess, ProcessIdFile, count_cores, exit_with_parent, list_node_processes,
     raise_open_file_limit,
 };
-pub use self::supervisor::{LocalFarm, delete_local_farm};
+pub use self::supervisor::LocalFarm;
 use crate::error::CliResult;
 use crate::output::sync_tree;
 

@@ -6,25 +6,18 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, delete_abandoned_extractions};
-use syncsim_farm::authority::MAX_VALIDITY;
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::config::{
-    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
-};
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, WorkerConfig};
 use syncsim_farm::identity::TeamName;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::{LocalNode, create_farm, list_worker_nodes};
+use super::directory::{create_local_farm, has_resumable_farm};
+use super::{LocalNode, list_worker_nodes};
 use crate::arguments::WorkerCountArguments;
 use crate::error::{CliError, CliResult};
-use crate::output::{TEMPORARY_FILE_PREFIX, remove_path, sync_tree, write_file_atomically};
 use crate::terminal::print_warning;
 
-/// Exists once the farm is bootstrapped. No campaign is submitted before that.
-const INITIALIZED_FILE_NAME: &str = "initialized";
-/// Every data directory of a store node has this file.
-const STORE_IDENTITY_FILE_NAME: &str = "store.json";
 /// A node that exits by itself this often in a row, each time within `STABLE_UPTIME`, ends the run.
 const MAX_EARLY_EXIT_COUNT: u32 = 5;
 const STABLE_UPTIME: Duration = Duration::from_secs(30);
@@ -52,9 +45,8 @@ impl LocalFarm {
     ) -> CliResult<Self> {
         let farm = FarmDirectory::new(directory);
         let client_config_path = farm.get_client_config_path(&TeamName::default());
-        let initialized_path = directory.join(INITIALIZED_FILE_NAME);
         let listeners;
-        if initialized_path.exists() && has_majority_data(&farm) {
+        if has_resumable_farm(directory)? {
             let saved_count = ClientConfig::load(&client_config_path)?
                 .farm
                 .store_addresses
@@ -67,22 +59,10 @@ impl LocalFarm {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(saved_count)?;
             farm.set_store_addresses(&store_addresses)?;
-            sync_tree(directory)?;
         } else {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(store_count.unwrap_or(1))?;
-            delete_local_farm(directory)?;
-            create_farm(
-                directory,
-                &FarmOptions {
-                    store_addresses,
-                    teams: vec![TeamName::default()],
-                    worker_port: 0,
-                },
-                // No key leaves the directory, and no operator would renew one.
-                MAX_VALIDITY,
-            )?;
-            write_file_atomically(&initialized_path, b"")?;
+            create_local_farm(directory, store_addresses)?;
         }
         let stores = (1..)
             .zip(listeners)
@@ -120,45 +100,6 @@ impl LocalFarm {
         tokio::join!(self.workers.stop(), self.stores.stop());
         delete_abandoned_extractions();
     }
-}
-
-/// Returns false if the farm could never elect a leader. Its verdicts can all be computed again.
-fn has_majority_data(farm: &FarmDirectory) -> bool {
-    let has_data = |store: &u64| {
-        StoreConfig::load(&farm.get_store_config_path(*store)).is_ok_and(|config| {
-            config
-                .data_directory
-                .join(STORE_IDENTITY_FILE_NAME)
-                .exists()
-        })
-    };
-    let client_config = ClientConfig::load(&farm.get_client_config_path(&TeamName::default()));
-    let store_count = client_config.map_or(0, |config| config.farm.store_addresses.len());
-    let has_majority = 2 * (1..=store_count as u64).filter(has_data).count() > store_count;
-    if !has_majority {
-        print_warning("the local farm has lost its data, so the campaign starts anew");
-    }
-    has_majority
-}
-
-/// Deletes what a local farm has written in `directory`, and `directory` if that leaves it empty.
-pub fn delete_local_farm(directory: &Path) -> CliResult<()> {
-    remove_path(&directory.join(INITIALIZED_FILE_NAME))?;
-    for entry in directory.read_dir().into_iter().flatten().flatten() {
-        if is_farm_entry(&entry.file_name().to_string_lossy()) {
-            remove_path(&entry.path())?;
-        }
-    }
-    _ = std::fs::remove_dir(directory);
-    Ok(())
-}
-
-fn is_farm_entry(name: &str) -> bool {
-    let node_name = (name.strip_suffix(".pid").or(name.strip_suffix(".log"))).unwrap_or(name);
-    let node_number = (node_name.strip_prefix("store-")).or(node_name.strip_prefix("worker-"));
-    ["authority", "clients", "worker"].contains(&name)
-        || name.starts_with(TEMPORARY_FILE_PREFIX)
-        || node_number.is_some_and(|number| number.parse::<u32>().is_ok())
 }
 
 /// The listeners stay open while a node restarts, so no other program can take its port, and early

@@ -10,7 +10,7 @@ use super::paths::*;
 use super::paths::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
 use super::record::CampaignRecord;
 use crate::error::{CliError, CliResult};
-use crate::local_farm::delete_local_farm;
+use crate::local_farm::{check_no_foreign_farm, delete_local_farm};
 
 /// Deletes the results of `saved` in `directory`, to make room for those of `requested`.
 ///
@@ -31,10 +31,11 @@ pub fn delete_results(
             path.display()
         )));
     }
-    for name in RESULT_FILE_NAMES
-        .into_iter()
-        .chain([MACHINES_FILE_NAME, REVISIONS_FILE_NAME])
-    {
+    let farm_directory = directory.join(FARM_DIRECTORY_NAME);
+    if requested.farm.is_none() {
+        check_no_foreign_farm(&farm_directory)?;
+    }
+    for name in RESULT_FILE_NAMES.into_iter().chain(PROVENANCE_FILE_NAMES) {
         remove_path(&directory.join(name))?;
     }
     if saved.file_digests.contains_key(LINE_COVERAGE_FILE_NAME) {
@@ -53,7 +54,7 @@ pub fn delete_results(
     remove_files(&[directory
         .join(BUILDS_DIRECTORY_NAME)
         .join(saved.get_build_name())])?;
-    delete_local_farm(&directory.join(FARM_DIRECTORY_NAME))
+    delete_local_farm(&farm_directory)
 }
 
 /// Deletes the files that an earlier check of known failures wrote.

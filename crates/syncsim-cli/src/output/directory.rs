@@ -16,14 +16,13 @@ use syncsim_runner::BuildDigest;
 
 use super::deletion::delete_results;
 use super::file::{
-    TEMPORARY_FILE_PREFIX, remove_path, sync_path, try_lock_exclusively, write_file_atomically,
-    write_json_file,
+    TEMPORARY_FILE_PREFIX, create_directory, remove_path, sync_path, try_lock_exclusively,
+    write_file_atomically, write_json_file,
 };
 use super::integrity::compute_file_digests;
 use super::paths::{
-    BUILDS_DIRECTORY_NAME, FAILURES_DIRECTORY_NAME, LINE_COVERAGE_FILE_NAME, RECORD_FILE_NAME,
-    RESULT_DIRECTORY_NAMES, RESULT_FILE_NAMES, SCENARIO_FILE_NAME, SUMMARY_FILE_NAME,
-    get_relative_failure_path,
+    BUILDS_DIRECTORY_NAME, COMPARISON_FILE_NAME, FAILURES_DIRECTORY_NAME, RECORD_FILE_NAME,
+    SCENARIO_FILE_NAME, SUMMARY_FILE_NAME, get_relative_failure_path, list_reserved_names,
 };
 use super::record::CampaignRecord;
 use super::saved_build::save_build;
@@ -88,7 +87,6 @@ impl OutputDirectory {
 
     fn prepare_layout(&self) -> CliResult<()> {
         write_json_file(&self.path.join(RECORD_FILE_NAME), &self.record)?;
-        sync_path(&self.path)?;
         for name in ["", FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME] {
             let path = self.path.join(name);
             std::fs::create_dir_all(&path).map_err(CliError::from_io("create", &path))?;
@@ -136,14 +134,14 @@ impl OutputDirectory {
         let record = CampaignRecord {
             file_digests: compute_file_digests(&self.path, summary, &bytes)
                 .map_err(CliError::from_io("read the results in", &self.path))?,
+            is_recomputing: false,
             ..self.record.clone()
         };
         write_json_file(&self.path.join(RECORD_FILE_NAME), &record)?;
-        [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME, ""]
+        [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME]
             .into_par_iter()
             .try_for_each(|name| sync_path(&self.path.join(name)))?;
-        write_file_atomically(&self.path.join(SUMMARY_FILE_NAME), &bytes)?;
-        sync_path(&self.path)
+        write_file_atomically(&self.path.join(SUMMARY_FILE_NAME), &bytes)
     }
 
     pub fn get_build_path(&self, digest: BuildDigest) -> PathBuf {
@@ -158,8 +156,7 @@ impl OutputDirectory {
 }
 
 fn lock_directory(path: &Path) -> CliResult<File> {
-    std::fs::create_dir_all(path)
-        .map_err(CliError::from_io("create the output directory", path))?;
+    create_directory(path)?;
     let directory = File::open(path).map_err(CliError::from_io("open", path))?;
     if !try_lock_exclusively(&directory).map_err(CliError::from_io("lock", path))? {
         return Err(CliError::InvalidInput(format!(
@@ -171,10 +168,8 @@ fn lock_directory(path: &Path) -> CliResult<File> {
 }
 
 fn check_no_foreign_results(path: &Path) -> CliResult<()> {
-    match RESULT_FILE_NAMES
-        .iter()
-        .chain(&[LINE_COVERAGE_FILE_NAME])
-        .chain(&RESULT_DIRECTORY_NAMES)
+    match list_reserved_names()
+        .chain([COMPARISON_FILE_NAME])
         .find(|name| path.join(name).symlink_metadata().is_ok())
     {
         None => Ok(()),

@@ -34,6 +34,8 @@ use crate::task::OwnedQueue;
 const MAX_EXPORT_ROUND_COUNT: u32 = 5;
 /// More threads that create files in one directory only contend for its lock.
 const WRITER_THREAD_COUNT: usize = 4;
+/// A failure file is open until it is committed.
+const MAX_OPEN_FILE_COUNT: usize = 128;
 
 #[derive(Default)]
 struct FailureTally {
@@ -124,8 +126,10 @@ async fn write_failures(
                 .get_index(entry.seed)
                 .is_some_and(|index| verdicts.has_verdict.get(index as usize) == Some(&true))
         });
-        for failure in &write_failure_files(&page.entries, input, directory)? {
-            tally.failures.add_failure(failure);
+        for entries in page.entries.chunks(MAX_OPEN_FILE_COUNT) {
+            for failure in &write_failure_files(entries, input, directory)? {
+                tally.failures.add_failure(failure);
+            }
         }
         for entry in &page.entries {
             if let Verdict::HarnessError(reason) = entry.verdict {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
-use tempfile::{NamedTempFile, TempPath};
+use tempfile::NamedTempFile;
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{CliError, CliResult};
@@ -65,10 +65,7 @@ impl AtomicFile {
 
     /// Like [`Self::create`], and creates the missing directories of `path`.
     pub fn create_with_parents(path: &Path) -> CliResult<Self> {
-        if let Some(directory) = path.parent() {
-            std::fs::create_dir_all(directory)
-                .map_err(CliError::from_io("create the directory", directory))?;
-        }
+        create_directory(get_parent_directory(path))?;
         Self::create(path)
     }
 
@@ -90,7 +87,7 @@ impl AtomicFile {
         })
     }
 
-    /// Syncs the content and renames the file. The new name is durable once its directory is synced.
+    /// Returns when the content and the name are durable.
     pub fn commit(self) -> CliResult<()> {
         let commit = || {
             let file = self.writer.into_inner()?;
@@ -98,10 +95,11 @@ impl AtomicFile {
             file.persist(&self.path)?;
             Ok(())
         };
-        commit().map_err(CliError::from_io("write", &self.path))
+        commit().map_err(CliError::from_io("write", &self.path))?;
+        sync_path(get_parent_directory(&self.path))
     }
 
-    /// Closes the file and starts writing it to the disk, for [`commit_staged_files`].
+    /// Starts writing the file to the disk, for [`commit_staged_files`].
     pub fn start_writeback(self) -> CliResult<StagedFile> {
         let file = self.writer.into_inner().map_err(io::Error::from);
         let file = file.map_err(CliError::from_io("write", &self.path))?;
@@ -110,7 +108,7 @@ impl AtomicFile {
         let _ = rustix::fs::fadvise(file.as_file(), 0, None, rustix::fs::Advice::DontNeed);
         Ok(StagedFile {
             path: self.path,
-            temporary_path: file.into_temp_path(),
+            file,
         })
     }
 }
@@ -118,22 +116,34 @@ impl AtomicFile {
 /// A complete file that still has its temporary name, and vanishes if it is dropped.
 pub struct StagedFile {
     path: PathBuf,
-    temporary_path: TempPath,
+    /// It stays open, because the kernel may forget a writeback error of a closed file.
+    file: NamedTempFile,
 }
 
-/// Commits `files` as [`AtomicFile::commit`] would, but syncs all of them before the first rename.
+/// Syncs all `files`, and then renames them. The names are durable once their directory is synced.
 /// A sync between two changes of a directory is several times slower (journal/output-directory.md).
 pub fn commit_staged_files(files: Vec<StagedFile>) -> CliResult<()> {
-    let sync_file = |file: &StagedFile| {
-        File::open(&file.temporary_path)
-            .and_then(|opened| opened.sync_data())
-            .map_err(CliError::from_io("write", &file.path))
+    let sync_file = |staged: &StagedFile| {
+        (staged.file.as_file().sync_data()).map_err(CliError::from_io("write", &staged.path))
     };
     run_on_sync_threads(|| files.par_iter().try_for_each(sync_file))?;
-    files.into_iter().try_for_each(|file| {
-        (file.temporary_path.persist(&file.path))
-            .map_err(|error| CliError::from_io("write", &file.path)(error.error))
+    files.into_iter().try_for_each(|staged| {
+        (staged.file.persist(&staged.path).map(drop))
+            .map_err(|error| CliError::from_io("write", &staged.path)(error.error))
     })
+}
+
+/// Returns `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    (path.parent().filter(|parent| *parent != Path::new(""))).unwrap_or(Path::new("."))
+}
+
+/// Durably creates the directory `path` and its missing ancestors.
+pub fn create_directory(path: &Path) -> CliResult<()> {
+    let is_missing = |ancestor: &&Path| *ancestor != Path::new("") && !ancestor.exists();
+    let missing_paths = Vec::from_iter(path.ancestors().take_while(is_missing));
+    std::fs::create_dir_all(path).map_err(CliError::from_io("create the directory", path))?;
+    (missing_paths.into_iter()).try_for_each(|path| sync_path(get_parent_directory(path)))
 }
 
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> CliResult<()> {

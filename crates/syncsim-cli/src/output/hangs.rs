@@ -9,10 +9,10 @@ use syncsim_farm::verdict::Verdict;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
 
 use super::directory::OutputDirectory;
-use super::file::{sync_path, write_file_atomically};
+use super::file::{create_directory, write_file_atomically};
 use super::paths::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
 use crate::campaign::{CampaignInput, parse_document};
-use crate::error::{CliError, CliResult};
+use crate::error::CliResult;
 
 /// Writes the file of `entry` if it is a shrunk hang, and returns its number of steps.
 pub fn write_hang_file(
@@ -37,11 +37,8 @@ pub fn write_hang_file(
         shrunk_failure: Some(shrunk),
         problem_members: Default::default(),
     };
-    let hangs_directory = directory.path.join(HANGS_DIRECTORY_NAME);
-    std::fs::create_dir_all(&hangs_directory)
-        .map_err(CliError::from_io("create", &hangs_directory))?;
+    create_directory(&directory.path.join(HANGS_DIRECTORY_NAME))?;
     let path = directory.path.join(get_relative_hang_path(entry.seed));
     write_file_atomically(&path, failure.to_json().as_bytes())?;
-    sync_path(&hangs_directory)?;
     Ok(Some(step_count))
 }

@@ -89,8 +89,25 @@ impl<'a> SavedResults<'a> {
             .collect()
     }
 
-    /// Checks the reports, the build and the content of every failure file.
     pub fn check_other_files(&self) -> Result<(), IntegrityError> {
+        self.check_exported_files()?;
+        self.check_derived_files()
+    }
+
+    /// Checks the files whose content only the campaign's executions can give.
+    pub fn check_exported_files(&self) -> Result<(), IntegrityError> {
+        self.check_digest(HARNESS_ERRORS_FILE_NAME)?;
+        (PROVENANCE_FILE_NAMES.into_iter())
+            .filter(|name| self.record.file_digests.contains_key(*name))
+            .try_for_each(|name| self.check_digest(name))?;
+        (self.summary.harness_error_groups.iter())
+            .filter_map(|group| group.failure_file.as_deref())
+            .try_for_each(|name| self.check_named_failure_file(name))?;
+        (self.failing_verdicts.par_iter()).try_for_each(|verdict| self.check_failure_file(verdict))
+    }
+
+    /// Checks the files that can be written again from the others and the command's inputs.
+    pub fn check_derived_files(&self) -> Result<(), IntegrityError> {
         for (name, last_tag) in [
             (HTML_REPORT_FILE_NAME, "</html>"),
             (JUNIT_REPORT_FILE_NAME, "</testsuites>"),
@@ -113,7 +130,22 @@ impl<'a> SavedResults<'a> {
             .map_err(|error| error.to_string()))
         .and_then(|digest| open_saved_build(&build_path, digest))
         .map_err(|cause| IntegrityError::from_cause(&build_path, cause))?;
-        (self.failing_verdicts.par_iter()).try_for_each(|verdict| self.check_failure_file(verdict))
+        (self.summary.problems.iter())
+            .try_for_each(|problem| self.check_named_failure_file(&problem.failure_file))
+    }
+
+    /// `name` is a path that the summary has.
+    fn check_named_failure_file(&self, name: &str) -> Result<(), IntegrityError> {
+        let path = self.directory.join(name);
+        path.metadata().map_err(IntegrityError::from_io(&path))?;
+        match load_failure(&path) {
+            Ok(failure) if self.record.matches_failure(&failure) => Ok(()),
+            Ok(_) => Err(IntegrityError::from_cause(
+                &path,
+                "it has another build or scenario",
+            )),
+            Err(error) => Err(IntegrityError::from_cause(&path, error)),
+        }
     }
 
     fn read_verdicts(&mut self) -> Result<(), IntegrityError> {
@@ -196,7 +228,11 @@ pub fn compute_file_digests(
         };
         Ok((name.to_owned(), digest))
     };
-    list_result_file_names(summary).map(compute_entry).collect()
+    let provenance_names =
+        (PROVENANCE_FILE_NAMES.into_iter()).filter(|name| directory.join(name).exists());
+    (list_result_file_names(summary).chain(provenance_names))
+        .map(compute_entry)
+        .collect()
 }
 
 fn list_result_file_names(summary: &Summary) -> impl Iterator<Item = &'static str> {
@@ -207,7 +243,10 @@ fn list_result_file_names(summary: &Summary) -> impl Iterator<Item = &'static st
     RESULT_FILE_NAMES.into_iter().chain(coverage_name)
 }
 
-fn load_summary(directory: &Path, record: &CampaignRecord) -> Result<Summary, IntegrityError> {
+pub(super) fn load_summary(
+    directory: &Path,
+    record: &CampaignRecord,
+) -> Result<Summary, IntegrityError> {
     let path = directory.join(SUMMARY_FILE_NAME);
     if !path.exists() {
         return Err(IntegrityError::Incomplete);
@@ -231,7 +270,7 @@ fn compute_file_digest(path: &Path) -> io::Result<Digest> {
     Ok(Digest(hasher.finalize().into()))
 }
 
-fn check_file_digest(path: &Path, expected_digest: &str) -> Result<(), IntegrityError> {
+pub(super) fn check_file_digest(path: &Path, expected_digest: &str) -> Result<(), IntegrityError> {
     let digest = compute_file_digest(path).map_err(IntegrityError::from_io(path))?;
     if digest.to_string() == expected_digest {
         return Ok(());

@@ -3,6 +3,7 @@
 mod analysis;
 mod deletion;
 mod directory;
+mod earlier_verdicts;
 mod export;
 mod file;
 mod groups;
@@ -26,10 +27,11 @@ mod verdicts;
 
 pub use self::analysis::{Analysis, BackgroundTasks};
 pub use self::directory::{DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME, OutputDirectory};
+pub use self::earlier_verdicts::EarlierVerdicts;
 pub use self::export::export_single_failure;
 pub use self::file::{
-    AtomicFile, TEMPORARY_FILE_PREFIX, remove_path, sync_tree, try_lock_exclusively,
-    write_file_atomically,
+    AtomicFile, TEMPORARY_FILE_PREFIX, create_directory, get_parent_directory, remove_path,
+    sync_path, sync_tree, try_lock_exclusively, write_file_atomically,
 };
 pub use self::integrity::{IntegrityError, SavedResults};
 pub use self::live_report::LiveReport;

@@ -45,13 +45,27 @@ pub const RESULT_FILE_NAMES: [&str; 6] = [
     JUNIT_REPORT_FILE_NAME,
 ];
 
-pub(super) const RESULT_DIRECTORY_NAMES: [&str; 5] = [
+const RESULT_DIRECTORY_NAMES: [&str; 5] = [
     MASKED_DIRECTORY_NAME,
     FAILURES_DIRECTORY_NAME,
     HANGS_DIRECTORY_NAME,
     BUILDS_DIRECTORY_NAME,
     FARM_DIRECTORY_NAME,
 ];
+
+pub const PROVENANCE_FILE_NAMES: [&str; 2] = [MACHINES_FILE_NAME, REVISIONS_FILE_NAME];
+
+/// Returns every entry that a campaign may write or delete beside its record.
+pub(super) fn list_reserved_names() -> impl Iterator<Item = &'static str> {
+    (RESULT_FILE_NAMES.into_iter())
+        .chain(PROVENANCE_FILE_NAMES)
+        .chain([
+            LINE_COVERAGE_FILE_NAME,
+            GATE_PROGRESS_FILE_NAME,
+            PROBLEM_IDS_FILE_NAME,
+        ])
+        .chain(RESULT_DIRECTORY_NAMES)
+}
 
 pub fn get_relative_failure_path(seed: Seed) -> String {
     format!("{FAILURES_DIRECTORY_NAME}/{seed}.json")

@@ -2,9 +2,7 @@
 
 use std::path::Path;
 
-use super::paths::{
-    LINE_COVERAGE_FILE_NAME, RECORD_FILE_NAME, RESULT_DIRECTORY_NAMES, RESULT_FILE_NAMES,
-};
+use super::paths::{RECORD_FILE_NAME, list_reserved_names};
 use crate::error::{CliError, CliResult};
 
 /// Returns an error if `path` is a result of any campaign, or is inside one of its directories.
@@ -16,8 +14,7 @@ pub fn check_output_path(path: &Path) -> CliResult<()> {
     };
     let resolved_path = absolute_path.ancestors().find_map(resolve_links);
     let is_result = |entry: &Path| {
-        let mut names = (RESULT_FILE_NAMES.iter().chain(&RESULT_DIRECTORY_NAMES))
-            .chain(&[RECORD_FILE_NAME, LINE_COVERAGE_FILE_NAME]);
+        let mut names = list_reserved_names().chain([RECORD_FILE_NAME]);
         names.any(|name| entry.ends_with(name)) && entry.with_file_name(RECORD_FILE_NAME).exists()
     };
     if resolved_path.is_some_and(|resolved| resolved.ancestors().any(is_result)) {

@@ -42,6 +42,9 @@ pub struct CampaignRecord {
     /// The digests of the result files by name, as of the last export.
     #[serde(default)]
     pub file_digests: BTreeMap<String, Digest>,
+    /// Whether the farm's campaign repeats an earlier one, whose verdicts it must not change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recomputing: bool,
 }
 
 impl CampaignRecord {
@@ -70,6 +73,7 @@ impl CampaignRecord {
             environment: spec.environment.clone(),
             limits: spec.limits,
             file_digests: BTreeMap::new(),
+            is_recomputing: false,
         }
     }
 

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::time::Instant;
 
-use rayon::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::group::FailureGrouper;
@@ -17,7 +16,7 @@ use syncsim_task::TaskQueue;
 
 use super::deletion::delete_masked_failures;
 use super::directory::OutputDirectory;
-use super::file::{AtomicFile, remove_path};
+use super::file::{AtomicFile, commit_staged_files, remove_path};
 use super::groups::{GroupAnalyzer, format_replay_options};
 use super::integrity::SavedResults;
 use super::paths::PROBLEM_IDS_FILE_NAME;
@@ -158,8 +157,11 @@ impl ResultWriter<'_> {
             file.write_with(|writer| coverage.write_lcov(writer))?;
             files.push(file);
         }
+        // A full disk must be noticed while the earlier summary still exists.
+        let files =
+            (files.into_iter().map(AtomicFile::start_writeback)).collect::<CliResult<_>>()?;
         remove_path(&directory.path.join(SUMMARY_FILE_NAME))?;
-        files.into_par_iter().try_for_each(AtomicFile::commit)?;
+        commit_staged_files(files)?;
         directory.save_summary(&summary)?;
         if summary
             .get_gate_outcome()

@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use syncsim_executor::{Build, find_user_cache_directory};
 use syncsim_runner::BuildDigest;
 
-use super::file::{AtomicFile, TEMPORARY_FILE_PREFIX};
+use super::file::{AtomicFile, TEMPORARY_FILE_PREFIX, create_directory, sync_path};
 use super::paths::BUILDS_DIRECTORY_NAME;
-use crate::error::{CliError, CliResult};
+use crate::error::CliResult;
 
 const READ_ONLY_MODE: u32 = 0o444;
 /// A parent with more entries, such as `/tmp`, is not searched to its end.
@@ -38,7 +38,7 @@ pub fn open_saved_build(path: &Path, digest: BuildDigest) -> Result<Build, Strin
 pub fn save_build(directory: &Path, build: &Build) -> CliResult<()> {
     let digest = build.get_digest();
     let path = directory.join(digest.to_string());
-    fs::create_dir_all(directory).map_err(CliError::from_io("create", directory))?;
+    create_directory(directory)?;
     let is_saved = open_saved_build(&path, digest).is_ok()
         || list_other_copies(directory, digest).any(|other| link_build(&other, &path, digest));
     if !is_saved {
@@ -53,7 +53,7 @@ pub fn save_build(directory: &Path, build: &Build) -> CliResult<()> {
         file.commit()?;
     }
     record_location(&path);
-    Ok(())
+    sync_path(directory)
 }
 
 /// Returns where the user saved the build last, and its paths in the neighboring output directories.

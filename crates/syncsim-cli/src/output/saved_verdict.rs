@@ -7,18 +7,19 @@ use std::path::Path;
 
 use serde::Deserialize;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::Oracle;
+use syncsim_core::result::{HarnessErrorReason, Oracle};
 
 use super::paths::VERDICTS_FILE_NAME;
 
 /// A line has about 200 bytes.
 const MAX_LINE_BYTES: u64 = 1 << 10;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, PartialEq, Eq)]
 pub struct SavedVerdict {
     pub seed: Seed,
     pub verdict: String,
     pub oracle: Option<Oracle>,
+    pub reason: Option<HarnessErrorReason>,
     pub trace_hash: Option<TraceHash>,
 }
 

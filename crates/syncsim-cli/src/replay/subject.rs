@@ -203,6 +203,9 @@ impl<'a> SubjectLoader<'a> {
             None => open_saved_build(failure_path, failure.build)?,
         };
         let mut options = build.get_options().clone();
+        if given_build.is_none() {
+            check_saved_options(failure_path, failure, &options)?;
+        }
         if given_build.is_none() && self.arguments.ignore_saved_options {
             options.clear();
         }
@@ -227,6 +230,22 @@ impl<'a> SubjectLoader<'a> {
             "{error}\n{} records the engine options {saved_keys}; --ignore-saved-options drops them",
             path.display()
         ))
+    }
+}
+
+/// Other options would give another digest, and the replay would then verify nothing.
+fn check_saved_options(
+    path: &Path,
+    failure: &Failure,
+    build_options: &EngineOptions,
+) -> CliResult<()> {
+    match &failure.engine_options {
+        Some(options) if options != build_options => Err(CliError::Harness(format!(
+            "{} was altered: its engine_options are {options:?}, and those of its build are \
+             {build_options:?}; pass --engine-option to replay it with others",
+            path.display()
+        ))),
+        _ => Ok(()),
     }
 }
 

@@ -27,6 +27,8 @@ mod released_data;
 mod replay;
 mod report;
 mod run;
+#[cfg(target_os = "linux")]
+mod saved_results;
 mod task_queues;
 mod trace;
 mod upgrade;

@@ -191,7 +191,7 @@ impl FarmClient {
             };
             retry_count += 1;
             let has_asked_all = u64::from(retry_count) >= self.get_store_count();
-            if has_asked_all && start.elapsed() >= self.retry_timeout {
+            if has_asked_all && start.elapsed() >= self.get_retry_timeout(start) {
                 return Err(ClientError::Unreachable(error.to_string()));
             }
             *store = *store % self.get_store_count() + 1;

@@ -26,6 +26,8 @@ use crate::message::{FarmError, NodeRole, NodeStatus, Reply, Request, Response};
 
 /// How long a call is retried by default.
 pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a call is retried that starts after the client's deadline.
+pub const LATE_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How late a reply may be before the other nodes are asked whether one of them leads.
@@ -78,6 +80,7 @@ pub enum ClientError {
 pub struct FarmClient {
     shared: Arc<SharedState>,
     retry_timeout: Duration,
+    deadline: Option<Instant>,
 }
 
 struct SharedState {
@@ -133,6 +136,7 @@ impl FarmClient {
         Self {
             shared: Arc::new(shared),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            deadline: None,
         }
     }
 
@@ -143,6 +147,22 @@ impl FarmClient {
             retry_timeout,
             ..self
         }
+    }
+
+    /// Ends the retries of a call at `deadline`. A call that starts later still gets [`LATE_RETRY_TIMEOUT`].
+    #[must_use]
+    pub fn with_deadline(self, deadline: Option<std::time::Instant>) -> Self {
+        Self {
+            deadline: deadline.map(Into::into),
+            ..self
+        }
+    }
+
+    /// Returns how long a call that began at `start` is retried.
+    fn get_retry_timeout(&self, start: Instant) -> Duration {
+        let get_remainder = |deadline: Instant| deadline.saturating_duration_since(start);
+        let remainder = self.deadline.map_or(Duration::MAX, get_remainder);
+        self.retry_timeout.min(remainder.max(LATE_RETRY_TIMEOUT))
     }
 
     pub fn get_store_count(&self) -> u64 {
@@ -163,7 +183,7 @@ impl FarmClient {
                 Err(error @ ClientError::Unreachable(_)) => error,
                 result => return result,
             };
-            if start.elapsed() >= self.retry_timeout {
+            if start.elapsed() >= self.get_retry_timeout(start) {
                 return Err(error);
             }
             sleep(compute_retry_delay(retry_count)).await;
@@ -215,7 +235,7 @@ impl FarmClient {
             Request::CommitBuild(_) | Request::SaveBlob(_) | Request::CommitBlobList(_) => {
                 BUILD_COMMIT_TIMEOUT
             }
-            _ => request.get_wait() + REPLY_TIMEOUT.min(self.retry_timeout),
+            _ => request.get_wait() + REPLY_TIMEOUT.min(self.get_retry_timeout(Instant::now())),
         };
         // Replies to concurrent requests may overtake each other, so only earlier ones are compared.
         let confirmed = self.get_confirmed_log_id();

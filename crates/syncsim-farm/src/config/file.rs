@@ -67,6 +67,7 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
         Ok(config)
     }
 
+    /// Replaces an existing file durably. The caller syncs a new one, together with the other new files.
     fn save(&self, path: &Path) -> Result<(), ConfigError> {
         self.validate()
             .map_err(|message| ConfigError::from_message(path, message))?;
@@ -94,7 +95,12 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigErr
 
 /// Replaces the file atomically. No other user can open it before it has its `mode`.
 pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
-    replace_file(path, text, mode, Durability::Deferred)
+    // After a power loss, an unsynced replacement can be empty.
+    let durability = match path.try_exists() {
+        Ok(false) => Durability::Deferred,
+        _ => Durability::Immediate,
+    };
+    replace_file(path, text, mode, durability)
 }
 
 /// When a written file survives a power loss.

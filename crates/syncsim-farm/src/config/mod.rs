@@ -100,6 +100,13 @@ pub struct AdmissionConfig {
     pub min_free_disk_bytes: u64,
 }
 
+impl AdmissionConfig {
+    /// Returns the free disk space below which the leader grants no lease.
+    pub fn get_min_leasing_disk_bytes(&self) -> u64 {
+        self.min_free_disk_bytes / 2
+    }
+}
+
 impl Default for AdmissionConfig {
     fn default() -> Self {
         Self {

@@ -122,7 +122,7 @@ impl Leadership {
         let available_bytes = self.available_bytes.load(Ordering::Relaxed);
         let is_paused = backlog_count > LEASING_BACKLOG_COUNT
             || self.backlog_bytes.available_permits() < MAX_BACKLOG_BYTES / 2
-            || available_bytes < node.config.admission.min_free_disk_bytes / 2;
+            || available_bytes < node.config.admission.get_min_leasing_disk_bytes();
         if self.is_leasing_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
             tracing::warn!(
                 is_paused,

@@ -1,0 +1,112 @@
+//! Keeps a campaign that runs again from changing the verdicts that its output directory has.
+//!
+//! It runs again if a file is lost that only executions can give, and no farm has the campaign any
+//! more. Rare nondeterminism would seldom recur, so the new verdicts are no substitute for the old.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::message::{CampaignState, CampaignStatus};
+
+use super::directory::OutputDirectory;
+use super::integrity::{check_file_digest, load_summary};
+use super::paths::{SUMMARY_FILE_NAME, VERDICTS_FILE_NAME};
+use super::saved_verdict::SavedVerdict;
+use super::verdicts::write_verdicts;
+use crate::error::{CliError, CliResult};
+
+/// What is left of a verdict for every seed.
+pub enum EarlierVerdicts {
+    /// `verdicts.jsonl`.
+    Lines,
+    /// The numbers of passes, failures and harness errors in the summary.
+    Counts([u64; 3]),
+}
+
+impl EarlierVerdicts {
+    /// Returns `None` if some seed never had a verdict, or if both files are lost.
+    pub fn find(directory: &OutputDirectory) -> Option<Self> {
+        let OutputDirectory { path, record, .. } = directory;
+        let is_unaltered = |name: &str| {
+            (record.file_digests.get(name)).is_none_or(|digest| {
+                check_file_digest(&path.join(name), &digest.to_string()).is_ok()
+            })
+        };
+        let counts = (load_summary(path, record).ok())
+            .filter(|_| is_unaltered(SUMMARY_FILE_NAME))
+            .map(|summary| {
+                [
+                    summary.pass_count,
+                    summary.fail_count,
+                    summary.harness_error_count,
+                ]
+            });
+        let decided_seeds = read_saved_verdicts(path)
+            .filter(|line| line.verdict != "pending")
+            .map(|line| line.seed);
+        // An interrupted export leaves new lines beside the old digests, and no summary.
+        let has_lines = (counts.is_none() || is_unaltered(VERDICTS_FILE_NAME))
+            && decided_seeds.eq(record.get_seeds().iter());
+        has_lines
+            .then_some(Self::Lines)
+            .or(counts.map(Self::Counts))
+    }
+
+    /// Returns an error unless the campaign of `status` is complete and has these verdicts.
+    pub async fn check_campaign(
+        &self,
+        client: &FarmClient,
+        status: &CampaignStatus,
+        directory: &Path,
+    ) -> CliResult<()> {
+        let path = directory.display();
+        if status.overview.state != CampaignState::Complete {
+            return Err(CliError::Incomplete(format!(
+                "the lost files of {path} are not computed yet; its saved verdicts are unchanged"
+            )));
+        }
+        let create_error = |difference: String| {
+            CliError::Harness(format!(
+                "the campaign ran again for the lost files of {path}, and {difference}. That is \
+                 nondeterminism or a machine's fault, so the saved verdicts are unchanged; pass \
+                 --overwrite to delete them"
+            ))
+        };
+        let counts = status.overview.counts;
+        let counts = [
+            counts.pass_count,
+            counts.fail_count,
+            counts.harness_error_count,
+        ];
+        if let Self::Counts(expected) = self {
+            return match counts == *expected {
+                true => Ok(()),
+                false => Err(create_error(format!(
+                    "its passes, failures and harness errors number {counts:?}, not {expected:?}"
+                ))),
+            };
+        }
+        let mut saved_verdicts = read_saved_verdicts(directory);
+        let compare_line = |line: &[u8]| {
+            let verdict: SavedVerdict =
+                serde_json::from_slice(line).expect("the line was just encoded");
+            match saved_verdicts.next().is_some_and(|saved| saved == verdict) {
+                true => Ok(()),
+                false => Err(create_error(format!(
+                    "seed {} gave another result than its line in {VERDICTS_FILE_NAME}",
+                    verdict.seed
+                ))),
+            }
+        };
+        write_verdicts(client, status, compare_line).await.map(drop)
+    }
+}
+
+/// Ends at the first line that cannot be read.
+fn read_saved_verdicts(directory: &Path) -> impl Iterator<Item = SavedVerdict> + use<> {
+    (File::open(directory.join(VERDICTS_FILE_NAME)).into_iter())
+        .flat_map(|file| BufReader::new(file).lines())
+        .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+}
