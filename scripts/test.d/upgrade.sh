@@ -9,22 +9,6 @@ readonly released_commits=(
 )
 readonly build_directory="$PWD/target/release-build"
 
-# Builds the programs of the commit $1 into the directory $2. The releases share their dependencies.
-build_released_programs() {
-    local source_directory="$build_directory/$1"
-    rm -rf "$source_directory"
-    mkdir -p "$source_directory/programs"
-    scripts/extract-release "$source_directory" "$1"
-    # Cargo compares modification times, and those of an archive precede the other release's build.
-    find "$source_directory" -type f -exec touch {} +
-    # Without optimization and debug information, the build takes a fraction of the time.
-    CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 \
-        cargo build --quiet --locked --package syncsim-cli \
-        --manifest-path "$source_directory/Cargo.toml" --target-dir "$build_directory/target"
-    mv "$build_directory"/target/debug/syncsim{,-*-runner} "$source_directory/programs"
-    mv "$source_directory/programs" "$2"
-}
-
 test_upgrade() {
     export SYNCSIM_RELEASED_PROGRAM=$1
     scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$1" &
@@ -43,7 +27,7 @@ fi
 test_processes=()
 for commit in "${released_commits[@]}"; do
     program_directory="$PWD/target/release-${commit:0:7}"
-    [[ -d "$program_directory" ]] || build_released_programs "$commit" "$program_directory"
+    scripts/build-release "$commit"
     test_upgrade "$program_directory/syncsim" &
     test_processes+=($!)
 done
