@@ -13,7 +13,7 @@ trap 'rm -r "$sdk/template/.syncsim"' EXIT
 cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
 
 sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce*.js)
-prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" adapters/pouchdb/server/*.js adapters/chromium.js
+prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" adapters/pouchdb/server/*.js adapters/chromium.js tests/known-issues
 for project in "${projects[@]}"; do
     tsc --project "$project"
 done

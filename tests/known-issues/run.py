@@ -1,0 +1,193 @@
+"""Runs the expected-failure tests of bugs/, and checks that README.md lists exactly those.
+
+Each bugs/NAME/test.py defines `test_behavior(is_control)`, which raises `KnownFailure` while the
+bug exists. With `is_control`, it omits the trigger and returns. `IS_INTERMITTENT = True` marks a
+test whose outcome depends on real time or on a race.
+"""
+
+import argparse
+import importlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from enum import IntEnum
+from pathlib import Path
+from types import ModuleType
+
+from support.commands import CHECKOUT
+from support.outcome import KnownFailure, TimingError, UnavailableError
+from support.processes import become_subreaper, kill_descendants
+
+BUG_DIRECTORY = Path(__file__).resolve().parent / "bugs"
+PROGRAM_NAMES = ["syncsim", "syncsim-reference-runner", "syncsim-stdio-runner"]
+TEST_TIMEOUT_SECONDS = 1800
+
+
+class Outcome(IntEnum):
+    """The exit status of a test's process. Python exits with 1 for an uncaught exception."""
+
+    PASSED = 10
+    FAILED = 11
+    INCONCLUSIVE = 12
+    UNAVAILABLE = 13
+    ERROR = 14
+
+
+def import_test(name: str) -> ModuleType:
+    return importlib.import_module(f"bugs.{name}.test")
+
+
+def is_intermittent(name: str) -> bool:
+    return bool(getattr(import_test(name), "IS_INTERMITTENT", False))
+
+
+def uses_cargo(name: str) -> bool:
+    return "support.rust" in (BUG_DIRECTORY / name / "test.py").read_text()
+
+
+def raise_timeout(*_: object) -> None:
+    raise TimingError(f"the test exceeded its timeout of {TEST_TIMEOUT_SECONDS} s")
+
+
+def execute_test(name: str, is_control: bool) -> Outcome:
+    """Runs one test in this process, and then kills every process that it has started."""
+    become_subreaper()
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.alarm(TEST_TIMEOUT_SECONDS)
+    try:
+        import_test(name).test_behavior(is_control)
+        print("the test passed")
+        return Outcome.PASSED
+    except (KnownFailure, TimingError) as error:
+        print(" ".join(str(error).split()))
+        return Outcome.FAILED if isinstance(error, KnownFailure) else Outcome.INCONCLUSIVE
+    except UnavailableError as error:
+        print(error)
+        return Outcome.UNAVAILABLE
+    except Exception:
+        traceback.print_exc()
+        return Outcome.ERROR
+    finally:
+        kill_descendants()
+
+
+def classify_outcome(name: str, status: int, is_control: bool) -> tuple[str, bool]:
+    """Returns the label of a test's exit status, and whether the suite accepts it."""
+    if status == Outcome.INCONCLUSIVE and is_intermittent(name):
+        return "inconclusive", True
+    if status == Outcome.UNAVAILABLE:
+        return "NOT RUN", True
+    if status not in (Outcome.PASSED, Outcome.FAILED):
+        return "ERROR", False
+    has_passed = status == Outcome.PASSED
+    if is_control:
+        return ("control passed" if has_passed else "CONTROL FAILED"), has_passed
+    if is_intermittent(name):
+        return f"intermittent {'pass' if has_passed else 'failure'}", True
+    return ("UNEXPECTED PASS" if has_passed else "expected failure"), not has_passed
+
+
+def run_test(name: str, program_directory: str, options: argparse.Namespace) -> tuple[str, bool]:
+    start_time = time.monotonic()
+    with (
+        tempfile.TemporaryDirectory(prefix="syncsim-", ignore_cleanup_errors=True) as directory,
+        tempfile.TemporaryFile("w+", errors="replace") as log,
+    ):
+        environment = os.environ | {
+            "PATH": f"{program_directory}:{os.environ['PATH']}",
+            "TMPDIR": directory,
+            "XDG_CACHE_HOME": f"{directory}/cache",
+            "NO_COLOR": "1",
+        }
+        environment.pop("SYNCSIM_FARM", None)
+        command = [sys.executable, "-Bu", str(Path(__file__).resolve()), "--execute", name]
+        command += ["--control"] if options.control else []
+        status = subprocess.call(
+            command,
+            cwd=directory,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        )
+        log.seek(0)
+        output = log.read().strip()
+    label, is_accepted = classify_outcome(name, status, options.control)
+    detail = f"\n{output}\n"
+    if is_accepted and not options.verbose:
+        detail = output.rpartition("\n")[2][:200]
+    print(f"{label}: {name} ({time.monotonic() - start_time:.0f} s): {detail}", flush=True)
+    return label, is_accepted
+
+
+def check_readme(names: list[str]) -> bool:
+    """Returns whether README.md links each of the tests `names` once, and no other test."""
+    readme = (CHECKOUT / "README.md").read_text()
+    link_counts = Counter(re.findall(r"\(tests/known-issues/bugs/([^)]+)\)", readme))
+    test_counts = Counter(names)
+    for name in test_counts - link_counts:
+        print(f"error: README.md has no line for the test {name}")
+    for name in link_counts - test_counts:
+        print(f"error: README.md has a duplicate line, or one without a test, for {name}")
+    return link_counts == test_counts
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "filters", nargs="*", help="run only tests whose names contain one of these"
+    )
+    parser.add_argument("--program-directory", type=Path, default=CHECKOUT / "target/release")
+    parser.add_argument(
+        "--control", action="store_true", help="omit the triggers, and expect passes"
+    )
+    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--verbose", action="store_true", help="print the output of every test")
+    parser.add_argument("--execute", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    if options.execute:
+        return execute_test(options.execute, options.control)
+    all_names = sorted(path.parent.name for path in BUG_DIRECTORY.glob("*/test.py"))
+    is_readme_consistent = check_readme(all_names)
+    filters = [text.replace("-", "_") for text in options.filters]
+    names = [name for name in all_names if not filters or any(text in name for text in filters)]
+    if filters and not names:
+        sys.exit(f"error: no test name contains one of {filters}")
+    # The intermittent tests wait longest.
+    names.sort(key=is_intermittent, reverse=True)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        ThreadPoolExecutor(options.jobs) as pool,
+        # Tests that wait for the lock of Cargo's target directory must not occupy all of `pool`.
+        ThreadPoolExecutor(min(options.jobs, 3)) as cargo_pool,
+    ):
+        # Another script may link the programs again while this one runs.
+        for program_name in PROGRAM_NAMES:
+            shutil.copy(options.program_directory / program_name, directory)
+        futures = [
+            (cargo_pool if uses_cargo(name) else pool).submit(run_test, name, directory, options)
+            for name in names
+        ]
+        results = [future.result() for future in futures]
+    label_counts = Counter(label for label, _ in results)
+    print(f"{len(names)} tests:", ", ".join(f"{n} {label}" for label, n in label_counts.items()))
+    if "UNEXPECTED PASS" in label_counts:
+        print("If a bug is fixed, delete its directory and its line in README.md.")
+    return int(not is_readme_consistent or not all(is_accepted for _, is_accepted in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
