@@ -68,28 +68,35 @@ def create_correct_engine(model: str) -> None:
 
 
 @contextlib.contextmanager
-def lock_target_directory(directory: str) -> Iterator[dict[str, str]]:
-    """Yields the environment in which Cargo builds the project `directory`."""
+def lock_target_directory(directory: str) -> Iterator[tuple[Path, dict[str, str]]]:
+    """Yields a copy of the project `directory`, and the environment in which Cargo builds it."""
     TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with open(TARGET_DIRECTORY / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        # Projects have equal package names, and Cargo compares only modification times.
-        for path in Path(directory).rglob("*.rs"):
-            path.touch()
-        yield os.environ | {
-            "CARGO_TARGET_DIR": str(TARGET_DIRECTORY),
-            # Optimizing the SDK takes longer than these small campaigns.
-            "CARGO_PROFILE_RELEASE_OPT_LEVEL": "0",
-            "CARGO_PROFILE_RELEASE_LTO": "off",
-            "CARGO_INCREMENTAL": "0",
-        }
+        # syncsim keeps the artifacts of each project path apart, so all tests use the same path.
+        # The copy has new modification times, which makes Cargo compile it again.
+        sources = TARGET_DIRECTORY / "sources"
+        shutil.rmtree(sources, ignore_errors=True)
+        root_name = Path(directory).parts[0]
+        shutil.copytree(root_name, sources / root_name, copy_function=shutil.copy)
+        yield (
+            sources / directory,
+            os.environ
+            | {
+                "CARGO_TARGET_DIR": str(TARGET_DIRECTORY),
+                # Optimizing the SDK takes longer than these small campaigns.
+                "CARGO_PROFILE_RELEASE_OPT_LEVEL": "0",
+                "CARGO_PROFILE_RELEASE_LTO": "off",
+                "CARGO_INCREMENTAL": "0",
+            },
+        )
 
 
 def build_rust_engine(directory: str = "engine") -> None:
     """Writes engine.build."""
-    with lock_target_directory(directory) as environment:
+    with lock_target_directory(directory) as (project, environment):
         Path("engine.build").unlink(missing_ok=True)
-        run_syncsim("build", directory, "--output engine.build", env=environment)
+        run_syncsim("build", project, "--output engine.build", env=environment)
 
 
 def run_rust_engine(seed_count: int, *arguments: object, scenario: object = "quick") -> Result:

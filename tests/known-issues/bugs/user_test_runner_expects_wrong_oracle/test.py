@@ -11,7 +11,7 @@ from support.rust import build_rust_engine, create_rust_template, lock_target_di
 TEST_SOURCE = """
 #[test]
 fn known_failures_still_fail() {
-    start_runner().assert_saved_failures_fail("../known-failures");
+    start_runner().assert_saved_failures_fail("known-failures");
 }
 """
 OPTIONS = "--engine engine.build --scenario engine/scenario.toml --seed-count 40"
@@ -33,10 +33,11 @@ def test_behavior(is_control: bool) -> None:
             expected=(0, 1),
         )
         shutil.copytree("output/masked_failures", "known-failures", dirs_exist_ok=True)
-    with lock_target_directory("engine") as environment:
+    with lock_target_directory("engine") as (project, environment):
+        shutil.copytree("known-failures", project / "known-failures")
         result = run_program(
             "cargo test --release known_failures_still_fail",
-            cwd="engine",
+            cwd=project,
             env=environment,
             expected=(0, 101),
         )
