@@ -132,13 +132,13 @@ impl<F: FieldHistory> ItemHistory<F> {
         deletion.map(|deletion| deletion.edit)
     }
 
-    /// Returns the edits that may keep the item in spite of `deletion`.
-    fn list_competing_updates(
+    /// Returns the edits of the item's fields that the author of `deletion` had certainly received.
+    pub(super) fn list_known_edits(
         &self,
         deletion: &Deletion<F::Item>,
         report: &Report<'_>,
     ) -> BTreeSet<EditId> {
-        let known_edits = match (self.create_version_order(), &deletion.seen_item) {
+        match (self.create_version_order(), &deletion.seen_item) {
             (Some(order), _) => order
                 .list_known_edits(deletion.edit, report)
                 .into_iter()
@@ -146,7 +146,16 @@ impl<F: FieldHistory> ItemHistory<F> {
                 .collect(),
             (None, Some(item)) => self.fields.list_known_edits(deletion.edit, item, report),
             (None, None) => BTreeSet::new(),
-        };
+        }
+    }
+
+    /// Returns the edits that may keep the item in spite of `deletion`.
+    fn list_competing_updates(
+        &self,
+        deletion: &Deletion<F::Item>,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId> {
+        let known_edits = self.list_known_edits(deletion, report);
         let is_known = |edit: EditId| {
             edit == self.creation
                 || known_edits.contains(&edit)

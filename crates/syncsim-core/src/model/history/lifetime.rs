@@ -14,6 +14,8 @@ pub struct Lifetime<'a> {
     /// The edits whose authors read a write that a register still has in the final state. Every
     /// creation writes every register, so no creation won after that write.
     final_readers: BTreeSet<EditId>,
+    /// Whether no update can undo a deletion, and so restore the content from before a creation.
+    pub(super) are_deletions_final: bool,
 }
 
 impl<'a> Lifetime<'a> {
@@ -21,13 +23,14 @@ impl<'a> Lifetime<'a> {
         Self {
             order: WriteOrder::new(existence),
             final_readers,
+            are_deletions_final: existence.policy.is_deletion_final(),
         }
     }
 
     /// Returns true if no creation or deletion may undo `edit`, which is an edit of the item.
     pub(super) fn contains_edit(&self, edit: EditId, report: &Report<'_>) -> bool {
         let has_read_winner = self.final_readers.contains(&edit);
-        (has_read_winner || self.order.get_register().policy.is_deletion_final())
+        (has_read_winner || self.are_deletions_final)
             && self.follows_all_writes(edit, has_read_winner, report)
     }
 
@@ -37,6 +40,26 @@ impl<'a> Lifetime<'a> {
         let has_read_winner = self.order.get_register().policy.is_deletion_final()
             && self.final_readers.contains(&edit);
         self.follows_all_writes(edit, has_read_winner, report)
+    }
+
+    /// Returns true if the author of `edit` knew a required creation that happens after `deletion`.
+    pub(super) fn follows_deletion(
+        &self,
+        edit: EditId,
+        deletion: EditId,
+        report: &Report<'_>,
+    ) -> bool {
+        let writes = self.order.get_register().get_writes();
+        let is_known = self.order.select_known_writes(edit, report);
+        let position = writes.iter().position(|write| write.edit == deletion);
+        position.is_some_and(|deletion_index| {
+            (deletion_index..writes.len()).any(|index| {
+                writes[index].value
+                    && report.is_required(writes[index].edit)
+                    && is_known(index)
+                    && self.order.precedes(deletion_index, index, report)
+            })
+        })
     }
 
     /// Returns true if each creation and deletion comes before `edit`: it is or precedes a required

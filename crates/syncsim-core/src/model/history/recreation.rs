@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use super::item::Deletion;
 use super::lifetime::FIRST_CREATION_INDEX;
 use super::{
     FailureKind, FieldHistory, ItemHistory, Lifetime, ReadSemantics, Register, Report, Resolution,
@@ -85,11 +86,14 @@ impl<F: FieldHistory> ItemHistory<F> {
     /// Checks whether a re-created item must exist, and excuses the edits that may have gone with an
     /// earlier creation. `item` is its final state.
     pub(super) fn check_existence(&self, item: Option<&F::Item>, report: &mut Report<'_>) {
-        let Some(lifetime) = self.find_lifetime(item) else {
+        let Some(mut lifetime) = self.find_lifetime(item) else {
             return;
         };
         let exists = item.is_some();
         let policy = self.collection.policy;
+        let may_update_win = policy.is_causal() && policy.may_undo_deletion();
+        lifetime.are_deletions_final |=
+            may_update_win && self.are_updates_ordered(&lifetime, report);
         let order = &lifetime.order;
         let existence = order.get_register();
         // A deletion of a creation that is lost may have no effect on an earlier one.
@@ -110,6 +114,11 @@ impl<F: FieldHistory> ItemHistory<F> {
                     });
                 }
             }
+            _ if exists && may_update_win && has_all_creations => {
+                if let Some(deletion) = self.find_last_deletion(&lifetime, report) {
+                    self.report_resurrection(deletion, report);
+                }
+            }
             Resolution::Stale { superseding, .. }
                 if exists && policy.is_deletion_final() && has_all_creations =>
             {
@@ -128,5 +137,69 @@ impl<F: FieldHistory> ItemHistory<F> {
             .filter(|&edit| !lifetime.contains_edit(edit, report))
             .collect();
         report.excused_edits.extend(old_edits);
+    }
+
+    /// Returns true if no update is concurrent with a deletion, so that none may restore the item.
+    fn are_updates_ordered(&self, lifetime: &Lifetime<'_>, report: &Report<'_>) -> bool {
+        let mut deletions =
+            (self.deletions.iter()).filter(|deletion| !report.is_rejected(deletion.edit));
+        deletions.all(|deletion| {
+            let unknown_edits = self.list_unknown_edits(deletion, lifetime, report);
+            self.updates.iter().all(|&(update, _)| {
+                !unknown_edits.contains(&update)
+                    || lifetime.follows_deletion(update, deletion.edit, report)
+            })
+        })
+    }
+
+    /// Returns a required deletion that no creation or update may undo, under a policy that lets an
+    /// update win.
+    fn find_last_deletion(&self, lifetime: &Lifetime<'_>, report: &Report<'_>) -> Option<EditId> {
+        // Under `LastWriterWins`, one edit must compete with all deletions.
+        let is_totally_ordered = self.collection.policy.deletion == DeletionPolicy::LastWriterWins;
+        let mut competing_edits: Option<BTreeSet<EditId>> = None;
+        let deletions = (self.deletions.iter())
+            .filter(|deletion| !deletion.is_redundant && report.is_required(deletion.edit));
+        for deletion in deletions {
+            let mut edits = self.list_unknown_edits(deletion, lifetime, report);
+            if let Some(earlier_edits) = competing_edits.filter(|_| is_totally_ordered) {
+                edits = &edits & &earlier_edits;
+            }
+            if edits.is_empty() {
+                return Some(deletion.edit);
+            }
+            competing_edits = Some(edits);
+        }
+        None
+    }
+
+    /// Returns the creations and updates that are not rejected, and need not happen before `deletion`.
+    fn list_unknown_edits(
+        &self,
+        deletion: &Deletion<F::Item>,
+        lifetime: &Lifetime<'_>,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId> {
+        // A creation may have cleared the fields, so the absence of a value proves nothing.
+        let relaxed = report.relax_requirements([self.creation; 2]);
+        let mut known_edits = match deletion.is_redundant {
+            true => BTreeSet::new(),
+            false => self.list_known_edits(deletion, &relaxed),
+        };
+        // The author of a later creation need not have received the first.
+        known_edits.remove(&self.creation);
+        let is_known = lifetime.order.select_known_writes(deletion.edit, report);
+        let writes = lifetime.order.get_register().get_writes().iter();
+        let creations = (writes.enumerate())
+            .filter(|&(index, write)| write.value && !is_known(index))
+            .map(|(_, write)| write.edit);
+        (self.updates.iter().map(|update| update.0))
+            .chain(creations)
+            .filter(|&edit| {
+                !report.is_rejected(edit)
+                    && !known_edits.contains(&edit)
+                    && !report.precedes_in_program_order(edit, deletion.edit)
+            })
+            .collect()
     }
 }

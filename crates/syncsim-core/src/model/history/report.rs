@@ -61,7 +61,7 @@ pub struct Report<'a> {
     pub checked_edit_count: u64,
     /// The edits that count as optional, because a creation, a deletion or an update may have undone them.
     pub excused_edits: BTreeSet<EditId>,
-    /// If set, every other edit counts as optional.
+    /// If set, every other edit counts as optional, unless it is rejected.
     binding_edits: Option<[EditId; 2]>,
     pub checks_interleaving: bool,
     /// The pairs of concurrent runs of text that were judged.
@@ -91,7 +91,7 @@ impl<'a> Report<'a> {
         Self::new(self.ledger, self.notebook, self.item_noun)
     }
 
-    /// Returns an empty report on the same item, in which all edits but `binding_edits` are optional.
+    /// Returns an empty report on the same item, in which no edit but `binding_edits` is required.
     pub fn relax_requirements(&self, binding_edits: [EditId; 2]) -> Self {
         Self {
             item: self.item,
@@ -110,11 +110,14 @@ impl<'a> Report<'a> {
 
     /// An edit without a record never reached the engine, so it must be absent.
     fn get_requirement(&self, edit: EditId) -> Requirement {
-        if (self.binding_edits).is_some_and(|edits| !edits.contains(&edit)) {
+        let record = self.ledger.get_record(edit);
+        let requirement = record.map_or(Requirement::Rejected, |record| record.requirement);
+        let is_relaxed = (self.binding_edits).is_some_and(|edits| !edits.contains(&edit));
+        // Another client may have built a version on an edit that is rejected only after a restore.
+        if is_relaxed && (requirement != Requirement::Rejected || self.may_be_retracted(edit)) {
             return Requirement::Optional;
         }
-        let record = self.ledger.get_record(edit);
-        record.map_or(Requirement::Rejected, |record| record.requirement)
+        requirement
     }
 
     pub fn is_required(&self, edit: EditId) -> bool {

@@ -1,8 +1,8 @@
 //! The versions of an item whose conflict policy keeps or drops it as a whole.
 //!
 //! An update normally turns the version that its author read into a recorded one. If that read
-//! lacked its client's previous update, the engine may rebase it: apply it to another version that
-//! the device had. The result is unrecorded, but each of its fields has a known source.
+//! lacked its client's previous update or had a rejected one, the engine may rebase it: apply it to
+//! another version that the device had. The result is unrecorded, but each of its fields has a known source.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,11 +62,13 @@ impl Versions {
         });
     }
 
-    /// Returns the updates whose read lacked their client's previous update, before that was due.
+    /// Returns the updates whose read lacked their client's previous update, before that was due, or
+    /// showed a version that builds on a rejected edit.
     fn list_rebased_updates(&self, report: &Report<'_>) -> Vec<usize> {
         let writes = &self.register.writes;
         let mut last_updates = BTreeMap::<_, (&Write<_>, bool)>::new();
         let mut indexes = Vec::new();
+        let mut has_rejected_base = vec![false; writes.len()];
         for (index, write) in (writes.iter().enumerate()).filter(|entry| entry.1.value.is_some()) {
             let author = report.find_author(write.edit);
             let seen_version = write.base_index.and_then(|index| writes[index].value);
@@ -78,9 +80,13 @@ impl Versions {
                 (was_rebased || seen_version != previous.value)
                     && (is_of_other_process || is_pending)
             };
-            let is_rebased = self.contents[index].field_index.is_some()
-                && last_updates.get(&author).is_some_and(may_follow);
-            indexes.extend(is_rebased.then_some(index));
+            let is_update = self.contents[index].field_index.is_some();
+            let is_rebased = is_update && last_updates.get(&author).is_some_and(may_follow);
+            has_rejected_base[index] = is_update
+                && (write.base_index).is_some_and(|base_index| {
+                    has_rejected_base[base_index] || report.is_rejected(writes[base_index].edit)
+                });
+            indexes.extend((is_rebased || has_rejected_base[index]).then_some(index));
             last_updates.insert(author, (write, is_rebased));
         }
         indexes
@@ -96,17 +102,28 @@ impl<F: FieldHistory> ItemHistory<F> {
         report: &mut Report<'_>,
     ) {
         let actual = self.hash_version(item);
+        let writes = &versions.register.writes;
+        let has_rejected_write = writes.iter().any(|write| report.is_rejected(write.edit));
+        let check_sources = |report: &mut Report<'_>| {
+            let mut relaxed = report.relax_requirements([self.creation; 2]);
+            self.check_fields(item, &mut relaxed);
+            report.adopt_violations(relaxed);
+        };
         match order.resolve_value(&actual, report) {
             Resolution::Valid => {
                 order.count_checked_write(&actual, report);
-                // An update of a corrupt version is recorded, but does not make its fields valid.
-                if (versions.register.writes[1..].iter()).any(|write| write.base_index.is_none()) {
-                    let mut relaxed = report.relax_requirements([self.creation; 2]);
-                    self.check_fields(item, &mut relaxed);
-                    report.adopt_violations(relaxed);
+                // An update of a corrupt or rejected version is recorded, but does not make its
+                // fields valid.
+                if has_rejected_write || writes[1..].iter().any(|write| write.base_index.is_none())
+                {
+                    check_sources(report);
                 }
             }
-            _ if self.is_rebased_version(versions, order, item, report) => {}
+            _ if self.is_rebased_version(versions, order, item, report) => {
+                if has_rejected_write {
+                    check_sources(report);
+                }
+            }
             Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
                 self.report_resurrection(superseding.edit, report);
             }

@@ -22,6 +22,44 @@ impl ItemRules<'_> {
         self.is_causal() && self.history.policy.deletion == DeletionPolicy::DeleteWins
     }
 
+    /// Returns the same rules with every edit optional.
+    pub(super) fn relax_requirements(&self) -> Self {
+        Self {
+            required: 0,
+            binding: 0,
+            ..*self
+        }
+    }
+
+    /// Returns the creations and updates of a re-created item that the author of `deletion` knew.
+    fn select_deleted_edits(&self, deletion: usize) -> EditSet {
+        let rules = [self.relax_requirements()];
+        let observed = match self.find_read(deletion) {
+            Some(_) => {
+                let tree = Tree::new(self.history, &rules);
+                rules[0].observe_updates(deletion, &tree).known
+            }
+            None => 0,
+        };
+        let own = filter_edits(self.updates, |edit| {
+            self.history.precedes_in_program_order(edit, deletion)
+        });
+        observed & !(1 << self.first_creation) | own | self.derive_existence().known[deletion]
+    }
+
+    /// Returns true if each update comes before each deletion, or after a creation that follows it.
+    fn are_updates_ordered(&self) -> bool {
+        let existence = self.derive_existence();
+        let creations = self.creations & self.select_binding_existence_writes();
+        list_edits(self.deletions & self.accepted).all(|deletion| {
+            let updates = self.updates & self.accepted & !self.select_deleted_edits(deletion);
+            list_edits(updates).all(|update| {
+                list_edits(creations & existence.known[update])
+                    .any(|creation| existence.precedes(deletion, creation))
+            })
+        })
+    }
+
     fn select_binding_existence_writes(&self) -> EditSet {
         (self.creations | self.deletions)
             & self.select_changes()
@@ -97,7 +135,9 @@ impl ItemRules<'_> {
 
     pub fn is_in_last_lifetime(&self, edit: usize) -> bool {
         let has_read_winner = self.has_read_winner(edit);
-        (has_read_winner || self.is_deletion_final())
+        (has_read_winner
+            || self.is_deletion_final()
+            || (self.is_causal() && self.are_updates_ordered()))
             && self.follows_existence_writes(edit, has_read_winner)
     }
 
@@ -124,7 +164,17 @@ impl ItemRules<'_> {
                 || !list_edits(self.creations & binding).any(follows_all_deletions);
         }
         // A deletion may be lost with the creation that it deleted.
-        let binding = if self.is_deletion_final() && self.creations & !binding == 0 {
+        let has_all_creations = self.creations & !binding == 0;
+        if has_all_creations && self.is_causal() && !self.is_deletion_final() {
+            let edits = (self.creations | self.updates) & self.accepted;
+            let mut survivors = list_edits(self.deletions & binding)
+                .map(|deletion| edits & !self.select_deleted_edits(deletion));
+            return match self.history.policy.deletion {
+                DeletionPolicy::UpdateWins => survivors.all(|edits| edits != 0),
+                _ => survivors.fold(edits, |first, second| first & second) != 0,
+            };
+        }
+        let binding = if self.is_deletion_final() && has_all_creations {
             binding
         } else {
             0
@@ -308,7 +358,9 @@ impl ItemRules<'_> {
         Observation {
             known: parts
                 .iter()
-                .fold(own | self.creations, |known, part| known | part.known),
+                .fold(own | 1 << self.first_creation, |known, part| {
+                    known | part.known
+                }),
             unseen: parts.iter().fold(0, |unseen, part| unseen | part.unseen),
         }
     }

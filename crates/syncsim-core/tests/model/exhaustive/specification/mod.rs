@@ -201,15 +201,97 @@ impl<'a> ItemRules<'a> {
                 self.select_binding_versions(),
                 &precedes,
             );
-            return winners & versions.select_writes(&Some(self.convert_to_version(item))) != 0;
+            let is_written =
+                winners & versions.select_writes(&Some(self.convert_to_version(item))) != 0;
+            let has_rejection = versions.writes & !self.accepted != 0;
+            return (is_written
+                || list_edits(winners & self.select_rebased_updates(&versions))
+                    .any(|update| self.allows_rebased_version(&versions, update, item)))
+                && (!has_rejection || self.keep_binding_edits(0).allows_fields(item));
         }
-        let tag = self.derive_shared_tag();
-        self.derive_registers()
-            .iter()
+        self.allows_fields(item)
+    }
+
+    /// Returns the same rules, in which only the first creation and `edits` may be required.
+    fn keep_binding_edits(&self, edits: EditSet) -> Self {
+        let edits = edits | 1 << self.first_creation;
+        Self {
+            required: self.required & edits,
+            binding: self.binding & edits,
+            ..*self
+        }
+    }
+
+    /// Returns the updates of a version that a rejected edit wrote, or that builds on one.
+    fn select_rebased_updates(&self, versions: &Unit<Option<Item>>) -> EditSet {
+        list_edits(self.updates).fold(0, |rebased, update| {
+            let bases = versions.select_writes(&self.find_read_version(update));
+            let base = list_edits(bases & select_earlier_edits(update)).next_back();
+            let is_rebased = base.is_some_and(|base| contains_edit(rebased | !self.accepted, base));
+            rebased | EditSet::from(is_rebased) << update
+        })
+    }
+
+    /// Returns true if `item` has `update`, and each other field from a version that it may be applied to.
+    fn allows_rebased_version(
+        &self,
+        versions: &Unit<Option<Item>>,
+        update: usize,
+        item: &Item,
+    ) -> bool {
+        let events = &self.history.events;
+        let binding = self.select_binding_versions();
+        let bases = filter_edits(versions.writes, |base| {
+            !list_edits(binding & versions.writes & versions.known[update])
+                .any(|other| self.is_version_superseded_by(versions, base, other))
+        });
+        let rebased = self.select_rebased_updates(versions);
+        let has_source = |name: &str, field_type: &FieldType| {
+            let has_value = |edit: usize| {
+                (events[edit].result.as_ref())
+                    .is_some_and(|version| read_field(version, name) == read_field(item, name))
+            };
+            match field_type {
+                FieldType::Reference(_) => true,
+                FieldType::Register
+                    if events[update].edit.field == name
+                        && contains_edit(self.select_changes(), update) =>
+                {
+                    has_value(update)
+                }
+                FieldType::Set | FieldType::Counter | FieldType::Text | FieldType::List(_)
+                    if list_edits(rebased).any(|edit| events[edit].edit.field == name) =>
+                {
+                    self.keep_binding_edits(1 << update).allows_collection(item)
+                }
+                _ => list_edits(bases).any(has_value),
+            }
+        };
+        has_source(TITLE, &FieldType::Register) && has_source(FIELD, &self.history.field.field_type)
+    }
+
+    fn allows_fields(&self, item: &Item) -> bool {
+        (self.derive_registers().iter())
             .all(|(name, unit)| self.allows_text(unit, item.get_string(name)))
-            && self.select_unit_winners(&tag, self.binding & !self.creations)
-                & tag.select_writes(&has_shared_tag(item))
-                != 0
+            && self.allows_collection(item)
+    }
+
+    /// Judges the set, counter, text or list of `item`.
+    fn allows_collection(&self, item: &Item) -> bool {
+        let tag = self.derive_shared_tag();
+        let precedes = |first, second| match self.history.policy.scope {
+            ConflictScope::ServerWins => {
+                let seen = self.find_read(second).is_some_and(has_shared_tag);
+                self.is_direct_base(&tag, &seen, first, second)
+            }
+            _ => self.is_superseded_by(&tag, first, second),
+        };
+        select_winners(
+            tag.writes & self.accepted,
+            self.binding & !self.creations,
+            &precedes,
+        ) & tag.select_writes(&has_shared_tag(item))
+            != 0
             && item
                 .get_set(FIELD)
                 .iter()
@@ -307,4 +389,14 @@ impl<'a> ItemRules<'a> {
 
 fn has_shared_tag(item: &Item) -> bool {
     item.get_set(FIELD).iter().any(|tag| tag == SHARED_TAG)
+}
+
+fn read_field<'a>(item: &'a Item, name: &str) -> impl PartialEq + use<'a> {
+    let number = item.get_number(name).unwrap_or(0);
+    (
+        item.get_string(name),
+        number,
+        item.get_set(name),
+        item.get_list(name),
+    )
 }
