@@ -328,3 +328,28 @@ fn eviction_excuses_the_earlier_edits_of_a_running_process_but_not_the_later_one
         assert_eq!(execution.describe_outcome(), expected);
     }
 }
+
+#[test]
+fn failed_sync_keeps_the_writes_of_an_earlier_blocking_sync_in_its_handler() {
+    let plan = create_plan([
+        (
+            1_000,
+            create_error(StorageFailure::SyncWithDataLoss, 1, true),
+        ),
+        (1_000, create_edit(AUTHOR)),
+    ]);
+    for (syncs_same_file, expected) in [(true, &b"a"[..]), (false, &b""[..])] {
+        let execution = execute_script(&plan, move |_, context, call| {
+            if let Call::Edit(_) = call {
+                let [file, other_file] = ["file", "other"].map(|name| context.open_file(name));
+                context.write_file(file, 0, b"a");
+                let synced_file = if syncs_same_file { file } else { other_file };
+                let results = [synced_file, file]
+                    .map(|file| context.try_sync_blocking(SyncScope::File(file)));
+                assert_eq!(results, [Ok(()), Err(StorageError::Io)]);
+                assert_eq!(context.read_file(file), expected);
+            }
+        });
+        assert_eq!(execution.result.coverage.fault_counts["storage_error"], 1);
+    }
+}

@@ -58,6 +58,13 @@ impl RunningSyncs {
         self.syncs.remove(index)
     }
 
+    /// Returns the scope of the blocking sync, if one is running.
+    pub(in crate::world) fn find_blocking_scope(&self) -> Option<SyncScope> {
+        (self.syncs.iter())
+            .find(|sync| sync.completion == SyncCompletion::Blocking)
+            .map(|sync| sync.scope)
+    }
+
     /// Records that a failure has dropped writes that any of the syncs may cover.
     pub(in crate::world) fn record_lost_writes(&mut self) {
         for sync in &mut self.syncs {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use super::KEY_VALUE_FILE;
 use super::errors::{FailedCall, StorageCall};
 use crate::contract::FaultKind;
 use crate::engine::SyncScope;
@@ -14,7 +15,7 @@ use crate::trace::hasher::Tag;
 use crate::world::World;
 use crate::world::calls::WorldContext;
 use crate::world::process::syncs::RunningSync;
-use crate::world::scheduler::pending::{Cause, DeviceInput, SyncCompletion};
+use crate::world::scheduler::pending::{Cause, DeviceInput, Effect, SyncCompletion};
 
 impl WorldContext<'_> {
     #[inline]
@@ -151,7 +152,8 @@ impl World {
     }
 
     /// Undoes the unsynced writes in `scope`, unless they are in use by another running process, which
-    /// would not learn of it, or by effects that wait for a blocking sync.
+    /// would not learn of it, or by effects that wait for a blocking sync, or unless a blocking sync
+    /// has already returned success for them.
     pub(in crate::world) fn drop_unsynced_writes(
         &mut self,
         process: ProcessIndex,
@@ -160,6 +162,7 @@ impl World {
         let now = self.now;
         let mut processes = self.table.list_device_processes(process).iter();
         if processes.any(|&other| other != process && self.processes[other].is_running())
+            || self.has_pending_blocking_sync(process, scope)
             || !self
                 .get_device_mut(process)
                 .disk
@@ -171,6 +174,34 @@ impl World {
         self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
         self.observe(process, Observation::UnsyncedWritesDropped);
         self.begin_logical_start(process);
+    }
+
+    /// Returns true if a blocking sync of `process` that has returned, but is not yet complete in
+    /// virtual time, covers content in `scope`.
+    fn has_pending_blocking_sync(&self, process: ProcessIndex, scope: SyncScope) -> bool {
+        let state = &self.processes[process];
+        let deferred_scopes = state
+            .deferred_effects
+            .iter()
+            .filter_map(|entry| match entry.0 {
+                Effect::StartSync {
+                    scope,
+                    completion: SyncCompletion::Blocking,
+                    ..
+                } => Some(scope),
+                _ => None,
+            });
+        let normalize_scope = |scope| match scope {
+            SyncScope::KeyValueStore => SyncScope::File(KEY_VALUE_FILE),
+            _ => scope,
+        };
+        (state.running_syncs.find_blocking_scope().into_iter())
+            .chain(deferred_scopes)
+            .filter(|&other| other != SyncScope::Directory)
+            .any(|other| {
+                [scope, other].contains(&SyncScope::All)
+                    || normalize_scope(scope) == normalize_scope(other)
+            })
     }
 
     /// Records that the running handler has met a storage error or an eviction.
