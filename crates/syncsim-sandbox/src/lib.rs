@@ -10,6 +10,7 @@
 mod heap;
 #[cfg(unix)]
 mod native;
+mod panic_hook;
 #[cfg(target_family = "wasm")]
 mod wasm;
 
@@ -18,6 +19,7 @@ use syncsim_runner::protocol::TaskSettings;
 
 #[cfg(unix)]
 pub use self::native::*;
+pub use self::panic_hook::{drop_ignoring_panic, is_ignoring_panics};
 #[cfg(target_family = "wasm")]
 pub use self::wasm::*;
 

@@ -159,14 +159,14 @@ fn read_input(index: u32) -> Vec<u8> {
 /// The `main` function of a runner.
 pub fn run_main(definition: RunnerDefinition) {
     host::set_progress_address(&PROGRESS);
-    std::panic::set_hook(Box::new(|panic| {
+    crate::panic_hook::install_panic_hook(|panic| {
         terminate_task(|| match panic.payload_as_str() {
             Some("time not implemented on this platform") => {
                 TerminationCause::Trap("read the system clock, which wasm does not have,".into())
             }
             _ => TerminationCause::from_panic(panic),
         })
-    }));
+    });
     let request = read_input(REQUEST_INPUT);
     if request == LAYOUT_REQUEST {
         return write_output(&encode_value(&layout::Layout::trace_protocol()));

@@ -16,6 +16,13 @@ pub fn perform_action(action: &str) -> String {
         #[cfg(target_os = "linux")]
         "report_startup_write" => format!("{:?}", crate::startup::WRITE_RESULT.get()),
         "panic" => panic!("requested panic with value {}", black_box(7)),
+        "panic_with_own_hook" => {
+            drop(std::panic::take_hook());
+            for _ in 0..2 {
+                std::panic::set_hook(Box::new(|_| {}));
+            }
+            std::panic::catch_unwind(|| panic!("caught panic")).unwrap_or_default()
+        }
         "abort" => std::process::abort(),
         "exit_0" => std::process::exit(0),
         "exit_3" => std::process::exit(3),
@@ -173,6 +180,25 @@ fn perform_platform_action(action: &str) -> String {
                 libc::localtime_r(&0, &mut local_time);
                 format!("hour {}", local_time.tm_hour)
             }
+            #[cfg(target_os = "linux")]
+            "read_host_properties" => {
+                let mut limit: libc::rlimit = std::mem::zeroed();
+                libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+                let mut resolution: libc::timespec = std::mem::zeroed();
+                libc::clock_getres(libc::CLOCK_MONOTONIC_COARSE, &mut resolution);
+                let mut cores: libc::cpu_set_t = std::mem::zeroed();
+                libc::pthread_getaffinity_np(libc::pthread_self(), size_of_val(&cores), &mut cores);
+                format!(
+                    "{} {} {} {} {} {}",
+                    limit.rlim_cur,
+                    limit.rlim_max,
+                    resolution.tv_nsec,
+                    libc::CPU_COUNT(&cores),
+                    libc::gettid() - libc::getpid(),
+                    libc::getppid()
+                )
+            }
+            "read_descriptor_limit" => libc::sysconf(libc::_SC_OPEN_MAX).to_string(),
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
             #[cfg(target_os = "linux")]
             "use_startup_clocks" => format!("{:?}", crate::startup::SIMULATED_VALUES),

@@ -16,6 +16,7 @@ use super::role::is_task;
 use super::shared::is_stack_requested;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
 use super::{check_status, map_memory, platform, role, run_on_observer_heap};
+use crate::panic_hook::install_panic_hook;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 const CRASH_SIGNALS: [(c_int, &str); 7] = [
@@ -32,13 +33,11 @@ static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
 
 /// Installs the handlers in the fork server, from which every task inherits them.
 pub fn install_crash_handlers() -> io::Result<()> {
-    let default_hook = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
+    install_panic_hook(|information| {
         if is_task() {
             terminate_task(|| TerminationCause::from_panic(information));
         }
-        default_hook(information);
-    }));
+    });
     let signal_stack = libc::stack_t {
         ss_sp: map_memory(0, SIGNAL_STACK_BYTES, libc::MAP_PRIVATE)?.cast(),
         ss_flags: 0,

@@ -162,3 +162,25 @@ fn local_time_is_utc() {
     assert_eq!(result.outcome, Outcome::Pass);
     assert!(log.contains(&"observed hour 0".into()), "{log:?}");
 }
+
+#[test]
+fn limits_and_ids_of_the_host_are_constants() {
+    for (action, level, expected) in [
+        (
+            "read_host_properties",
+            Full,
+            "observed 4000 4000 1000 1 0 1",
+        ),
+        (
+            "read_host_properties",
+            Reduced,
+            "observed 4000 4000 1000 1 0 1",
+        ),
+        ("read_descriptor_limit", Full, "observed 4000"),
+    ] {
+        let mut executor = start_executor(&format!("action={action}"), level);
+        assert_eq!(execute_every_way(&mut executor, 1).outcome, Outcome::Pass);
+        let (_, log) = trace_source(&mut executor, get_source(1));
+        assert!(log.iter().any(|line| line == expected), "{level}: {log:?}");
+    }
+}

@@ -19,6 +19,7 @@ use crate::fixture::*;
 fn crashes_are_engine_errors_at_their_source_line() {
     for (action, kind, code) in [
         ("panic", "panic at ", "panic!(\"requested"),
+        ("panic_with_own_hook", "panic at ", "panic!(\"caught"),
         ("abort", "abort at ", "process::abort()"),
         ("exit_0", "exit with status 0 at ", "exit(0)"),
         ("exit_3", "exit with status 3 at ", "exit(3)"),

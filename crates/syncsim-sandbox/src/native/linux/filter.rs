@@ -56,7 +56,6 @@ const SERVER_CALLS: &[c_long] = &[
     libc::SYS_dup3,
     libc::SYS_pipe2,
     libc::SYS_prctl,
-    libc::SYS_prlimit64,
     libc::SYS_sched_setaffinity,
     libc::SYS_seccomp,
     libc::SYS_wait4,
@@ -82,6 +81,9 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
             MaskedEq(FUTEX_OPERATION_MASK as u64),
             libc::FUTEX_WAKE,
         ),
+        // A task sets its own memory limit, and reads both if it cannot reserve its memory.
+        (libc::SYS_prlimit64, 1, Eq, libc::RLIMIT_DATA as i32),
+        (libc::SYS_prlimit64, 1, Eq, libc::RLIMIT_AS as i32),
         (libc::SYS_clone, 0, Eq, libc::SIGCHLD),
         (libc::SYS_sched_getaffinity, 0, Ne, 0),
         (libc::SYS_kill, 1, Eq, libc::SIGKILL),
@@ -113,6 +115,7 @@ pub fn compile_reuse_filter() -> Result<BpfProgram, BackendError> {
         libc::SYS_clone,
         libc::SYS_close,
         libc::SYS_kill,
+        libc::SYS_prlimit64,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_arch_prctl,
     ];

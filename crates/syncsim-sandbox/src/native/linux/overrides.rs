@@ -25,7 +25,13 @@ macro_rules! define_overrides {
             fn clock_gettime(clock: c_int, time: *mut c_void) -> c_int;
             fn gettimeofday(time: *mut c_void, zone: *mut c_void) -> c_int;
             fn time(output: *mut i64) -> i64;
+            fn clock_getres(clock: c_int, resolution: *mut c_void) -> c_int;
             fn getpid() -> c_int;
+            fn getppid() -> c_int;
+            fn gettid() -> c_int;
+            fn getrlimit(resource: c_int, limit: *mut c_void) -> c_int;
+            fn getrlimit64(resource: c_int, limit: *mut c_void) -> c_int;
+            fn pthread_getaffinity_np(thread: usize, length: usize, mask: *mut c_void) -> c_int;
             fn sched_getaffinity(process: c_int, length: usize, mask: *mut c_void) -> c_int;
             fn open(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
             fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
@@ -117,6 +123,33 @@ pub unsafe fn time(output: *mut i64) -> i64 {
 
 pub unsafe fn getpid() -> c_int {
     call_policy!(libc::SYS_getpid) as c_int
+}
+
+pub unsafe fn getppid() -> c_int {
+    call_policy!(libc::SYS_getppid) as c_int
+}
+
+pub unsafe fn gettid() -> c_int {
+    call_policy!(libc::SYS_gettid) as c_int
+}
+
+pub unsafe fn clock_getres(clock: c_int, resolution: *mut c_void) -> c_int {
+    call_policy!(libc::SYS_clock_getres, clock, resolution) as c_int
+}
+
+pub use self::getrlimit as getrlimit64;
+
+pub unsafe fn getrlimit(resource: c_int, limit: *mut c_void) -> c_int {
+    call_policy!(libc::SYS_prlimit64, 0, resource, 0, limit) as c_int
+}
+
+/// It answers for the calling thread, which is the only one of a contained task.
+pub unsafe fn pthread_getaffinity_np(_thread: usize, length: usize, mask: *mut c_void) -> c_int {
+    // SAFETY: both functions have the same contract for `length` and `mask`.
+    match unsafe { sched_getaffinity(0, length, mask) } {
+        0 => 0,
+        _ => libc::EINVAL,
+    }
 }
 
 pub unsafe fn sched_getaffinity(process: c_int, length: usize, mask: *mut c_void) -> c_int {

@@ -19,6 +19,9 @@ pub const ENTROPY_DESCRIPTOR: c_int = 63;
 pub const FUTEX_OPERATION_MASK: c_int = 0x7f;
 /// Above the kernel's highest ID, so that no signal to it can reach a real process.
 const SIMULATED_PROCESS_ID: c_long = 0x3fff_0000;
+const SIMULATED_PARENT_ID: c_long = 1;
+const SIMULATED_DESCRIPTOR_LIMIT: u64 = 4_000;
+const SIMULATED_STACK_LIMIT_BYTES: u64 = 8 << 20;
 
 /// Performs a call that a libc override intercepted. An error is `-errno`.
 ///
@@ -115,6 +118,8 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             }
             libc::SYS_clock_getres => write_time(second, 1, 1_000),
             libc::SYS_getpid | libc::SYS_gettid => SIMULATED_PROCESS_ID,
+            libc::SYS_getppid => SIMULATED_PARENT_ID,
+            libc::SYS_prlimit64 => answer_limit(second, fourth),
             libc::SYS_sched_getaffinity if first == 0 => answer_affinity(third, second),
             libc::SYS_openat => open_file(second),
             #[cfg(target_arch = "x86_64")]
@@ -127,6 +132,24 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             _ => return None,
         })
     }
+}
+
+/// Each limit is a constant, on which setting it has no effect.
+///
+/// # Safety
+///
+/// `address` must be 0, or aligned and writable for an `rlimit`.
+unsafe fn answer_limit(resource: usize, address: usize) -> c_long {
+    let limit = match resource as _ {
+        libc::RLIMIT_NOFILE => SIMULATED_DESCRIPTOR_LIMIT,
+        libc::RLIMIT_STACK => SIMULATED_STACK_LIMIT_BYTES,
+        _ => libc::RLIM_INFINITY,
+    };
+    if address != 0 {
+        // SAFETY: the caller passes a writable structure of two 64-bit fields.
+        unsafe { with_exposed_provenance_mut::<[u64; 2]>(address).write([limit; 2]) };
+    }
+    0
 }
 
 /// A task has one core. Caches and concurrent maps size their shards by that number.
