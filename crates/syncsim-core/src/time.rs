@@ -34,6 +34,14 @@ impl VirtualDuration {
     }
 }
 
+impl VirtualDuration {
+    /// Converts the delay of a timer. It rounds up, so that no timer fires early.
+    #[inline]
+    pub(crate) fn from_delay(delay: Duration) -> Self {
+        delay.saturating_add(Duration::from_nanos(999)).into()
+    }
+}
+
 impl From<Duration> for VirtualDuration {
     #[inline]
     fn from(duration: Duration) -> Self {

@@ -9,7 +9,7 @@ use libsqlite3_sys::{
     SQLITE_IOERR_DIR_FSYNC, SQLITE_IOERR_FSTAT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_LOCK,
     SQLITE_IOERR_READ, SQLITE_IOERR_SHORT_READ, SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE,
 };
-use syncsim::ambient::{try_get_node_local, try_with_context};
+use syncsim::ambient::{get_node_local, try_get_node_local, try_with_context};
 use syncsim::file_system::{Access, FileHandle, StorageError, StorageResult};
 use syncsim::{Context, FileId, NodeId, SyncScope};
 
@@ -51,6 +51,25 @@ thread_local! {
 /// The number of files that one start of a process has opened.
 #[derive(Default)]
 struct OpenedCount(Cell<u64>);
+
+/// The files that one start of a process has open. Its end releases them, also if a connection has leaked.
+#[derive(Default)]
+struct ProcessFiles(RefCell<BTreeMap<FileHandle, Weak<SharedFile>>>);
+
+impl Drop for ProcessFiles {
+    fn drop(&mut self) {
+        for (handle, shared) in self.0.take() {
+            let Some(shared) = shared.upgrade() else {
+                continue;
+            };
+            shared.lock.release(handle, LockLevel::Unlocked);
+            if let Some(memory) = shared.memory.borrow().upgrade() {
+                memory.locks.remove_handle(handle);
+                memory.invalidate_header();
+            }
+        }
+    }
+}
 
 pub struct OpenFile {
     pub handle: FileHandle,
@@ -98,6 +117,8 @@ impl OpenFile {
             files.retain(|_, shared| shared.strong_count() > 0);
             upgrade_or_create(files.entry((node, process.device.0, file)).or_default())
         });
+        let files = get_node_local::<ProcessFiles>();
+        files.0.borrow_mut().insert(handle, Rc::downgrade(&shared));
         Ok(Self {
             handle,
             shared,
@@ -180,6 +201,9 @@ impl OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
+        if let Some(files) = try_get_node_local::<ProcessFiles>() {
+            files.0.borrow_mut().remove(&self.handle);
+        }
         self.unmap_memory();
         self.shared.lock.release(self.handle, LockLevel::Unlocked);
         try_with_context(|context| context.close_handle(self.handle));

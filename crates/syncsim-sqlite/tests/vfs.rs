@@ -264,3 +264,25 @@ fn commits_are_lost_only_without_syncs() {
         );
     }
 }
+
+#[test]
+fn crash_releases_the_locks_and_the_index_of_a_leaked_connection() {
+    for journal_mode in JOURNAL_MODES {
+        let client = async move || {
+            let database = open_database(journal_mode)?;
+            record_line(query_text(&database, "SELECT count(*) FROM items")?);
+            database.execute_batch("PRAGMA synchronous = OFF; INSERT INTO items VALUES (1)")?;
+            database.execute_batch("BEGIN EXCLUSIVE; INSERT INTO items VALUES (2)")?;
+            std::mem::forget(database);
+            Ok(())
+        };
+        let crash = Action::Crash(action::Crash {
+            node: CLIENT,
+            trigger: None,
+            unsynced_writes: UnsyncedWrites::Lose,
+            downtime: VirtualDuration::from_secs(1),
+        });
+        let lines = list_lines(vec![(1_000, crash)], client);
+        assert_eq!(lines, ["0", "0"], "{journal_mode}");
+    }
+}

@@ -9,6 +9,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use scoped_tls_hkt::{ReborrowMut, scoped_thread_local};
+use syncsim_sandbox::{drop_ignoring_panic, is_ignoring_panics};
 
 use crate::Context;
 
@@ -45,6 +46,15 @@ impl NodeScope {
         })
     }
 
+    /// Drops `values` and then the node's locals, as in a crash. Their destructors have the locals, but
+    /// no context. A real crash runs no destructor, so a panic in one is no error.
+    pub(crate) fn drop_in_crash<T>(&self, values: impl IntoIterator<Item = T>) {
+        SCOPE.set(self, || {
+            values.into_iter().for_each(drop_ignoring_panic);
+            self.locals.take().into_iter().for_each(drop_ignoring_panic);
+        });
+    }
+
     pub(crate) fn get_local<T: Default + 'static>(&self) -> Rc<T> {
         let existing = (self.locals.borrow().iter())
             .find(|local| local.is::<T>())
@@ -70,6 +80,19 @@ pub fn with_context<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> T {
 /// crashed node is dropped without a context and must have no further effect.
 pub fn try_with_context<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> Option<T> {
     (CONTEXT.is_set()).then(|| CONTEXT.with(|mut context| function(&mut context.0)))
+}
+
+/// Returns true in a destructor that runs because its node has crashed.
+pub(crate) fn is_crashing() -> bool {
+    is_ignoring_panics()
+}
+
+/// Like [`with_context`], but does nothing in a crash.
+#[track_caller]
+pub(crate) fn apply_effect(function: impl FnOnce(&mut Context<'_>)) {
+    if !is_crashing() {
+        with_context(function);
+    }
 }
 
 /// Returns the running node's instance of `T`, which is created on first use. Use it in place of a

@@ -188,7 +188,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     pub(super) fn advance_device(&mut self, process: ProcessIndex) -> Result<(), Abort> {
         self.finish_handler(Ok(()))?;
         self.apply_triggered_crash(process);
-        self.drop_stopped_instance(process);
+        self.drop_stopped_instances(process);
         let mut current = process;
         let mut last = process;
         loop {
@@ -208,7 +208,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             if self.apply_triggered_crash(process) {
                 return Ok(true);
             }
-            self.drop_stopped_instance(process);
+            if !self.world.processes[process].is_running() {
+                self.drop_stopped_instances(process);
+            }
             let state = &mut self.world.processes[process];
             if state.can_start() {
                 self.start_instance(process)?;
@@ -232,16 +234,24 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return false;
         };
         self.world.crash_process(process, crash);
-        self.drop_instance(process);
+        self.drop_stopped_instances(process);
         self.forward_observations();
         true
     }
 
-    /// A host frees what a process shares with others in its destructor, so that runs before they do.
+    /// Drops each stopped process on the device of `process`. A host frees what a process shares with
+    /// others in its destructor, so all of those run before any process does.
     #[inline(always)]
-    fn drop_stopped_instance(&mut self, process: ProcessIndex) {
-        if !self.world.processes[process].is_running() {
-            self.drop_instance(process);
+    fn drop_stopped_instances(&mut self, process: ProcessIndex) {
+        let mut current = process;
+        loop {
+            if !self.world.processes[current].is_running() {
+                self.drop_instance(current);
+            }
+            current = self.world.table.rows[current].next_on_device;
+            if current == process {
+                return;
+            }
         }
     }
 

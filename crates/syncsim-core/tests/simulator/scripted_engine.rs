@@ -112,6 +112,8 @@ pub struct State {
     pub connections: BTreeSet<ConnectionId>,
     /// The connection of a forwarding service to the next one.
     pub upstream: Option<ConnectionId>,
+    /// Stands for what a host releases in its destructor.
+    pub resource: Option<Rc<()>>,
     /// It runs in each read of the list of items.
     pub on_read: Option<fn(&mut Context<'_>)>,
 }

@@ -194,3 +194,39 @@ fn watcher_gets_a_lock_when_its_holder_closes_but_not_while_it_is_frozen() {
         [(0, "tab-1"), (5_001, "tab-2")]
     );
 }
+
+#[test]
+fn power_loss_drops_every_process_before_another_starts() {
+    const THIRD_TAB: ProcessIndex = ProcessIndex(4);
+    let power_loss = create_crash(AUTHOR_NODE, None, UnsyncedWrites::Lose);
+    let reload = create_change(TabChange::Reload(to_duration(60_000)));
+    let mut plan = create_tab_plan([
+        (100, SECOND_TAB, create_change(TabChange::Open)),
+        (200, SECOND_TAB, reload),
+        (1_000, FIRST_TAB, create_edit(AUTHOR)),
+        // This tab waits for the blocking sync of the edit.
+        (1_001, THIRD_TAB, create_change(TabChange::Open)),
+        (1_002, SECOND_TAB, power_loss),
+    ]);
+    plan.topology.as_mut().unwrap().processes.push(ProcessPlan {
+        device: DeviceIndex(1),
+        name: "tab-3".into(),
+        starts_closed: true,
+    });
+    let resource = std::rc::Rc::new(());
+    let execution = execute_script(&plan, move |state, context, call| {
+        let is_before_barrier = context.get_monotonic_time().as_secs() < 10;
+        match (call, context.get_process_plan().name.as_str()) {
+            (Call::Edit(_), _) => {
+                state.resource = Some(resource.clone());
+                context.sync_blocking(SyncScope::All);
+            }
+            (Call::Start, "tab-3") if is_before_barrier => {
+                assert_eq!(std::rc::Rc::strong_count(&resource), 1);
+            }
+            _ => run_correct_engine(state, context, call),
+        }
+    });
+    let starts = list_events(&execution, |event| *event == TraceEvent::Started);
+    assert!(starts.contains(&(1_002, "tab-3")), "{starts:?}");
+}

@@ -138,7 +138,7 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
         let engine = Rc::clone(&self.0);
         let config = config.clone();
         let task_slot = Rc::clone(&slot);
-        let node = AsyncNode::new();
+        let node = AsyncNode::new(Some(slot.clone()));
         context.report_loading(true);
         node.run_task(context, async move {
             let client = Rc::new(engine.start_client(config).await?);
@@ -161,7 +161,7 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
     ) -> EngineResult<AsyncNode> {
         let engine = Rc::clone(&self.0);
         let config = config.clone();
-        let node = AsyncNode::new();
+        let node = AsyncNode::new(None);
         node.run_task(context, async move { engine.run_backend(config).await })?;
         Ok(node)
     }
@@ -200,9 +200,10 @@ impl<E: AsyncEngine> ClientSlot<E> {
 
 /// One start of an [`AsyncClient`].
 pub struct AsyncClientNode<E: AsyncEngine> {
-    node: AsyncNode,
     slot: Rc<ClientSlot<E>>,
     operations: OperationRunner,
+    /// It is dropped last, so that it has the last reference to `slot`.
+    node: AsyncNode,
 }
 
 impl<E: AsyncEngine> AsyncClientNode<E> {

@@ -1,7 +1,9 @@
 //! Message-oriented connections. The contract's transport mode decides whether they are ordered.
 
 use super::reactor::{ConnectionState, Reactor, poll_reactor};
-use crate::ambient::{get_node_local, try_get_node_local, try_with_context, with_context};
+use crate::ambient::{
+    apply_effect, get_node_local, try_get_node_local, try_with_context, with_context,
+};
 use crate::{CloseReason, ConnectionId, ErrorStatus, NodeId};
 
 /// An open connection. Dropping it closes it. To send and receive in different tasks, share it in
@@ -20,7 +22,7 @@ impl Connection {
     /// Never waits, and does nothing once the connection is closed.
     #[track_caller]
     pub fn send(&self, payload: &[u8]) {
-        with_context(|context| context.send(self.id, payload));
+        apply_effect(|context| context.send(self.id, payload));
     }
 
     /// Returns the next message, or the reason for the close once all messages have been returned.

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use super::reactor::poll_reactor;
-use crate::ambient::with_context;
+use crate::ambient::{apply_effect, with_context};
 use crate::file_system::{FileHandle, LockMode, StorageError, StorageResult};
 
 /// See [`Context::notify_device_processes`](crate::Context::notify_device_processes).
 #[track_caller]
 pub fn notify_processes(payload: &[u8]) {
-    with_context(|context| context.notify_device_processes(payload));
+    apply_effect(|context| context.notify_device_processes(payload));
 }
 
 /// Returns the oldest notification of another process that no task has received.

@@ -1,5 +1,6 @@
 //! The executor of one node. It polls woken tasks in the order of waking.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
@@ -105,15 +106,26 @@ pub struct AsyncNode {
     scope: NodeScope,
     executor: Rc<Executor>,
     reactor: Rc<Reactor>,
+    /// The engine's state outside its tasks, which a crash drops after them.
+    state: Option<Rc<dyn Any>>,
+}
+
+impl Drop for AsyncNode {
+    fn drop(&mut self) {
+        let tasks = self.executor.tasks.take().into_values();
+        let values = tasks.map(|task| Rc::new(task) as Rc<dyn Any>);
+        self.scope.drop_in_crash(values.chain(self.state.take()));
+    }
 }
 
 impl AsyncNode {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(state: Option<Rc<dyn Any>>) -> Self {
         let scope = NodeScope::default();
         Self {
             executor: scope.get_local(),
             reactor: scope.get_local(),
             scope,
+            state,
         }
     }
 

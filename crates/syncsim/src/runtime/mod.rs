@@ -51,17 +51,18 @@ pub use self::request::{RequestError, send_proxied_request, send_request, serve_
 pub use self::state::expose_state;
 pub use self::task::{JoinHandle, spawn, spawn_checked, yield_now};
 pub use self::time::{Sleep, TimedOut, sleep, sleep_named, timeout};
+use crate::ambient::apply_effect;
 pub use crate::ambient::with_context;
 use crate::{AcknowledgementLevel, EditId};
 
 /// See [`Context::acknowledge_edit`](crate::Context::acknowledge_edit).
 #[track_caller]
 pub fn acknowledge_edit(edit: EditId, level: AcknowledgementLevel) {
-    with_context(|context| context.acknowledge_edit(edit, level));
+    apply_effect(|context| context.acknowledge_edit(edit, level));
 }
 
 /// See [`Context::reject_edit`](crate::Context::reject_edit).
 #[track_caller]
 pub fn reject_edit(edit: EditId) {
-    with_context(|context| context.reject_edit(edit));
+    apply_effect(|context| context.reject_edit(edit));
 }

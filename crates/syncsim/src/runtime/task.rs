@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use super::executor::Executor;
 use crate::EngineResult;
-use crate::ambient::get_node_local;
+use crate::ambient::{get_node_local, is_crashing};
 
 struct JoinState<T> {
     output: Option<T>,
@@ -84,6 +84,10 @@ pub fn spawn<T: 'static>(future: impl Future<Output = T> + 'static) -> JoinHandl
 /// Starts a background task whose error fails the `engine_error` oracle.
 #[track_caller]
 pub fn spawn_checked(future: impl Future<Output = EngineResult<()>> + 'static) {
+    if is_crashing() {
+        // Its destructor may spawn another task, and so on without end.
+        return std::mem::forget(future);
+    }
     get_node_local::<Executor>().spawn_task(future);
 }
 

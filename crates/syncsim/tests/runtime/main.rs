@@ -246,3 +246,59 @@ fn futures_of_the_api_are_send() {
         ["handled"]
     );
 }
+
+#[test]
+fn sleep_never_ends_before_its_deadline() {
+    let client = async || {
+        let get_time = || runtime::with_context(|context| context.get_monotonic_time());
+        for duration in [Duration::from_nanos(1), SECOND * 2 / 3] {
+            let start = get_time();
+            sleep(duration).await;
+            record_line(get_time() - start >= duration);
+        }
+        Ok(())
+    };
+    let log = run_script(Vec::new(), client, do_nothing).unwrap();
+    assert_eq!(list_lines(log), ["true", "true"]);
+}
+
+#[test]
+fn destructors_have_no_effect_in_a_crash() {
+    struct Guard(fn(&runtime::Connection), runtime::Connection);
+
+    impl Drop for Guard {
+        fn drop(&mut self) {
+            self.0(&self.1);
+        }
+    }
+
+    let client = async || {
+        record_line("started");
+        let call_runtime = |connection: &runtime::Connection| {
+            spawn(async { record_line("spawned") });
+            connection.send(b"goodbye");
+            runtime::reject_edit(syncsim::EditId(7));
+        };
+        let task_guards: [[fn(&runtime::Connection); 2]; 3] = [
+            [call_runtime, call_runtime],
+            [call_runtime, |_| record_line("logged")],
+            [call_runtime, |_| panic!("the transaction is still open")],
+        ];
+        for functions in task_guards {
+            let mut guards = Vec::new();
+            for function in functions {
+                guards.push(Guard(
+                    function,
+                    runtime::connect(NodeId::Backend).await.unwrap(),
+                ));
+            }
+            spawn(async move {
+                let _guards = guards;
+                std::future::pending::<()>().await
+            });
+        }
+        Ok(())
+    };
+    let log = run_script(vec![(1_000, create_crash(CLIENT))], client, do_nothing).unwrap();
+    assert_log(log, &[(0, "started"), (2_000, "started")]);
+}

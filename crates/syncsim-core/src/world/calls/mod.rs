@@ -78,7 +78,7 @@ impl WorldContext<'_> {
     pub fn set_timer(&mut self, name: &'static str, token: u64, delay: Duration) -> TimerId {
         let process = self.world.handler.process;
         let start_count = self.world.processes[process].get_start_count();
-        let delay = VirtualDuration::from(delay);
+        let delay = VirtualDuration::from_delay(delay);
         let world = &mut *self.world;
         let timer = world.timers.insert(Timer {
             name,
