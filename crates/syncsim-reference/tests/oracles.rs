@@ -173,3 +173,15 @@ fn plans_of_former_false_alarms_pass() {
     TestRunner::start(env!("CARGO_BIN_EXE_syncsim-reference"), &[])
         .assert_saved_failures_pass("regressions");
 }
+
+#[test]
+fn duplicate_of_an_unsynced_push_starts_no_busy_loop() {
+    let text = "edit_count = 20\nstorage.sync_latency = \"1500ms\"\n\
+        [network]\nlatency = \"200us\"\nduplicate_probability = 0.1";
+    let scenario = Scenario::parse(text).unwrap();
+    let engine = ReferenceEngine::default();
+    for seed in (0..20).map(Seed) {
+        let plan = generate_plan(&scenario, &engine.get_contract(), seed).unwrap();
+        assert_eq!(execute(&engine, &plan).outcome, Outcome::Pass, "{seed}");
+    }
+}

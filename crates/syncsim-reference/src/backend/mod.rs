@@ -21,6 +21,10 @@ use crate::protocol::{
     BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request, Update,
 };
 
+/// A response to a repeated push confirms nothing during a sync, so the client pushes again at once.
+/// This bounds that loop.
+const MAX_EARLY_RESPONSE_COUNT: u32 = 256;
+
 struct Notebook {
     id: NotebookId,
     /// Ascending.
@@ -58,6 +62,10 @@ struct PendingCommit {
     sync: SyncId,
     head: u64,
     requester: Requester,
+    /// The number of later pushes without a new operation that were answered before the sync.
+    early_response_count: u32,
+    /// The further ones, which wait for it.
+    repeated_pushes: Vec<Requester>,
 }
 
 pub struct ReferenceBackend {
@@ -180,12 +188,23 @@ impl ReferenceBackend {
             cursor: request.cursor.min(log.get_head()),
         };
         let Some((sync, head)) = log.append_operations(context, request.operations)? else {
+            let commit = (self.pending_commits.iter_mut())
+                .find(|commit| commit.requester.notebook_index == notebook_index);
+            if let Some(commit) = commit.filter(|_| !request.operations.is_empty()) {
+                if commit.early_response_count == MAX_EARLY_RESPONSE_COUNT {
+                    commit.repeated_pushes.push(requester);
+                    return Ok(());
+                }
+                commit.early_response_count += 1;
+            }
             return self.send_response(context, requester);
         };
         let commit = PendingCommit {
             sync,
             head,
             requester,
+            early_response_count: 0,
+            repeated_pushes: Vec::new(),
         };
         if self.defects.has_bug(Bug::BackendAckBeforeWrite) {
             return self.publish_commit(context, &commit);
@@ -223,6 +242,9 @@ impl ReferenceBackend {
             }
         }
         self.send_response(context, requester)?;
+        for &requester in &commit.repeated_pushes {
+            self.send_response(context, requester)?;
+        }
         (self.notebooks[requester.notebook_index].log).compact_if_needed(context)
     }
 
