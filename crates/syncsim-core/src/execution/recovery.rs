@@ -31,7 +31,8 @@ const FULL_WIPE_INTERVAL: u64 = 8;
 /// A stage costs the heartbeats of all clients.
 const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
 
-/// When all clients are wiped while the backend restarts, so that only its storage can serve them.
+/// When all clients are wiped while the backend restarts, so that only its storage can serve them. Of
+/// more than [`MAX_WIPED_CLIENT_COUNT`] clients, some are wiped and the others are stopped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FullWipe {
     /// At its power loss, before a client can upload again what its disk lacks.
@@ -53,10 +54,7 @@ impl<E: Engine> Simulation<'_, E> {
             self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
         }
         if wipes_first {
-            let new_clients = self.select_new_clients(&[]);
-            self.start_with_empty_disks(&new_clients)?;
-            self.finish_recovery_stage()?;
-            self.check_started_clients(settled, &new_clients, StartKind::New)?;
+            self.check_backend_copy(settled)?;
             self.begin_recovery_stage();
         }
         let restarted_clients = self.sample_clients();
@@ -72,7 +70,10 @@ impl<E: Engine> Simulation<'_, E> {
         } else {
             &restarted_clients
         };
-        let new_clients = self.select_new_clients(excluded_clients);
+        let new_clients = match wipes_first {
+            true => Vec::new(),
+            false => self.select_new_clients(excluded_clients),
+        };
         if !has_two_stages {
             self.start_with_empty_disks(&new_clients)?;
         }
@@ -89,6 +90,25 @@ impl<E: Engine> Simulation<'_, E> {
                 self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Keep)?;
             }
             self.finish_recovery_stage()?;
+        }
+        self.check_started_clients(settled, &new_clients, StartKind::New)
+    }
+
+    /// Checks that new clients reach the state `settled` while no other client runs.
+    fn check_backend_copy(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
+        let new_clients = self.select_new_clients(&[]);
+        let mut stopped_clients = Vec::from_iter(self.plan.clients.iter().map(|client| client.id));
+        stopped_clients.retain(|client| !new_clients.contains(client));
+        let duration = RECOVERY_DOWNTIME + self.get_settlement_timeout();
+        for &client in &stopped_clients {
+            let downtime = duration + RECOVERY_DOWNTIME;
+            self.stop_for_recovery(client.into(), UnsyncedWrites::Keep, downtime)?;
+        }
+        self.start_with_empty_disks(&new_clients)?;
+        self.run_until(self.world.now + duration)?;
+        // A drain would outlast the downtime.
+        if stopped_clients.is_empty() {
+            self.drain_events()?;
         }
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
@@ -171,11 +191,20 @@ impl<E: Engine> Simulation<'_, E> {
         Cause::from_key(key.derive(self.world.processes[process].get_number()))
     }
 
-    /// Crashes every process of `node`.
     fn restart_for_recovery(
         &mut self,
         node: NodeId,
         unsynced_writes: UnsyncedWrites,
+    ) -> Result<(), Abort> {
+        self.stop_for_recovery(node, unsynced_writes, RECOVERY_DOWNTIME)
+    }
+
+    /// Crashes every process of `node`.
+    fn stop_for_recovery(
+        &mut self,
+        node: NodeId,
+        unsynced_writes: UnsyncedWrites,
+        downtime: VirtualDuration,
     ) -> Result<(), Abort> {
         for &process in self.world.table.clone().list_node_processes(node) {
             if self.world.processes[process].is_closed {
@@ -183,7 +212,7 @@ impl<E: Engine> Simulation<'_, E> {
             }
             let crash = Crash {
                 unsynced_writes,
-                downtime: RECOVERY_DOWNTIME,
+                downtime,
                 cause: self.derive_recovery_cause("recovery", process),
                 is_exit: false,
             };
@@ -222,7 +251,7 @@ impl<E: Engine> Simulation<'_, E> {
     fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
-            None if self.draw_full_wipe().is_some() => {
+            None if self.draw_full_wipe().is_some() && self.may_wipe_all_clients() => {
                 self.plan.clients.iter().map(|client| client.id).collect()
             }
             None if self.survives_fault(FaultKind::Wipe) => {
@@ -237,13 +266,20 @@ impl<E: Engine> Simulation<'_, E> {
         let levels = &self.contract.acknowledgement_levels;
         let is_possible = self.implicit_member.is_none()
             && self.survives_fault(FaultKind::Wipe)
-            && self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
             && levels.contains(&AcknowledgementLevel::Backend);
         match key.draw_below(FULL_WIPE_INTERVAL) {
-            0 if is_possible => Some(FullWipe::AfterRestarts),
-            1 if is_possible => Some(FullWipe::BeforeRestarts),
+            0 if is_possible && self.may_wipe_all_clients() => Some(FullWipe::AfterRestarts),
+            1 if is_possible
+                && (self.may_wipe_all_clients() || self.survives_fault(FaultKind::ClientCrash)) =>
+            {
+                Some(FullWipe::BeforeRestarts)
+            }
             _ => None,
         }
+    }
+
+    fn may_wipe_all_clients(&self) -> bool {
+        self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
     }
 
     /// Selects a member of each notebook, the notebook with the most edits first, within a bound on

@@ -1,4 +1,4 @@
-//! Chains of two to four faults that interrupt code which rarely runs, and remove what would repair it.
+//! Chains of up to four faults that interrupt code which rarely runs, and remove what would repair it.
 //!
 //! Swarm variation seldom enables all faults of a chain in a seed that has few others, and every other
 //! fault may repair the damage. So a chain does not depend on that selection. Only swarm seeds have
@@ -28,7 +28,7 @@ struct Chain {
     sequence: Sequence,
 }
 
-const CHAINS: [Chain; 3] = [
+const CHAINS: [Chain; 4] = [
     // A power loss tears a file that is being written, and another crash follows the next rename. The
     // second start reads what the compaction after the first has made of the torn file, before a third
     // compaction replaces it. An engine without files fires neither trigger.
@@ -75,6 +75,15 @@ const CHAINS: [Chain; 3] = [
             CloseAuthorTab,
             Scope("error", &[FailWritesSinceEdit]),
         ],
+    },
+    // The backend's process crashes between writing the last edit and syncing it. Any later sync would
+    // hide that its next start serves the page cache. The recovery stage supplies the power loss.
+    Chain {
+        name: "last_write",
+        required_fault: BackendCrash,
+        list_cursors: select_last_edit,
+        divisor: 2,
+        sequence: &[SelectBackend, Crash(&[(Write, 1)], &[Keep])],
     },
 ];
 
@@ -140,6 +149,11 @@ fn select_early_edit(generator: &Generator<'_>, key: RandomKey) -> Vec<Cursor> {
             .get(index as usize)
             .map(|&edit| Cursor::new(edit, key)),
     )
+}
+
+fn select_last_edit(generator: &Generator<'_>, key: RandomKey) -> Vec<Cursor> {
+    let edits = list_edits(&generator.steps);
+    Vec::from_iter(edits.last().map(|&edit| Cursor::new(edit, key)))
 }
 
 /// Returns the backend's start after each restore, with the latest edit before that restore.

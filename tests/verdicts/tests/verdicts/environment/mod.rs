@@ -91,15 +91,38 @@ fn answer_before_sync_fails_although_the_author_sends_its_edits_again() {
 #[test]
 fn answer_without_sync_fails_without_faults_although_clients_refill_the_backend() {
     let engine = SetEngine::AnswerWithoutSync;
-    let mut failure_count = 0;
-    for plan in generate_plans(engine, WITHOUT_FAULTS.limit_seeds(64)) {
-        assert!(!is_failing(SetEngine::Correct, &plan));
-        if let Outcome::Fail(violation) = execute_in_process(engine, &plan).outcome {
-            assert_eq!(violation.kind, "new_client_differs");
-            failure_count += 1;
+    for scenario in [
+        WITHOUT_FAULTS.scenario,
+        "client_count = 9\nedit_count = 30\nduration = \"10m\"",
+        "client_count = 40\nedit_count = 30\nduration = \"10m\"",
+    ] {
+        let seeds = Seeds {
+            scenario,
+            seed_count: 64,
+        };
+        let mut failure_count = 0;
+        for plan in generate_plans(engine, seeds) {
+            let outcome = execute_in_process(SetEngine::Correct, &plan).outcome;
+            assert_eq!(outcome, Outcome::Pass);
+            if let Outcome::Fail(violation) = execute_in_process(engine, &plan).outcome {
+                assert_eq!(violation.kind, "new_client_differs");
+                failure_count += 1;
+            }
         }
+        assert!(failure_count >= 4, "{failure_count} failed: {scenario}");
     }
-    assert!(failure_count >= 4, "only {failure_count} seeds failed");
+}
+
+#[test]
+fn recovery_without_sync_fails_although_clients_refill_the_backend() {
+    let engine = SetEngine::RecoveryWithoutSync;
+    let plans = generate_plans(engine, QUICK).filter(|plan| is_failing(engine, plan));
+    let failing_plans = Vec::from_iter(plans);
+    for plan in &failing_plans {
+        assert!(!is_failing(SetEngine::Correct, plan));
+    }
+    let failure_count = failing_plans.len();
+    assert!(failure_count >= 10, "only {failure_count} seeds failed");
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub enum SetEngine {
     AnswerBeforeSync,
     /// The backend answers without any sync.
     AnswerWithoutSync,
+    /// The backend serves what a crash of its process has left in the page cache, without a sync.
+    RecoveryWithoutSync,
     /// The backend forgets a deleted note after 90 days.
     TombstonesPurged,
     /// The backend ignores an operation whose author's clock was more than a year ahead of its own.
@@ -55,9 +57,11 @@ enum Request {
 
 type Operations = BTreeMap<EditId, Operation>;
 
-/// Returns the stored operations, and makes them durable.
-fn load_operations(context: &mut Context<'_>) -> EngineResult<Operations> {
-    context.sync_blocking(SyncScope::All);
+/// Returns the stored operations. With `must_sync`, it makes them durable.
+fn load_operations(context: &mut Context<'_>, must_sync: bool) -> EngineResult<Operations> {
+    if must_sync {
+        context.sync_blocking(SyncScope::All);
+    }
     let parse_entry = |(_, value)| {
         let operation: Operation = serde_json::from_slice(value)?;
         Ok((operation.id, operation))
@@ -324,6 +328,7 @@ impl Engine for SetEngine {
             Self::Correct
             | Self::TruncatingWithWipes
             | Self::TombstonesPurged
+            | Self::RecoveryWithoutSync
             | Self::FutureOperationsIgnored => {}
         }
         contract
@@ -334,7 +339,7 @@ impl Engine for SetEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<SetClient> {
-        let operations = load_operations(context)?;
+        let operations = load_operations(context, true)?;
         context.connect(NodeId::Backend);
         Ok(SetClient {
             id: config.client,
@@ -354,7 +359,7 @@ impl Engine for SetEngine {
         Ok(SetBackend {
             engine: *self,
             members: config.members.clone(),
-            operations: load_operations(context)?,
+            operations: load_operations(context, *self != Self::RecoveryWithoutSync)?,
             confirmations: BTreeMap::new(),
             connections: BTreeMap::new(),
         })

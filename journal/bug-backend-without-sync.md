@@ -1,0 +1,18 @@
+# A backend that acknowledges without a sync passed
+
+**Found.** A review of the journal and the history. A backend that never syncs passed all seeds of a scenario with 9 clients and no fault,
+if its clients upload again. One that does not sync what it has recovered failed 6 of 1,000 `quick` seeds.
+
+**Cause.** The recovery stage kept the clients from refilling the backend only by wiping all of them, in plans of up to 8. And any later
+sync repairs a missing one after a recovery, but no fault aimed at the last write.
+
+**Fix.** In a larger plan, that stage wipes up to 8 clients and keeps the others stopped. A chain crashes the backend's process at its first
+write after the last edit; the second engine now fails 14 of 1,000 seeds.
+
+**Cost.** One more recovery stage in 1 seed of 8 with more than 8 clients. Seeds with the chain get another plan.
+
+**Test.** `environment::answer_without_sync_fails_without_faults_*`, with 2, 9 and 40 clients, and
+`environment::recovery_without_sync_fails_*` in tests/verdicts.
+
+**Other options and limits.** Wiping all clients of a large plan would make each download its notebooks at once. A single seed still mostly
+passes: the stage runs in 1 seed of 8, and cuts the writeback short only if every edit was answered and the backend was never restored.
