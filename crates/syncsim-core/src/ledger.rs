@@ -77,6 +77,13 @@ impl EditRecord {
         }
     }
 
+    /// Returns true if the edit must be absent for lack of access, but was acknowledged `backend`.
+    pub(crate) fn has_unauthorized_acknowledgement(&self) -> bool {
+        self.requirement == Requirement::Rejected
+            && self.rejected_at.is_none()
+            && self.acknowledged_backend_at.is_some()
+    }
+
     pub(crate) fn has_excuse(&self, reason: ExcuseReason) -> bool {
         self.excuse.is_some_and(|excuse| excuse.reason == reason)
     }

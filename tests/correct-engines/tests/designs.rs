@@ -7,6 +7,7 @@ use syncsim::testing::TestRunner;
 use syncsim_correct_engines::DESIGNS;
 
 const NOTEBOOK_RUNNER_PATH: &str = env!("CARGO_BIN_EXE_correct-notebook-engine");
+const ROW_RUNNER_PATH: &str = env!("CARGO_BIN_EXE_correct-row-engine");
 const DEFAULT_SEED_COUNT: u64 = 200;
 /// An execution of a design that polls fast has many more events.
 const FAST_POLLING_SEED_COUNT: u64 = 5;
@@ -23,7 +24,7 @@ fn assert_design_passes(name: &str) {
     for &model in entry.models {
         let runner_path = match model {
             NotebookModel::NAME => NOTEBOOK_RUNNER_PATH,
-            RowModel::NAME => env!("CARGO_BIN_EXE_correct-row-engine"),
+            RowModel::NAME => ROW_RUNNER_PATH,
             _ => panic!("no runner has the model {model}"),
         };
         TestRunner::start(runner_path, &[("design", name)])
@@ -35,12 +36,19 @@ fn assert_design_passes(name: &str) {
 #[test]
 fn plans_of_former_false_alarms_pass() {
     TestRunner::start(NOTEBOOK_RUNNER_PATH, &[]).assert_saved_failures_pass("regressions");
+    TestRunner::start(ROW_RUNNER_PATH, &[]).assert_saved_failures_pass("row_regressions");
 }
 
 #[test]
 fn pessimistic_engine_may_lose_every_unacknowledged_edit() {
     TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "pessimistic")])
         .assert_seeds_pass("tests/unreachable_backend.toml", 0..20);
+}
+
+#[test]
+fn engine_with_delayed_reads_may_lose_every_edit_before_it_is_due() {
+    TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "live_query")])
+        .assert_seeds_pass("tests/wiped_burst.toml", 0..200);
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl<E: Engine> Simulation<'_, E> {
         for process in self.world.processes.list_indexes() {
             self.advance_device(process)?;
         }
+        self.wait_for_first_operation(last_fault_time + self.get_settlement_timeout())?;
         if self.world.has_had_operation {
             self.wait_for_operations()?;
             last_fault_time = last_fault_time.max(self.world.now);

@@ -47,6 +47,10 @@ impl<I: Record> Model for Checker<I> {
         contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA)
     }
 
+    fn normalize_item(item: &mut I, contract: &Contract) {
+        item.remove_empty_fields(contract);
+    }
+
     fn new(plan: &Plan, contract: &Contract) -> Self {
         let kinds = I::create_kind_table(contract);
         Self {

@@ -72,6 +72,9 @@ pub trait Model: Sized + 'static {
         contract.check_schema(Self::NAME, false)
     }
 
+    /// Gives `item`, which a client has returned, the form that all equal items share.
+    fn normalize_item(_item: &mut Self::Item, _contract: &Contract) {}
+
     /// Creates the model of one execution.
     fn new(plan: &Plan, contract: &Contract) -> Self;
 

@@ -30,6 +30,9 @@ pub trait Record: Clone + Debug + PartialEq + Serialize + DeserializeOwned + 'st
 
     fn apply_edit(edit: &Self::Edit, before: Option<Self>) -> Option<Self>;
 
+    /// Removes the fields whose value is empty only for the type that `contract` declares.
+    fn remove_empty_fields(&mut self, _contract: &Contract) {}
+
     /// Returns `None` if the schema has only one collection.
     fn find_collection_name(&self) -> Option<&str> {
         None

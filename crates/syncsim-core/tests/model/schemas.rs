@@ -199,3 +199,24 @@ fn an_update_of_a_corrupt_version_does_not_make_it_valid() {
     let updated = harness.make_edit(&state, create_edit(1, "set(card.title)"));
     assert_eq!(harness.get_outcome(&updated), "model unknown_value");
 }
+
+#[test]
+fn optional_kinds_change_only_the_sets_that_the_contract_declares() {
+    let fields = ["labels", "watchers"].map(|name| Field::new(name, FieldType::Set));
+    let mut contract =
+        Contract::from_schema(Schema::new([Collection::new("card", fields)]).unwrap());
+    let undeclared_kind = EditKind::Custom("change_set(card.watchers)".into());
+    assert!(contract.edit_kinds.remove(&undeclared_kind));
+    let kinds = [OptionalEditKind::ReaddTag, OptionalEditKind::RewriteValue].map(EditKind::from);
+    contract.edit_kinds.extend(kinds.clone());
+    let mut harness = Harness::<SchemaModel>::with_contract(&contract, &[]);
+    let mut state = harness.make_edit(&State::new(), create_edit(0, "create(card)"));
+    let starred = Value::Set(vec!["starred".into()]);
+    (state.get_mut(&ItemId(0)).unwrap()).set_field("watchers", starred);
+    for kind in kinds {
+        for selector in 0..6 {
+            let edit = harness.prepare_edit(&create_intent(0, kind.clone(), 0, selector), &state);
+            assert_ne!(edit.field, "watchers", "{kind} {selector}");
+        }
+    }
+}

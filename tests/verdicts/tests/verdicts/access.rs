@@ -29,6 +29,8 @@ pub enum Defect {
     BroadcastsToAll,
     /// The contract says `reupload`, whatever the clients do.
     ClaimsReupload,
+    /// No defect: the contract lacks `backend_crash`.
+    LacksBackendCrash,
 }
 
 struct DefectiveEngine<E>(E, Defect);
@@ -49,6 +51,9 @@ impl<E: Engine> Engine for DefectiveEngine<E> {
         let mut contract = self.0.get_contract();
         if self.1 == Defect::ClaimsReupload {
             contract.restore_policy = RestorePolicy::Reupload;
+        }
+        if self.1 == Defect::LacksBackendCrash {
+            contract.survived_faults.remove(&FaultKind::BackendCrash);
         }
         contract
     }
@@ -247,11 +252,12 @@ fn revocation_keeps_only_acknowledged_edits_required() {
 }
 
 #[test]
-fn edit_after_a_revocation_must_be_absent() {
-    /// Its client keeps syncing a notebook that it has left.
-    struct UnawareEngine(ReferenceEngine);
+fn edit_after_a_revocation_must_be_absent_and_unconfirmed() {
+    /// Its client keeps syncing a notebook that it has left. When it is told, it acknowledges the edit
+    /// of the second field at `backend`.
+    struct UnawareEngine(ReferenceEngine, Option<EditId>);
 
-    struct UnawareClient(<ReferenceEngine as Engine>::Client);
+    struct UnawareClient(<ReferenceEngine as Engine>::Client, Option<EditId>);
 
     impl Engine for UnawareEngine {
         type Model = NotebookModel;
@@ -259,7 +265,7 @@ fn edit_after_a_revocation_must_be_absent() {
         type Backend = <ReferenceEngine as Engine>::Backend;
 
         fn configure(options: &EngineOptions) -> EngineResult<Self> {
-            ReferenceEngine::configure(options).map(Self)
+            Ok(Self(ReferenceEngine::configure(options)?, None))
         }
 
         fn get_contract(&self) -> Contract {
@@ -271,7 +277,7 @@ fn edit_after_a_revocation_must_be_absent() {
             context: &mut Context<'_>,
             config: &ClientConfig,
         ) -> EngineResult<UnawareClient> {
-            self.0.start_client(context, config).map(UnawareClient)
+            Ok(UnawareClient(self.0.start_client(context, config)?, self.1))
         }
 
         fn start_backend(
@@ -294,9 +300,12 @@ fn edit_after_a_revocation_must_be_absent() {
 
         fn handle_access_change(
             &mut self,
-            _: &mut Context<'_>,
+            context: &mut Context<'_>,
             _: AccessChange,
         ) -> EngineResult<()> {
+            if let Some(edit) = self.1 {
+                context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+            }
             Ok(())
         }
     }
@@ -331,10 +340,13 @@ fn edit_after_a_revocation_must_be_absent() {
     }
 
     let plan = create_revocation_plan(None);
-    let create_engine = |defect| DefectiveEngine(UnawareEngine(Default::default()), defect);
+    let create_engine = |defect| DefectiveEngine(UnawareEngine(Default::default(), None), defect);
     let expected = "model: rejected_edit";
     assert_fails(&create_engine(Defect::IgnoresRevocations), &plan, expected);
     assert_passes(&create_engine(Defect::None), &plan, (1, 1));
+    let acknowledging_engine = UnawareEngine(Default::default(), Some(EditId(5)));
+    let expected = "acknowledgement: impossible_acknowledgement";
+    assert_fails(&acknowledging_engine, &plan, expected);
 }
 
 #[test]
@@ -500,4 +512,22 @@ fn request_that_gets_an_error_reaches_the_backend_only_if_it_is_handled() {
             result.coverage.sometimes_counts["the backend discards a duplicate operation"];
         assert_eq!(duplicate_count, u64::from(is_handled));
     }
+}
+
+#[test]
+fn stateless_backend_need_not_read_its_storage_in_a_start_without_requests() {
+    let owner_outage = Offline {
+        client: OWNER,
+        duration: to_duration(100),
+        silent: false,
+    };
+    let plan = create_plan([
+        (1, create_note(GUEST)),
+        (10, create_outage(100)),
+        (10, owner_outage.into()),
+        (20, create_restore(Some(1))),
+        (30, create_restore(None)),
+    ]);
+    let engine = create_design("state_reupload", Defect::LacksBackendCrash);
+    assert_passes(&engine, &plan, (1, 0));
 }

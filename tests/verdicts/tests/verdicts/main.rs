@@ -13,6 +13,8 @@ mod connections;
 
 mod correct_engine;
 
+mod delayed_reads;
+
 mod environment;
 
 mod isolation;

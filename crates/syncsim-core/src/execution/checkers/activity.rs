@@ -109,6 +109,8 @@ pub(crate) enum MissingEvent {
     AuthorWrite,
     Delivery,
     RemoteWrite,
+    /// The edit was made after a revocation that no grant has ended.
+    Authorization,
 }
 
 /// An acknowledgement that is false, unless its edit needs no storage.
@@ -408,16 +410,17 @@ impl ActivityLog {
         self.message_counts[process].received.max(stored_count)
     }
 
-    /// Returns true if the backend restarted on its own writes, but none of its processes has read
-    /// its storage since.
+    /// Returns true if the backend that runs now has restarted on its own writes, but none of its
+    /// processes has read its storage after any such restart.
     pub fn has_backend_ignored_storage(&self) -> bool {
         let services = self.table.list_node_processes(NodeId::Backend).iter();
-        let starts =
-            services.flat_map(|&service| &self.devices[self.table.get_device(service)].starts);
-        let mut restarts = starts.filter(|start| start.has_stored_data()).peekable();
+        let device_starts =
+            services.map(|&service| &self.devices[self.table.get_device(service)].starts);
         !self.has_peer_message
-            && restarts.peek().is_some()
-            && restarts.all(|start| !start.has_read_storage)
+            && (device_starts.clone())
+                .any(|starts| starts.last().is_some_and(ProcessStart::has_stored_data))
+            && (device_starts.flatten())
+                .all(|start| !start.has_stored_data() || !start.has_read_storage)
     }
 
     /// Returns the starts of all processes of `client`, in their order.

@@ -135,8 +135,9 @@ impl Checkers {
         let applied_count = list_permitted_edits()
             .filter(|record| !record.is_queued)
             .count();
-        let must_show_optional_edits =
-            applied_count >= min_count && self.get_evidence().promises_optimistic_reads();
+        let must_show_optional_edits = applied_count >= min_count
+            && self.get_evidence().promises_optimistic_reads()
+            && self.has_due_edit();
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
         } else if !has_required_edit && rejected_count >= min_count {
@@ -151,6 +152,16 @@ impl Checkers {
             return None;
         };
         Some(message)
+    }
+
+    /// Returns true if the read before some edit had to show an earlier edit of its process.
+    fn has_due_edit(&self) -> bool {
+        let mut first_edits = BTreeMap::new();
+        self.ledger.get_records().iter().any(|record| {
+            let start = (record.client, record.start_count);
+            let first_edit = *first_edits.entry(start).or_insert(record.id);
+            first_edit != record.id && self.ledger.is_due_before(first_edit, record.id)
+        })
     }
 
     pub(super) fn get_fault_history(&self) -> FaultHistory<'_> {

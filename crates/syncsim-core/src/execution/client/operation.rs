@@ -6,7 +6,7 @@ use crate::execution::checkers::oracle::settlement::report_endless_restarts;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::index::ProcessIndex;
 use crate::result::HarnessErrorReason;
-use crate::time::VirtualDuration;
+use crate::time::{VirtualDuration, VirtualTime};
 use crate::world::process::Process;
 use crate::world::process::operation::MAX_OPERATION_TIME;
 use crate::world::process::operation::state::Progress;
@@ -44,13 +44,26 @@ impl<E: Engine> Simulation<'_, E> {
         }
     }
 
+    /// Runs until an operation is deferred or no edit is queued, but not beyond `deadline`. A process
+    /// that faults have kept stopped or blocked may defer the first one after the barrier.
+    pub(in crate::execution) fn wait_for_first_operation(
+        &mut self,
+        deadline: VirtualTime,
+    ) -> Result<(), Abort> {
+        while !self.world.has_had_operation
+            && self.world.now < deadline
+            && self.world.processes.iter().any(has_queued_edit)
+        {
+            self.run_until(deadline.min(self.world.now + POLL_INTERVAL))?;
+        }
+        Ok(())
+    }
+
     /// Runs until the plan's edits and reads have completed. A burst of them may queue for any time,
     /// which is not the engine's time to converge.
     pub(in crate::execution) fn wait_for_operations(&mut self) -> Result<(), Abort> {
         let is_busy = |process: &Process| {
-            let mut inputs = process.inbox.iter();
-            let has_edit = inputs.any(|(input, _)| matches!(input, Input::Edit(_)));
-            process.operation.is_some() || process.is_running() && has_edit
+            process.operation.is_some() || process.is_running() && has_queued_edit(process)
         };
         loop {
             // The first round also starts the processes whose downtime has just ended.
@@ -174,4 +187,8 @@ impl<E: Engine> Simulation<'_, E> {
         );
         Err(Abort::from_reason(HarnessErrorReason::Unsupported, message))
     }
+}
+
+fn has_queued_edit(process: &Process) -> bool {
+    (process.inbox.iter()).any(|(input, _)| matches!(input, Input::Edit(_)))
 }

@@ -69,7 +69,12 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
     }
 
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
-        self.call_client(|client, context, notebook| client.read_item(context, notebook, item))
+        let mut item = self
+            .call_client(|client, context, notebook| client.read_item(context, notebook, item))?;
+        if let Some(item) = &mut item {
+            M::normalize_item(item, &self.world.contract);
+        }
+        Ok(item)
     }
 }
 
@@ -176,7 +181,10 @@ impl<E: Engine> Simulation<'_, E> {
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<E::Model>> {
         let mut reader = self.create_client_reader(process, notebook);
-        let result = reader.call_client(E::Client::read_notebook);
+        let mut result = reader.call_client(E::Client::read_notebook);
+        for item in result.iter_mut().flat_map(|state| state.values_mut()) {
+            E::Model::normalize_item(item, &self.contract);
+        }
         match result.as_ref().map_err(|error| error.get_invalid_read()) {
             // After settlement, `check_read_consistency` still reports the item.
             Err(Some(InvalidRead::UnreadableItem(_))) if self.contract.partial_cache => {

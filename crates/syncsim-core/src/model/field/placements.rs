@@ -202,7 +202,8 @@ impl Placements {
             let placement = self.find_last_placement(neighbor).filter(|&anchor| {
                 !order.is_lost(neighbor)
                     && (self.placements[anchor].ordinal == 0
-                        || self.is_applied_before(anchor, edit, shown, order))
+                        || (self.is_applied_before(anchor, edit, shown, order)
+                            && self.is_in_read(anchor, edit, shown, order)))
             });
             neighbors = neighbors.filter(|_| placement.is_some());
             if let Some(neighbors) = &mut neighbors {
@@ -262,13 +263,37 @@ impl Placements {
         shown: &[Option<PlacementIndex>],
         order: &impl EditOrder,
     ) -> bool {
+        self.is_shown(index, edit, shown)
+            || order.precedes_in_program_order(self.placements[index].edit, edit.edit)
+    }
+
+    /// Returns true if the read of `edit` reflects the placement `index`, which its author knew. The
+    /// index of an edit refers to that read, which may lack an own move until it is due.
+    fn is_in_read(
+        &self,
+        index: PlacementIndex,
+        edit: &ListEdit,
+        shown: &[Option<PlacementIndex>],
+        order: &impl EditOrder,
+    ) -> bool {
+        self.is_shown(index, edit, shown)
+            || order.is_due_before(self.placements[index].edit, edit.edit)
+    }
+
+    /// Returns true if `shown`, the read of `edit`, has the placement `index` or a later one.
+    fn is_shown(
+        &self,
+        index: PlacementIndex,
+        edit: &ListEdit,
+        shown: &[Option<PlacementIndex>],
+    ) -> bool {
         let placement = &self.placements[index];
         let position = (edit.seen.iter()).position(|&element| element == placement.element);
         position.is_some_and(|position| {
             placement.ordinal == 0
                 || shown[position]
                     .is_some_and(|other| other == index || self.precedes(index, other))
-        }) || order.precedes_in_program_order(placement.edit, edit.edit)
+        })
     }
 
     /// Returns true if every replica orders the placement `index` before `edit`.

@@ -52,6 +52,18 @@ impl Record for Item {
         edit.apply_to(before)
     }
 
+    fn remove_empty_fields(&mut self, contract: &Contract) {
+        let collection = (contract.schema.iter())
+            .flat_map(|schema| schema.get_collections())
+            .find(|collection| collection.name == self.get_collection());
+        for field in collection.iter().flat_map(|collection| &collection.fields) {
+            // In a reference, 0 is the ID of a parent.
+            if field.field_type == FieldType::Counter && self.get_number(&field.name) == Some(0) {
+                self.set_field(&field.name, Value::Null);
+            }
+        }
+    }
+
     fn find_collection_name(&self) -> Option<&str> {
         Some(self.get_collection())
     }

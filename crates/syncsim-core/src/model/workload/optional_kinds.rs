@@ -52,17 +52,13 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let edit = self.edit;
         let has_shared_tag = |slot: &Slot<'_, I>| slot.seen.has_set_element(slot.field, SHARED_TAG);
         Ok(match kind {
-            OptionalEditKind::ReaddTag => {
-                let fields = &target.collection.fields;
-                let mut indexes = Vec::from_iter(0..fields.len());
-                indexes.retain(|&index| fields[index].field_type == FieldType::Set);
-                (target.select_slot(&indexes, self.intent.selector)).map(|slot| {
+            OptionalEditKind::ReaddTag => (self.select_field(target, SchemaOperation::ChangeSet))
+                .map(|slot| {
                     (
                         slot.index,
                         self.write_shared_tag(&slot, !has_shared_tag(&slot)),
                     )
-                })
-            }
+                }),
             OptionalEditKind::RewriteValue => self.rewrite_value(target)?,
             OptionalEditKind::DeleteAbsent => (self
                 .select_field(target, SchemaOperation::ChangeSet))
@@ -113,9 +109,11 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
                 return Ok(Some((slot.index, self.write_parent(slot, parent))));
             }
         }
-        let tag_index = target.collection.fields.iter().position(|field| {
-            field.field_type == FieldType::Set && target.seen.has_set_element(field, SHARED_TAG)
-        });
+        let fields = &target.collection.fields;
+        let set_indexes =
+            (self.kinds).list_declared_fields(&target.collection, SchemaOperation::ChangeSet);
+        let tag_index = (set_indexes.iter().copied())
+            .find(|&index| target.seen.has_set_element(&fields[index], SHARED_TAG));
         if choice != 0
             && let Some(slot) = &target.select_slot(tag_index.as_slice(), 0)
         {

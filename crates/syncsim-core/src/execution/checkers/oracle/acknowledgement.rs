@@ -161,7 +161,7 @@ pub(crate) fn check_claims(
     let is_false = |suspect: &&SuspectAcknowledgement| {
         let is_claimed = match suspect.missing_event {
             MissingEvent::AuthorWrite => contract.survived_faults.contains(&FaultKind::ClientCrash),
-            MissingEvent::Delivery => true,
+            MissingEvent::Delivery | MissingEvent::Authorization => true,
             MissingEvent::RemoteWrite => {
                 contract.survived_faults.contains(&FaultKind::BackendCrash)
             }
@@ -181,7 +181,12 @@ pub(crate) fn check_claims(
                 must_be_stored(evidence, suspect)
             }
     };
-    let Some(suspect) = suspects.iter().find(is_false) else {
+    let unauthorized_suspects = list_unauthorized_acknowledgements(records);
+    let false_claim = suspects.iter().find(is_false).or_else(|| {
+        (unauthorized_suspects.iter())
+            .find(|suspect| !view_log.items.is_empty() && must_be_stored(evidence, suspect))
+    });
+    let Some(suspect) = false_claim else {
         return Ok(());
     };
     let record = ledger
@@ -195,6 +200,9 @@ pub(crate) fn check_claims(
         MissingEvent::RemoteWrite => {
             "neither the backend nor a peer had written to its storage".to_owned()
         }
+        MissingEvent::Authorization => {
+            format!("{} has had no access to {}", record.client, record.notebook)
+        }
     };
     let message = format!(
         "{} was acknowledged `{}`, although {reason} since that edit",
@@ -205,6 +213,22 @@ pub(crate) fn check_claims(
         message,
         record,
     ))
+}
+
+/// Returns the `backend` acknowledgements of the edits that the backend had to refuse.
+fn list_unauthorized_acknowledgements(records: &[EditRecord]) -> Vec<SuspectAcknowledgement> {
+    ((0..).zip(records))
+        .filter(|(_, record)| record.has_unauthorized_acknowledgement())
+        .map(|(index, record)| SuspectAcknowledgement {
+            edit: record.id,
+            index,
+            level: AcknowledgementLevel::Backend,
+            missing_event: MissingEvent::Authorization,
+            edit_count: records
+                .partition_point(|other| Some(other.time) <= record.acknowledged_backend_at)
+                as u32,
+        })
+        .collect()
 }
 
 /// Checks that a restarted backend read its storage, given that it has served a new client.
@@ -299,7 +323,8 @@ fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> b
     let has_dependencies = earlier_edits
         .all(|origin| records[origin.index as usize].requirement == Requirement::Required);
     has_dependencies
-        && records[suspect.index as usize].requirement != Requirement::Rejected
+        && (suspect.missing_event == MissingEvent::Authorization
+            || records[suspect.index as usize].requirement != Requirement::Rejected)
         && !item.has_conflict(suspect.edit_count)
         && (is_kept_insertion || cells.any(is_last_write))
 }

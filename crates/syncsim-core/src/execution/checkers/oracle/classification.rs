@@ -83,16 +83,19 @@ impl FaultHistory<'_> {
     }
 
     /// An edit that one restore has lost may be rejected for that, and then return with a later restore
-    /// whose backup is older than the first.
+    /// whose backup is older than that one.
     fn find_undone_rejection(self, index: u32, record: &EditRecord) -> Option<Excuse> {
-        let (position, loss) = (self.restores.iter().enumerate())
-            .find(|(_, restore)| restore.may_lose_edit(index, record))?;
-        let has_edit = |restore: &BackendRestore| {
-            (restore.backup_time).is_some_and(|time| (record.time..=loss.time).contains(&time))
+        let rejected_at = record.rejected_at?;
+        let is_undone_loss = |&(position, loss): &(usize, &BackendRestore)| {
+            let has_edit = |restore: &BackendRestore| {
+                (restore.backup_time).is_some_and(|time| (record.time..=loss.time).contains(&time))
+            };
+            loss.may_lose_edit(index, record)
+                && rejected_at >= loss.time
+                && self.restores[position + 1..].iter().any(has_edit)
         };
-        let is_undone =
-            record.rejected_at? >= loss.time && self.restores[position + 1..].iter().any(has_edit);
-        is_undone.then_some(Excuse {
+        let (_, loss) = self.restores.iter().enumerate().find(is_undone_loss)?;
+        Some(Excuse {
             reason: ExcuseReason::BackendRestore,
             start: loss.time,
         })
@@ -192,6 +195,9 @@ pub(crate) fn count_edits(records: &[EditRecord], coverage: &mut Coverage) {
                     ExcuseReason::Revocation | ExcuseReason::BackendRestore
                 ) && record.find_highest_acknowledgement().is_some(),
             );
+        } else if record.has_unauthorized_acknowledgement() {
+            // The execution passes only if the engine may have skipped the edit.
+            *counts.entry(ExcuseReason::Revocation).or_default() += 1;
         }
     }
     coverage.excused_edit_counts = Coverage::name_reasons(counts);
