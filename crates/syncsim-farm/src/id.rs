@@ -60,6 +60,11 @@ impl MachineId {
     }
 }
 
+/// Returns the host of a machine that has a name of the default form `HOST/BOOT_ID`.
+pub fn find_host_name(machine_name: &str) -> Option<&str> {
+    machine_name.rsplit_once('/').map(|(host, _)| host)
+}
+
 /// Returns 64 bits of the operating system's entropy.
 pub fn generate_random_u64() -> u64 {
     getrandom::u64().expect("the operating system provides entropy")

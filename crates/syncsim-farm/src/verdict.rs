@@ -7,7 +7,7 @@
 //! | A mismatch while shrinking, or two different results from any campaign with the same input | `nondeterminism` |
 //! | Two counted attempts ended by the handler timeout | `handler_timeout` |
 //! | Two counted attempts in which a child process exceeded the memory limit | `memory_limit` |
-//! | Three counted failed attempts | `attempts_exhausted` |
+//! | Three counted attempts that reached a limit, or three successive kills or lost workers | `attempts_exhausted` |
 //! | Two of this campaign's results are a harness error | that error |
 //! | Two of this campaign's results are a failure | `fail` |
 //! | `execution_count` of this campaign's results are a pass | `pass` |
@@ -82,11 +82,12 @@ pub struct Evidence<'a> {
     pub results: &'a [Fingerprint],
     /// The results of other retained campaigns that have the same input digest.
     pub other_results: &'a [Fingerprint],
-    /// The failed attempts that were saved while the seed was pending.
+    /// Of the failed attempts that were saved while the seed was pending: those that reached a limit,
+    /// or the latest successive kills and lost workers if those are more.
     pub attempt_count: usize,
-    /// Those of them that the handler timeout ended.
+    /// The attempts that the handler timeout ended.
     pub handler_timeout_count: usize,
-    /// Those of them in which a child process exceeded the memory limit.
+    /// The attempts in which a child process exceeded the memory limit.
     pub memory_limit_count: usize,
     /// Whether a mismatch is known from elsewhere: from shrinking, or from a deleted campaign.
     pub has_known_mismatch: bool,

@@ -117,8 +117,8 @@ impl CampaignInput {
         client: &FarmClient,
         idempotency_key: &str,
     ) -> CliResult<CampaignStatus> {
-        client.upload_blobs(self.build.list_blobs()).await?;
-        Ok(client.submit_campaign(idempotency_key, &self.spec).await?)
+        let blobs = self.build.list_blobs();
+        Ok((client.upload_and_submit(idempotency_key, &self.spec, blobs)).await?)
     }
 }
 

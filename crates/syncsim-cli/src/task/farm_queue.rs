@@ -106,7 +106,7 @@ impl FarmQueue {
         let (client, queue, build) = (self.client.clone(), self.queue.clone(), self.build.clone());
         let run_exchanges = async move {
             match client.upload_blobs(build.list_blobs()).await {
-                Ok(_) => queue.run_exchanges().await,
+                Ok(_) => queue.run_exchanges_with_build(build.list_blobs()).await,
                 Err(error) => queue.abort_tasks(error.into()),
             }
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use syncsim_blob::Blob;
 use syncsim_core::id::Seed;
 
 use super::{ClientError, FarmClient, create_mismatch_error};
@@ -9,10 +10,11 @@ use crate::id::CampaignId;
 use crate::limits::{MAX_PAGE_SEED_COUNT, MAX_WAIT};
 use crate::message::{
     CampaignOverview, CampaignSpec, CampaignStatus, ConclusionEntry, FailureEntry, FailurePage,
-    FarmStatus, Page, Request, Response, VerdictEntry, VerdictPage,
+    FarmError, FarmStatus, Page, Request, Response, VerdictEntry, VerdictPage,
 };
 
 const FAILURE_PAGE_SEED_COUNT: u32 = 1000;
+const MAX_SUBMISSION_ROUND_COUNT: usize = 3;
 
 /// A campaign's status and entries. If the campaign has ended, they are all of one revision.
 #[derive(Clone, Debug)]
@@ -37,6 +39,25 @@ impl FarmClient {
             spec,
         })
         .await
+    }
+
+    /// Uploads `blobs`, which are the build of `spec`, and submits the campaign. If the farm removes
+    /// the build in between, as a new leader may, it starts again.
+    pub async fn upload_and_submit(
+        &self,
+        idempotency_key: &str,
+        spec: &CampaignSpec,
+        blobs: &[Blob],
+    ) -> Result<CampaignStatus, ClientError> {
+        let mut remaining_round_count = MAX_SUBMISSION_ROUND_COUNT;
+        loop {
+            self.upload_blobs(blobs).await?;
+            remaining_round_count -= 1;
+            match self.submit_campaign(idempotency_key, spec).await {
+                Err(ClientError::Farm(FarmError::NotFound(_))) if remaining_round_count > 0 => {}
+                result => return result,
+            }
+        }
     }
 
     pub async fn get_campaign(&self, campaign: CampaignId) -> Result<CampaignStatus, ClientError> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use syncsim_blob::Blob;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
@@ -138,10 +139,15 @@ impl QueueClient {
 
     /// Returns only after an error that no retry cures, with which it aborts the tasks.
     pub async fn run_exchanges(&self) {
+        self.run_exchanges_with_build(&[]).await;
+    }
+
+    /// Like [`Self::run_exchanges`]. If the farm has removed the build, it uploads `blobs` again.
+    pub async fn run_exchanges_with_build(&self, blobs: &[Blob]) {
         let error = tokio::select! {
             biased;
-            error = self.receive_outputs() => error,
-            error = self.send_changes() => error,
+            error = self.receive_outputs(blobs) => error,
+            error = self.send_changes(blobs) => error,
         };
         self.abort_tasks(error.into());
     }
@@ -152,10 +158,10 @@ impl QueueClient {
             is_closing: true,
             ..self.create_request()
         };
-        self.exchange_tasks(request).await.map(drop)
+        self.exchange_tasks(request, &[]).await.map(drop)
     }
 
-    async fn receive_outputs(&self) -> ClientError {
+    async fn receive_outputs(&self, blobs: &[Blob]) -> ClientError {
         let mut released_tasks = Vec::new();
         loop {
             let request = TaskRequest {
@@ -163,7 +169,7 @@ impl QueueClient {
                 wait_millis: POLL_WAIT.as_millis() as u32,
                 ..self.create_request()
             };
-            let response = match self.exchange_tasks(request).await {
+            let response = match self.exchange_tasks(request, blobs).await {
                 Ok(response) => response,
                 Err(error) => return error,
             };
@@ -180,7 +186,7 @@ impl QueueClient {
         }
     }
 
-    async fn send_changes(&self) -> ClientError {
+    async fn send_changes(&self, blobs: &[Blob]) -> ClientError {
         loop {
             let request = self.take_changes();
             if request.new_tasks.is_empty() && request.released_tasks.is_empty() {
@@ -188,7 +194,7 @@ impl QueueClient {
                 continue;
             }
             let indexes = Vec::from_iter(request.new_tasks.iter().map(|(index, _)| *index));
-            let generation = match self.exchange_tasks(request).await {
+            let generation = match self.exchange_tasks(request, blobs).await {
                 Ok(response) => response.generation,
                 Err(error) => return error,
             };
@@ -232,13 +238,20 @@ impl QueueClient {
     }
 
     /// A refusal ends when other tasks do.
-    async fn exchange_tasks(&self, request: TaskRequest) -> Result<TaskResponse, ClientError> {
+    async fn exchange_tasks(
+        &self,
+        request: TaskRequest,
+        blobs: &[Blob],
+    ) -> Result<TaskResponse, ClientError> {
         let request = Request::ExchangeTasks(Box::new(request));
         loop {
             match self.client.call_leader(&request).await {
                 Ok(Response::Tasks(response)) => return Ok(response),
                 Ok(_) => return Err(create_mismatch_error()),
                 Err(ClientError::Farm(FarmError::Busy(_))) => sleep(REFUSAL_DELAY).await,
+                Err(ClientError::Farm(FarmError::NotFound(_))) if !blobs.is_empty() => {
+                    self.client.upload_blobs(blobs).await?;
+                }
                 Err(error) => return Err(error),
             }
         }

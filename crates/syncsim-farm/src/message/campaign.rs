@@ -105,6 +105,8 @@ impl CampaignSpec {
                 "the execution count is {}, but must be 1 or 2",
                 self.execution_count
             )
+        } else if self.protocol_version < ProtocolVersion::FIRST {
+            "protocol_version is 0, but must be positive".to_owned()
         } else if self.limits.cpu_timeout_millis == 0 {
             "the CPU timeout is 0, but must be positive".to_owned()
         } else if self.limits.handler_timeout_millis == 0 {
@@ -154,8 +156,8 @@ impl CampaignSpec {
         self.limits.cpu_timeout_millis == default_millis
     }
 
-    /// Returns the digest of everything but the seed that a result depends on. Campaigns with equal
-    /// input digests must have equal results.
+    /// Returns the digest of everything but the seed that an execution depends on. Campaigns with equal
+    /// input digests must have equal results, unless only one has protocol version 1.
     pub fn compute_input_digest(&self) -> Digest {
         let input = (
             self.build,
@@ -210,7 +212,7 @@ pub struct CampaignOverview {
     pub team: TeamName,
     pub name: String,
     pub state: CampaignState,
-    /// Starts at 0, and is incremented whenever a saved verdict changes to `nondeterminism`.
+    /// Starts at 0, and is incremented whenever a saved verdict changes or a discard affects the campaign.
     pub revision: u64,
     pub counts: CampaignCounts,
     pub submitted_at_unix_millis: u64,

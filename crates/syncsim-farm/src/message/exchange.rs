@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 use syncsim_runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload};
-use crate::encoding::{ProtocolVersion, since_version_2, since_version_3};
+use crate::encoding::{ProtocolVersion, since_version_2, since_version_3, since_version_4};
 use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
-use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
+use crate::limits::{
+    MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_MESSAGE_BYTES, MAX_NAME_BYTES,
+};
 use crate::record::{RecordBatch, TaskKind};
 
 /// A successful reply confirms that `batches` are saved on a majority.
@@ -54,6 +56,9 @@ pub struct WorkerState {
     /// How many more leases it can start beside long jobs of other campaigns.
     #[serde(default, with = "since_version_3")]
     pub shared_job_count: u32,
+    /// The name whose hash is `machine`.
+    #[serde(default, with = "since_version_4")]
+    pub machine_name: Option<String>,
 }
 
 impl ExchangeRequest {
@@ -91,6 +96,7 @@ impl ExchangeRequest {
         {
             format!("confinement_problem is longer than {MAX_NAME_BYTES} bytes")
         } else if (self.batches.iter().flat_map(|batch| &batch.machine_name))
+            .chain(&worker.machine_name)
             .any(|name| name.len() > MAX_NAME_BYTES)
         {
             format!("machine_name is longer than {MAX_NAME_BYTES} bytes")
@@ -240,6 +246,33 @@ pub struct ExchangeResponse {
 }
 
 impl ExchangeResponse {
+    /// Returns the size of the documents and task inputs, which have no small limit.
+    pub fn count_payload_bytes(&self) -> usize {
+        let documents =
+            (self.campaigns.iter()).flat_map(|(_, spec)| [&spec.engine, &spec.scenario]);
+        let input_sizes = self
+            .task_inputs
+            .iter()
+            .map(|(_, input)| input.count_bytes());
+        (documents
+            .map(|document| document.as_str().len())
+            .chain(input_sizes))
+        .sum()
+    }
+
+    /// Adds the input of `lease` and returns true, unless the reply would exceed its limit. The first
+    /// input always fits, because the scheduler bounds the specifications.
+    pub fn add_task_input(&mut self, lease: LeaseId, input: &Payload) -> bool {
+        /// It exceeds the size of everything else in a reply.
+        const RESERVED_BYTES: usize = 1 << 20;
+        let fits =
+            self.count_payload_bytes() + input.count_bytes() + RESERVED_BYTES <= MAX_MESSAGE_BYTES;
+        if fits {
+            self.task_inputs.push((lease, input.clone()));
+        }
+        fits
+    }
+
     pub fn is_empty(&self) -> bool {
         self.leases.is_empty() && self.revoked_leases.is_empty() && self.build_offers.is_empty()
     }

@@ -71,7 +71,7 @@ pub enum Request {
     ListCampaigns { first: CampaignId },
     /// Has no effect on a campaign that has ended. Answer: `Campaign`.
     CancelCampaign { campaign: CampaignId },
-    /// Deletes a campaign that has ended. Answer: `Done`, also if it is already deleted.
+    /// Deletes a campaign that has ended. Answer: `Done`, also if the team has already deleted it.
     DeleteCampaign { campaign: CampaignId },
     /// Lists up to `max_count` seeds from `first` on, pending ones included. Answer: `Verdicts`.
     ListVerdicts {

@@ -3,6 +3,8 @@
 pub(crate) mod downloads;
 pub(crate) mod file;
 pub(crate) mod replication;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -52,6 +54,13 @@ struct Upload {
     /// Held during each operation on the file, so that none follows its verification.
     file_lock: Arc<Mutex<()>>,
     last_use: Instant,
+    written_bytes: u64,
+}
+
+/// A blob that a team has uploaded to this node and not committed yet.
+struct FinishedUpload {
+    expiry_time: Instant,
+    written_bytes: u64,
 }
 
 /// Why a file that the applied state does not list must stay.
@@ -63,13 +72,14 @@ struct Retention {
 
 #[derive(Default)]
 struct Inventory {
-    saved: BTreeSet<BuildDigest>,
+    /// The generation of each durable file. It changes when an upload replaces the file.
+    saved: BTreeMap<BuildDigest, u64>,
+    last_generation: u64,
     /// The manifests that this process has verified saved files against.
     verified: BTreeMap<BuildDigest, BuildManifest>,
     uploads: BTreeMap<UploadId, Upload>,
     retentions: BTreeMap<BuildDigest, Retention>,
-    /// The blobs that a team has uploaded to this node, and until when it may commit them.
-    finished_uploads: BTreeMap<UploadId, Instant>,
+    finished_uploads: BTreeMap<UploadId, FinishedUpload>,
 }
 
 impl Inventory {
@@ -84,13 +94,29 @@ impl Inventory {
         Ok(disk.remove_file(&get_file_name(build))?)
     }
 
+    /// `generation` is that of the file before it was opened.
     fn remove_damaged_build(
         &mut self,
         disk: &dyn Disk,
         build: BuildDigest,
+        generation: u64,
     ) -> Result<(), StoreError> {
+        if self.saved.get(&build) != Some(&generation) {
+            return Ok(());
+        }
         tracing::error!("the file of build {build} is damaged, and was removed");
         self.remove_build(disk, build)
+    }
+
+    /// Removes the entry of an upload without a file, unless another operation waits for `file_lock`.
+    /// Returns how many bytes were written to it.
+    fn end_upload(&mut self, id: &UploadId, file_lock: &Arc<Mutex<()>>) -> u64 {
+        let upload = self.uploads.get_mut(id);
+        let written_bytes = upload.map_or(0, |upload| std::mem::take(&mut upload.written_bytes));
+        if Arc::strong_count(file_lock) <= 2 {
+            self.uploads.remove(id);
+        }
+        written_bytes
     }
 }
 
@@ -107,7 +133,7 @@ impl BuildFiles {
                 if name.starts_with(UPLOAD_PREFIX) {
                     disk.remove_file(&name)?;
                 } else if let Some(Ok(build)) = name.strip_prefix(BUILD_PREFIX).map(str::parse) {
-                    inventory.saved.insert(build);
+                    inventory.saved.insert(build, 0);
                 }
             }
             Ok(Arc::new(Mutex::new(inventory)))
@@ -117,7 +143,11 @@ impl BuildFiles {
     }
 
     pub fn contains(&self, build: BuildDigest) -> bool {
-        self.inventory.lock().unwrap().saved.contains(&build)
+        self.get_generation(build).is_some()
+    }
+
+    fn get_generation(&self, build: BuildDigest) -> Option<u64> {
+        self.inventory.lock().unwrap().saved.get(&build).copied()
     }
 
     pub fn is_verified(&self, manifest: &BuildManifest) -> bool {
@@ -132,7 +162,8 @@ impl BuildFiles {
     /// Returns the manifest of a blob that the team has uploaded recently, and keeps it for longer.
     pub fn renew_upload(&self, upload: &UploadId) -> Option<BuildManifest> {
         let mut inventory = self.inventory.lock().unwrap();
-        *inventory.finished_uploads.get_mut(upload)? = Instant::now() + UNCOMMITTED_RETENTION;
+        inventory.finished_uploads.get_mut(upload)?.expiry_time =
+            Instant::now() + UNCOMMITTED_RETENTION;
         inventory.find_uploaded_blob(upload).cloned()
     }
 
@@ -142,6 +173,18 @@ impl BuildFiles {
         (inventory.uploads.keys())
             .filter(|other| other.team == upload.team && other.build != upload.build)
             .count()
+    }
+
+    /// Returns the disk space that the team has filled with blobs which no build of it lists yet.
+    pub fn count_uncommitted_bytes(&self, team: &TeamName) -> u64 {
+        let [first, last] =
+            [0, u8::MAX].map(|byte| UploadId::from_team(team, BuildDigest([byte; 32])));
+        let inventory = self.inventory.lock().unwrap();
+        let uploads = inventory.uploads.range(&first..=&last);
+        let finished_uploads = inventory.finished_uploads.range(&first..=&last);
+        (uploads.map(|(_, upload)| upload.written_bytes))
+            .chain(finished_uploads.map(|(_, upload)| upload.written_bytes))
+            .sum()
     }
 
     /// Keeps the file until the entry at `committed_index` is applied, or for a while without one.
@@ -163,13 +206,15 @@ impl BuildFiles {
         }
     }
 
-    fn use_upload(&self, id: &UploadId) -> Arc<Mutex<()>> {
+    fn use_upload(&self, id: &UploadId, written_bytes: u64) -> Arc<Mutex<()>> {
         let last_use = Instant::now();
         let mut inventory = self.inventory.lock().unwrap();
         let upload = inventory.uploads.entry(id.clone()).or_insert(Upload {
             file_lock: Arc::default(),
             last_use,
+            written_bytes: 0,
         });
+        upload.written_bytes += written_bytes;
         upload.last_use = last_use;
         upload.file_lock.clone()
     }
@@ -180,7 +225,7 @@ impl BuildFiles {
         index: u32,
         chunk: BuildChunk,
     ) -> Result<(), StoreError> {
-        let file_lock = self.use_upload(upload);
+        let file_lock = self.use_upload(upload, chunk.0.len() as u64);
         let name = upload.get_file_name();
         let write = move |disk: &dyn Disk| {
             let guard = file_lock.lock().unwrap();
@@ -201,7 +246,7 @@ impl BuildFiles {
         upload: &UploadId,
         manifest: &BuildManifest,
     ) -> Result<bool, StoreError> {
-        let file_lock = self.use_upload(upload);
+        let file_lock = self.use_upload(upload, 0);
         let upload = upload.clone();
         let inventory = self.inventory.clone();
         let manifest = manifest.clone();
@@ -212,26 +257,39 @@ impl BuildFiles {
             let build = manifest.digest;
             let file = match disk.open_file(&name)? {
                 Some(file) if file::verify_file(&*file, &manifest)? => file,
-                _ => {
-                    let inventory = inventory.lock().unwrap();
-                    return Ok(inventory.find_uploaded_blob(&upload) == Some(&manifest));
+                file => {
+                    let mut inventory = inventory.lock().unwrap();
+                    let is_saved = inventory.find_uploaded_blob(&upload) == Some(&manifest);
+                    // The other chunks of an incomplete file may still arrive from another client.
+                    if is_saved || file.is_none() {
+                        disk.remove_file(&name)?;
+                        inventory.end_upload(&upload, &file_lock);
+                    }
+                    return Ok(is_saved);
                 }
             };
             file::remove_extra_slots(&*file, &manifest)?;
             file.sync()?;
-            disk.rename_file(&name, &get_file_name(build))?;
+            // From here on, no removal that was decided for an earlier file takes this one.
+            let generation = {
+                let mut inventory = inventory.lock().unwrap();
+                disk.rename_file(&name, &get_file_name(build))?;
+                inventory.last_generation += 1;
+                let generation = inventory.last_generation;
+                (inventory.saved.entry(build)).and_modify(|saved| *saved = generation);
+                generation
+            };
             disk.sync_directory()?;
             let mut inventory = inventory.lock().unwrap();
-            inventory.saved.insert(build);
+            inventory.saved.entry(build).or_insert(generation);
             inventory.verified.insert(build, manifest);
+            let written_bytes = inventory.end_upload(&upload, &file_lock);
             if upload.team.is_some() {
-                inventory
-                    .finished_uploads
-                    .insert(upload.clone(), expiry_time);
-            }
-            // Another operation that waits for the lock needs the entry to stay.
-            if Arc::strong_count(&file_lock) <= 2 {
-                inventory.uploads.remove(&upload);
+                let finished = FinishedUpload {
+                    expiry_time,
+                    written_bytes,
+                };
+                inventory.finished_uploads.insert(upload.clone(), finished);
             }
             Ok(true)
         };
@@ -241,14 +299,14 @@ impl BuildFiles {
     /// Returns whether this node has a durable file that matches `manifest`.
     pub async fn verify_build(&self, manifest: &BuildManifest) -> Result<bool, StoreError> {
         let build = manifest.digest;
-        {
+        let generation = {
             let inventory = self.inventory.lock().unwrap();
-            match inventory.verified.get(&build) {
-                Some(verified) => return Ok(verified == manifest),
-                None if !inventory.saved.contains(&build) => return Ok(false),
-                None => {}
+            match (inventory.verified.get(&build), inventory.saved.get(&build)) {
+                (Some(verified), _) => return Ok(verified == manifest),
+                (None, None) => return Ok(false),
+                (None, Some(&generation)) => generation,
             }
-        }
+        };
         let inventory = self.inventory.clone();
         let manifest = manifest.clone();
         let verify = move |disk: &dyn Disk| {
@@ -258,8 +316,8 @@ impl BuildFiles {
             };
             let mut inventory = inventory.lock().unwrap();
             if !is_valid {
-                inventory.remove_damaged_build(disk, build)?;
-            } else if inventory.saved.contains(&build) {
+                inventory.remove_damaged_build(disk, build, generation)?;
+            } else if inventory.saved.contains_key(&build) {
                 inventory.verified.insert(build, manifest);
             }
             Ok(inventory.verified.contains_key(&build))
@@ -272,9 +330,9 @@ impl BuildFiles {
         build: BuildDigest,
         index: u32,
     ) -> Result<Option<BuildChunk>, StoreError> {
-        if !self.contains(build) {
+        let Some(generation) = self.get_generation(build) else {
             return Ok(None);
-        }
+        };
         let inventory = self.inventory.clone();
         let read = move |disk: &dyn Disk| {
             let slot = match disk.open_file(&get_file_name(build))? {
@@ -288,7 +346,9 @@ impl BuildFiles {
             match slot {
                 Slot::Valid(chunk) => return Ok(Some(chunk)),
                 Slot::PastEnd if !is_listed => {}
-                Slot::PastEnd | Slot::Damaged => inventory.remove_damaged_build(disk, build)?,
+                Slot::PastEnd | Slot::Damaged => {
+                    inventory.remove_damaged_build(disk, build, generation)?
+                }
             }
             Ok(None)
         };
@@ -316,11 +376,15 @@ impl BuildFiles {
             inventory.retentions.retain(|_, retention| {
                 retention.until_time > Some(now) || retention.until_applied_index > applied_index
             });
-            (inventory.finished_uploads).retain(|_, expiry_time| *expiry_time > now);
-            let uploaded =
-                BTreeSet::from_iter(inventory.finished_uploads.keys().map(|upload| upload.build));
-            let unused: Vec<BuildDigest> = (inventory.saved.difference(&listed_builds))
-                .filter(|build| !uploaded.contains(build))
+            (inventory.finished_uploads).retain(|_, upload| upload.expiry_time > now);
+            // An unfinished upload may have just replaced the file.
+            let uploads = inventory
+                .finished_uploads
+                .keys()
+                .chain(inventory.uploads.keys());
+            let uploaded = BTreeSet::from_iter(uploads.map(|upload| upload.build));
+            let unused: Vec<BuildDigest> = (inventory.saved.keys())
+                .filter(|build| !listed_builds.contains(build) && !uploaded.contains(build))
                 .filter(|build| !inventory.retentions.contains_key(build))
                 .copied()
                 .collect();

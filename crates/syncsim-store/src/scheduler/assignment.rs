@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::limits::MAX_HELD_LEASE_COUNT;
 use syncsim_farm::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
@@ -16,6 +17,9 @@ use super::task_table::Requester;
 
 /// With two, a small build does not wait behind a large one.
 const MAX_PREPARING_BUILD_COUNT: usize = 2;
+/// A reply whose specifications have this size gets no further lease. So one more specification and
+/// one task input of the largest size still fit.
+const MAX_EARLIER_DOCUMENT_BYTES: usize = 1 << 20;
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
 /// The client of a queue mostly derives its next task from the latest output. If the slot went to a campaign in between,
 /// each of a search's hundreds of tasks would wait for the end of a lease. So one slot stays idle for this long.
@@ -105,6 +109,11 @@ impl Scheduler {
         response: &mut ExchangeResponse,
         now: Instant,
     ) -> bool {
+        if response.count_payload_bytes() >= MAX_EARLIER_DOCUMENT_BYTES
+            || worker.leases.len() >= MAX_HELD_LEASE_COUNT
+        {
+            return false;
+        }
         let is_prefetch = slot == JobSlot::Prefetch;
         let mut other_builds = Vec::new();
         for (selection, id) in self.rank_campaigns(worker, slot, now) {
@@ -169,6 +178,7 @@ impl Scheduler {
         response: &mut ExchangeResponse,
         now: Instant,
     ) -> bool {
+        self.renew_survey(id, now);
         let Some(campaign) = self.campaigns.get_mut(&id) else {
             return false;
         };
@@ -178,7 +188,8 @@ impl Scheduler {
             worker: worker.state.id,
             machine,
             holders,
-            discarded_machines: &campaign.discarded_machines.clone(),
+            survey: &campaign.survey.clone(),
+            has_discard: !campaign.discarded_machines.is_empty(),
             now,
         };
         let Some((task, run)) = campaign.take_run(&requester, selection) else {
@@ -195,6 +206,7 @@ impl Scheduler {
                 .unwrap_or(UNMEASURED_TASK_DURATION)
                 .saturating_mul(task_count);
             team.recent_usage = team.recent_usage.saturating_add(duration);
+            team.last_grant_number = self.grant_count;
         }
         let lease = Lease {
             id: LeaseId(self.first_lease_id.wrapping_add(self.grant_count)),
@@ -214,6 +226,7 @@ impl Scheduler {
         let active = ActiveLease::claim(lease.clone(), campaign, machine, run.is_hedge, now);
         worker.leases.insert(lease.id, active);
         response.leases.push(lease);
+        self.mark_blocked_campaigns(id);
         true
     }
 

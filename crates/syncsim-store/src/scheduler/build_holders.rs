@@ -1,6 +1,6 @@
 //! The workers that hold one build, and the tree along which they pass it on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use syncsim_farm::id::{MachineId, WorkerId};
@@ -23,6 +23,9 @@ pub(super) struct BuildHolders {
     holders: BTreeMap<WorkerId, Holder>,
     /// The number of holders on each machine that have not rejected the build.
     machines: BTreeMap<MachineId, u64>,
+    /// The machines that have rejected the build, and not started it since. A worker forgets its
+    /// rejection, and prepares the build again.
+    rejecting_machines: BTreeSet<MachineId>,
     ready_job_count: u64,
     preparing_job_count: u64,
     /// The chunk tree in breadth-first order, which is the order of the offers. A parent is thus
@@ -76,6 +79,10 @@ impl BuildHolders {
         self.machines.contains_key(&machine)
     }
 
+    pub fn has_rejected(&self, machine: MachineId) -> bool {
+        self.rejecting_machines.contains(&machine)
+    }
+
     pub fn list_machines(&self) -> impl Iterator<Item = MachineId> {
         self.machines.keys().copied()
     }
@@ -87,6 +94,11 @@ impl BuildHolders {
             }
             self.unsettled_job_count += u64::from(worker.job_count);
             self.last_ready_at = Some(now);
+        }
+        match state {
+            BuildState::Preparing => {}
+            BuildState::Ready => drop(self.rejecting_machines.remove(&worker.machine)),
+            BuildState::Rejected(_) => drop(self.rejecting_machines.insert(worker.machine)),
         }
         self.remove_holder(worker.id);
         let holder = Holder {

@@ -14,7 +14,7 @@ use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
-use super::machine_health::MachineTable;
+use super::machine_health::{FleetSurvey, MachineTable};
 use super::seed_costs::SeedCosts;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
 use super::untouched_seeds::UntouchedSeeds;
@@ -55,7 +55,10 @@ pub(super) struct Campaign {
     first_leased_at: Option<Instant>,
     pub lease_count: u64,
     pub early_lease_count: u64,
+    /// Whether a later campaign of its team got a lease while it had none, and it has had none since.
+    pub is_blocked: bool,
     pub machines: MachineTable,
+    pub survey: FleetSurvey,
     /// These get no lease, because the store would ignore their records.
     pub discarded_machines: BTreeSet<MachineId>,
     /// The indexes of the seeds that have had neither a lease nor a record.
@@ -68,6 +71,8 @@ pub(super) struct Campaign {
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
     is_resumed: bool,
+    /// Whether the leader has loaded it at its start.
+    pub is_inherited: bool,
 }
 
 impl Campaign {
@@ -84,7 +89,9 @@ impl Campaign {
             first_leased_at: None,
             lease_count: 0,
             early_lease_count: 0,
+            is_blocked: false,
             machines: MachineTable::default(),
+            survey: FleetSurvey::default(),
             discarded_machines: BTreeSet::new(),
             costs: OnceCell::new(),
             executions: TaskTable::default(),
@@ -92,6 +99,7 @@ impl Campaign {
             failure_counts: BTreeMap::new(),
             added_at: now,
             is_resumed: false,
+            is_inherited: false,
         }
     }
 
@@ -119,6 +127,7 @@ impl Campaign {
 
     pub fn add_lease(&mut self, machine: MachineId, task: Task, now: Instant) {
         self.first_leased_at.get_or_insert(now);
+        self.is_blocked = false;
         self.lease_count += 1;
         self.early_lease_count += u64::from(task.is_early_shrink());
         self.machines.add_lease(machine);
@@ -144,14 +153,30 @@ impl Campaign {
             return true;
         }
         self.machines.record_failure(machine);
+        // A healthy machine may not have contacted a new leader yet.
+        let is_reannouncing = self.is_inherited && self.is_reannouncing(now);
+        let Self {
+            machines, survey, ..
+        } = self;
+        let cause = attempt.cause;
         self.executions
-            .count_attempt(index, attempt.cause, |failed_machines| {
-                (self.machines).has_untried_healthy_machine(
-                    attempt.cause,
-                    failed_machines,
-                    has_build,
-                )
+            .count_attempt(index, cause, |failed_machines| {
+                is_reannouncing
+                    || machines.has_untried_healthy_machine(
+                        cause,
+                        failed_machines,
+                        survey,
+                        has_build,
+                    )
             })
+    }
+
+    fn is_reannouncing(&self, now: Instant) -> bool {
+        self.is_resumed && now < self.added_at + REANNOUNCEMENT_PERIOD
+    }
+
+    pub fn has_reruns(&self) -> bool {
+        self.executions.has_reruns() || self.shrinks.has_reruns()
     }
 
     /// Returns how many of `job_count` slots may shrink the first failures of each kind although
@@ -217,11 +242,8 @@ impl Campaign {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         self.resume_seeds(indexes.clone());
         if !self.executions.has_task_in(indexes.clone()) {
-            // A discard has taken the seed's verdict. Its coverage is counted already.
-            let state = TaskState {
-                has_first_execution: true,
-                ..TaskState::new(progress.missing_result_count)
-            };
+            // A discard has taken the seed's verdict.
+            let state = TaskState::new(progress.missing_result_count);
             self.executions.insert_tasks(indexes.clone(), state);
         }
         let exclusion = Exclusion {
@@ -230,9 +252,13 @@ impl Campaign {
         };
         self.executions
             .update_tasks(indexes, exclusion, now, |task| {
+                if progress.missing_result_count < task.missing_count {
+                    // A result ends a succession of lost workers.
+                    task.class.loss_count = 0;
+                }
                 task.missing_count = progress.missing_result_count.max(1);
                 task.class.attempts = progress.attempts;
-                task.has_first_execution |= progress.result_machine.is_some();
+                task.has_coverage = progress.has_coverage;
             });
     }
 
@@ -246,12 +272,12 @@ impl Campaign {
             *failure_count += 1;
             let mut state = TaskState::new(1);
             state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
-            state.class.is_hang = shrink.is_hang;
             self.shrinks.insert_tasks(indexes.clone(), state);
         }
         self.shrinks
             .update_tasks(indexes, Exclusion::default(), now, |task| {
                 task.class.attempts = shrink.attempts;
+                task.class.is_hang = shrink.is_hang;
             });
     }
 
@@ -298,8 +324,7 @@ impl Campaign {
                 false => (Task::Execute { is_first }, run),
             }
         };
-        let is_reannouncing =
-            self.is_resumed && requester.now < self.added_at + REANNOUNCEMENT_PERIOD;
+        let is_reannouncing = self.is_reannouncing(requester.now);
         let machines = &self.machines;
         if selection == TaskSelection::Shrinks {
             let run =

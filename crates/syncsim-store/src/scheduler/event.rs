@@ -49,6 +49,11 @@ pub enum SchedulerEvent {
         machine: MachineId,
         last_campaign: CampaignId,
     },
+    /// The same for every machine whose name is `HOST/BOOT_ID`.
+    HostDiscarded {
+        host: String,
+        last_campaign: CampaignId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -64,6 +69,8 @@ pub struct SeedProgress {
     pub missing_result_count: u8,
     /// The machine of the saved result, if there is one.
     pub result_machine: Option<MachineId>,
+    /// Whether a saved result has reported the seed's coverage.
+    pub has_coverage: bool,
     pub attempts: AttemptCounts,
 }
 
@@ -83,6 +90,8 @@ pub struct AttemptCounts {
     pub cpu_timeout_count: u8,
     pub handler_timeout_count: u8,
     pub memory_limit_count: u8,
+    /// The kills and lost workers since the latest execution that gave a result or reached a limit.
+    pub successive_fault_count: u8,
 }
 
 impl AttemptCounts {
@@ -99,6 +108,10 @@ impl AttemptCounts {
             &mut self.memory_limit_count,
             cause == AttemptFailureCause::MemoryLimit,
         );
+        match cause.is_timeout() || cause == AttemptFailureCause::MemoryLimit {
+            true => self.successive_fault_count = 0,
+            false => increment(&mut self.successive_fault_count, true),
+        }
     }
 
     /// Returns the greater of each two counts.
@@ -108,17 +121,23 @@ impl AttemptCounts {
             cpu_timeout_count: self.cpu_timeout_count.max(other.cpu_timeout_count),
             handler_timeout_count: self.handler_timeout_count.max(other.handler_timeout_count),
             memory_limit_count: self.memory_limit_count.max(other.memory_limit_count),
+            successive_fault_count: (self.successive_fault_count).max(other.successive_fault_count),
+        }
+    }
+
+    /// Returns the evidence of a seed that has only these attempts.
+    pub fn create_evidence(self) -> Evidence<'static> {
+        let limit_count = (self.cpu_timeout_count).saturating_add(self.memory_limit_count);
+        Evidence {
+            attempt_count: limit_count.max(self.successive_fault_count).into(),
+            handler_timeout_count: self.handler_timeout_count.into(),
+            memory_limit_count: self.memory_limit_count.into(),
+            ..Evidence::default()
         }
     }
 
     /// Returns whether these attempts give a seed its verdict.
     pub(super) fn is_final(self) -> bool {
-        let evidence = Evidence {
-            attempt_count: self.total_count.into(),
-            handler_timeout_count: self.handler_timeout_count.into(),
-            memory_limit_count: self.memory_limit_count.into(),
-            ..Evidence::default()
-        };
-        decide_verdict(1, evidence).is_some()
+        decide_verdict(1, self.create_evidence()).is_some()
     }
 }

@@ -57,6 +57,7 @@ impl ActiveLease {
             |task| {
                 task.claim_count += 1;
                 task.has_first_execution |= lease.task == Task::Execute { is_first: true };
+                task.has_second_execution |= lease.task == Task::Execute { is_first: false };
                 loss_count = loss_count.max(task.class.loss_count);
             },
         );
@@ -92,7 +93,7 @@ impl ActiveLease {
     ) {
         let start = remaining.start.clamp(self.indexes.start, self.indexes.end);
         if start > self.indexes.start {
-            self.release_tasks(self.indexes.start..start, campaign, None, now, |_| {});
+            self.end_tasks(self.indexes.start..start, campaign, now);
             self.indexes.start = start;
             self.progressed_at = now;
         }
@@ -111,7 +112,7 @@ impl ActiveLease {
             });
         }
         campaign.remove_lease(self.machine, self.lease.task);
-        self.release_tasks(self.indexes.clone(), campaign, None, now, |_| {});
+        self.end_tasks(self.indexes.clone(), campaign, now);
     }
 
     /// Releases the lease of a worker that stopped responding. Its tasks may be the cause.
@@ -122,7 +123,6 @@ impl ActiveLease {
         let loss_count = self.loss_count.saturating_add(1);
         self.release_tasks(self.indexes.clone(), campaign, None, now, |task| {
             task.class.loss_count = task.class.loss_count.max(loss_count);
-            task.has_first_execution &= self.lease.task != Task::Execute { is_first: true };
         });
     }
 
@@ -148,6 +148,14 @@ impl ActiveLease {
         self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |_| {});
         self.hedging = Hedging::Hedged;
         true
+    }
+
+    /// Releases tasks of which this lease gives no further record.
+    fn end_tasks(&self, indexes: Range<u64>, campaign: &mut Campaign, now: Instant) {
+        let is_second = self.lease.task == Task::Execute { is_first: false };
+        self.release_tasks(indexes, campaign, None, now, |task| {
+            task.has_second_execution &= !is_second;
+        });
     }
 
     fn release_tasks(

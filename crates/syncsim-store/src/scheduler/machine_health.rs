@@ -5,12 +5,14 @@
 //! back, so a task that fails everywhere still gets all its attempts.
 //!
 //! A machine's first failure cannot be told from one that the seed causes. So the failure that would
-//! exhaust a seed counts only once no healthy machine is left to try that seed.
+//! exhaust a seed counts only once no healthy machine is left to try that seed. A machine that has
+//! not worked on the campaign is presumed healthy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_farm::id::MachineId;
 use syncsim_runner::AttemptFailureCause;
+use tokio::time::Instant;
 
 /// The score of a machine whose first lease has not ended. A result sets it to 0.
 const INITIAL_SCORE: u8 = 2;
@@ -27,6 +29,16 @@ const REPETITION_PENALTY: u8 = 2;
 const MAX_FAILED_MACHINE_COUNT: usize = 32;
 /// The same for every cause but `Killed`, because each further attempt takes long or costs a worker.
 const MAX_COSTLY_FAILURE_MACHINE_COUNT: usize = 6;
+
+/// What one campaign knows of the connected workers.
+#[derive(Clone, Default)]
+pub(super) struct FleetSurvey {
+    /// Whether a machine may run the campaign, and has reported neither a result nor a failure.
+    pub has_untested_machine: bool,
+    /// The machines that cannot run the campaign, even if they have its build.
+    pub excluded_machines: BTreeSet<MachineId>,
+    pub time: Option<Instant>,
+}
 
 /// The machines that have held a lease of one campaign.
 #[derive(Default)]
@@ -55,6 +67,10 @@ impl MachineTable {
         }
     }
 
+    pub fn is_tested(&self, machine: MachineId) -> bool {
+        self.scores.contains_key(&machine)
+    }
+
     pub fn record_result(&mut self, machine: MachineId) {
         self.set_score(machine, 0);
     }
@@ -68,13 +84,19 @@ impl MachineTable {
     }
 
     /// Returns whether `machine` must leave a task that has failed on `failed_machines` to another.
-    /// A machine is available if it holds a lease, or if `is_awaited` says so.
+    /// A machine is available if it holds a lease, or if `is_awaited` says so. With `needs_untried_machine`,
+    /// none of `failed_machines` takes the task.
     pub fn has_healthier_machine(
         &self,
         machine: MachineId,
         failed_machines: &[MachineId],
+        needs_untried_machine: bool,
         is_awaited: impl Fn(MachineId) -> bool,
     ) -> bool {
+        let is_ruled_out = |machine| needs_untried_machine && failed_machines.contains(&machine);
+        if is_ruled_out(machine) {
+            return true;
+        }
         let get_penalty = |machine| match failed_machines.contains(&machine) {
             true => REPETITION_PENALTY,
             false => 0,
@@ -84,26 +106,34 @@ impl MachineTable {
         (self.ranking.iter())
             .take_while(|&&(score, _)| score < own_score)
             .filter(|&&(score, other)| other != machine && score + get_penalty(other) < own_score)
+            .filter(|&&(_, other)| !is_ruled_out(other))
             .any(|&(_, other)| self.lease_counts.contains_key(&other) || is_awaited(other))
     }
 
     /// Returns whether a task that has failed on `failed_machines` may still succeed on a machine
-    /// whose latest execution has not failed, and that holds a lease or `has_build`.
+    /// that is untested, or whose latest execution has not failed and that holds a lease or `has_build`.
     pub fn has_untried_healthy_machine(
         &self,
         cause: AttemptFailureCause,
         failed_machines: &[MachineId],
+        survey: &FleetSurvey,
         has_build: impl Fn(MachineId) -> bool,
     ) -> bool {
         let max_machine_count = match cause {
             AttemptFailureCause::Killed => MAX_FAILED_MACHINE_COUNT,
             _ => MAX_COSTLY_FAILURE_MACHINE_COUNT,
         };
+        let is_available = |machine| {
+            self.lease_counts.contains_key(&machine)
+                || (has_build(machine) && !survey.excluded_machines.contains(&machine))
+        };
         failed_machines.len() < max_machine_count
-            && (self.ranking.iter())
-                .take_while(|&&(score, _)| score < FAILURE_SCORE)
-                .filter(|(_, machine)| !failed_machines.contains(machine))
-                .any(|&(_, machine)| self.lease_counts.contains_key(&machine) || has_build(machine))
+            && (survey.has_untested_machine
+                || (self.ranking.iter())
+                    .take_while(|&&(score, _)| score < FAILURE_SCORE)
+                    .any(|&(_, machine)| {
+                        !failed_machines.contains(&machine) && is_available(machine)
+                    }))
     }
 
     /// Returns whether `machine` must leave every rerun to another, whichever machines it failed on.

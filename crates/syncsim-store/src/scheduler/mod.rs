@@ -9,6 +9,7 @@ mod campaign;
 mod confinement;
 mod cost_model;
 mod event;
+mod fleet_survey;
 mod lease;
 mod machine_health;
 mod preemption;

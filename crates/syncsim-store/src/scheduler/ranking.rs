@@ -2,11 +2,12 @@
 //!
 //! Each lease goes to the team that holds the fewest. Among teams that hold equally many, it goes to
 //! the one that has used the least time recently, or a team with millisecond leases would get one for
-//! each second of another team.
+//! each second of another team. After long tasks no usage is left, and teams take turns.
 //!
 //! Within a team it goes to the oldest campaign that has an execution left, and the team shrinks only
 //! when none has. But up to half of the team's leases are *expedited*: they go to its task queues, and
-//! to campaigns with a small part of the oldest one's work (journal/shared-slots.md).
+//! to campaigns with a small part of the oldest one's work (journal/shared-slots.md). A campaign that
+//! gets no lease although it ranks first is *blocked*, and does not count as the oldest.
 
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ pub(super) enum JobSlot {
 struct Rank {
     team_lease_count: u64,
     team_usage: Duration,
+    team_grant_number: u64,
     priority: Priority,
     selection: TaskSelection,
     campaign: CampaignId,
@@ -106,6 +108,7 @@ impl Scheduler {
                 ranks.extend(selections.map(|selection| Rank {
                     team_lease_count,
                     team_usage: team.recent_usage,
+                    team_grant_number: team.last_grant_number,
                     priority,
                     selection,
                     campaign: id,
@@ -114,6 +117,22 @@ impl Scheduler {
         }
         ranks.sort_unstable();
         (ranks.iter().map(|rank| (rank.selection, rank.campaign))).collect()
+    }
+
+    /// Marks the campaigns that rank before `id` in its team and have no lease, after `id` got one.
+    pub(super) fn mark_blocked_campaigns(&mut self, id: CampaignId) {
+        let team = &self.teams[&self.campaigns[&id].definition.team];
+        let earlier_campaigns = self
+            .list_running_campaigns(team)
+            .take_while(|&(other, _)| other != id);
+        let waiting_campaigns = earlier_campaigns
+            .filter(|(_, campaign)| {
+                campaign.count_unleased_executions() > 0 && !campaign.is_blocked
+            })
+            .take_while(|(_, campaign)| campaign.lease_count == 0);
+        for id in Vec::from_iter(waiting_campaigns.map(|(id, _)| id)) {
+            self.update_campaign(id, |campaign| campaign.is_blocked = true);
+        }
     }
 
     /// Returns whether the leases of the campaign are within its team's expedited share.
@@ -140,7 +159,7 @@ impl Scheduler {
     }
 
     /// Returns whether `worker` may run `campaign` at all.
-    fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
+    pub(super) fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
         let spec = &campaign.definition.spec;
         worker.has_version_of(campaign)
             && !campaign.discarded_machines.contains(&worker.state.machine)
@@ -155,8 +174,9 @@ impl Scheduler {
 
     fn find_oldest_campaign(&self, team: &Team, now: Instant) -> Option<OldestCampaign> {
         let mut campaigns = self.list_running_campaigns(team);
-        let (id, campaign) =
-            campaigns.find(|(_, campaign)| campaign.count_unleased_executions() > 0)?;
+        let (id, campaign) = campaigns.find(|(_, campaign)| {
+            campaign.count_unleased_executions() > 0 && !campaign.is_blocked
+        })?;
         Some(OldestCampaign {
             id,
             lease_count: campaign.lease_count,

@@ -33,6 +33,8 @@ pub(super) struct Scheduler {
     pub builds: BTreeMap<BuildKey, BuildHolders>,
     /// For each machine whose results were discarded, the newest campaign that it may not run.
     pub discarded_machines: BTreeMap<MachineId, CampaignId>,
+    /// The same for all boots of a host.
+    pub discarded_hosts: BTreeMap<String, CampaignId>,
     /// Workers whose request is held, longest first, with the request's sequence number.
     pub waiting_workers: VecDeque<(WorkerId, u64)>,
     /// Answers to held requests, for the caller to deliver.
@@ -49,6 +51,7 @@ pub(super) struct Scheduler {
     pub expired_lease_count: u64,
     pub hedged_lease_count: u64,
     pub last_tick_at: Instant,
+    pub has_ticked: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +59,8 @@ pub(super) struct Team {
     pub campaigns: BTreeSet<CampaignId>,
     /// The expected duration of the team's recent leases. It decays with each tick.
     pub recent_usage: Duration,
+    /// The scheduler's `grant_count` after the team's latest lease.
+    pub last_grant_number: u64,
 }
 
 pub(super) struct Worker {
@@ -91,6 +96,7 @@ impl Scheduler {
             workers: BTreeMap::new(),
             builds: BTreeMap::new(),
             discarded_machines: BTreeMap::new(),
+            discarded_hosts: BTreeMap::new(),
             waiting_workers: VecDeque::new(),
             replies: Vec::new(),
             is_leasing_paused: false,
@@ -103,6 +109,7 @@ impl Scheduler {
             expired_lease_count: 0,
             hedged_lease_count: 0,
             last_tick_at: now,
+            has_ticked: false,
         }
     }
 
@@ -142,12 +149,11 @@ impl Scheduler {
             SchedulerEvent::MachineDiscarded {
                 machine,
                 last_campaign,
-            } => {
-                self.discarded_machines.insert(machine, last_campaign);
-                for (_, campaign) in self.campaigns.range_mut(..=last_campaign) {
-                    campaign.discarded_machines.insert(machine);
-                }
-            }
+            } => self.discard_machine(machine, last_campaign),
+            SchedulerEvent::HostDiscarded {
+                host,
+                last_campaign,
+            } => drop(self.discarded_hosts.insert(host, last_campaign)),
         }
     }
 
@@ -155,16 +161,17 @@ impl Scheduler {
     /// Removes each failed attempt that would be its seed's last although a healthy machine has not
     /// tried that seed. The release of its lease then queues the task again.
     pub fn observe_batch(&mut self, batch: &mut RecordBatch, now: Instant) {
+        // A worker before version 4 names its machine only in batches.
+        self.apply_host_discard(batch.machine, batch.machine_name.as_deref());
+        if !batch.attempts.is_empty() && self.campaigns.contains_key(&batch.campaign) {
+            self.survey_fleet(batch.campaign, Some(batch.machine), now);
+        }
         let Some(campaign) = self.campaigns.get_mut(&batch.campaign) else {
             return;
         };
         let holders = self.builds.get(&campaign.build_key);
-        let discarded_machines = campaign.discarded_machines.clone();
-        let has_build = |machine| {
-            holders.is_some_and(|holders| holders.has_machine(machine))
-                && !discarded_machines.contains(&machine)
-        };
-        if discarded_machines.contains(&batch.machine) {
+        let has_build = |machine| holders.is_some_and(|holders| holders.has_machine(machine));
+        if campaign.discarded_machines.contains(&batch.machine) {
             return;
         }
         if !batch.results.is_empty() || !batch.outputs.is_empty() {
@@ -190,6 +197,7 @@ impl Scheduler {
         {
             return Some(ExchangeResponse::default());
         }
+        self.apply_host_discard(state.machine, state.machine_name.as_deref());
         let wait = Duration::from_millis(state.wait_millis.into()).min(self.config.lease_timeout);
         let revoked_leases = self.reconcile_worker(state, now);
         let mut response = self.assign_work(id, now);
@@ -329,6 +337,7 @@ impl Scheduler {
             .campaigns
             .insert(id);
         let campaign = (self.campaigns.entry(id)).or_insert_with(|| Campaign::new(definition, now));
+        campaign.is_inherited = !self.has_ticked;
         let discards = self.discarded_machines.iter();
         campaign.discarded_machines = discards
             .filter_map(|(&machine, &last_campaign)| (id <= last_campaign).then_some(machine))
@@ -356,7 +365,7 @@ impl Scheduler {
         }
     }
 
-    fn update_campaign(&mut self, id: CampaignId, update: impl FnOnce(&mut Campaign)) {
+    pub(super) fn update_campaign(&mut self, id: CampaignId, update: impl FnOnce(&mut Campaign)) {
         if let Some(campaign) = self.campaigns.get_mut(&id) {
             update(campaign);
         }

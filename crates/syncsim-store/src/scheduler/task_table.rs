@@ -4,7 +4,7 @@
 //! Invariant: every task that needs a lease is covered by a queue entry. Entries may be stale; they
 //! are checked against the tasks when they are taken.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
 use super::event::AttemptCounts;
-use super::machine_health::MachineTable;
+use super::machine_health::{FleetSurvey, MachineTable};
 
 /// How long a task waits for a machine other than the one that last had it.
 const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,8 +57,12 @@ pub(super) struct TaskState {
     pub missing_count: u8,
     pub claim_count: u32,
     pub class: TaskClass,
-    /// Whether an execution that reports coverage is saved or claimed.
+    /// Whether a saved result has reported the coverage.
+    pub has_coverage: bool,
+    /// Whether an execution that reports coverage has had a lease.
     pub has_first_execution: bool,
+    /// Whether an execution without coverage has given a result or still may.
+    pub has_second_execution: bool,
 }
 
 impl TaskState {
@@ -67,8 +71,17 @@ impl TaskState {
             missing_count,
             claim_count: 0,
             class: TaskClass::default(),
+            has_coverage: false,
             has_first_execution: false,
+            has_second_execution: false,
         }
+    }
+
+    /// Returns whether the next execution must report coverage. Until a result has, only one may omit
+    /// it, and only if another result must follow. So no verdict rests on second executions alone.
+    fn needs_coverage(&self) -> bool {
+        !self.has_coverage
+            && (self.missing_count < 2 || !self.has_first_execution || self.has_second_execution)
     }
 
     fn needs_lease(&self) -> bool {
@@ -114,6 +127,8 @@ struct Failures {
     last_reported_at: Instant,
     /// The counted attempts, also those that are not committed yet.
     attempts: AttemptCounts,
+    /// The cause of the latest attempt, if it was not counted so that another machine tries the task.
+    uncounted_cause: Option<AttemptFailureCause>,
 }
 
 /// A worker that asks for a lease.
@@ -123,8 +138,9 @@ pub(super) struct Requester<'a> {
     pub machine: MachineId,
     /// The workers that have the campaign's build or are preparing it.
     pub holders: &'a BuildHolders,
-    /// The machines that may not run the campaign, even if they have its build.
-    pub discarded_machines: &'a BTreeSet<MachineId>,
+    pub survey: &'a FleetSurvey,
+    /// Whether a discard applies to the campaign.
+    pub has_discard: bool,
     pub now: Instant,
 }
 
@@ -132,10 +148,10 @@ impl Requester<'_> {
     fn may_take(&self, entry: &QueueEntry, class: TaskClass) -> bool {
         // After a discard, a seed waits for a second machine however long that is busy. A task that
         // has failed does not, because that machine may in turn wait for a healthier one.
-        let may_wait = (!self.discarded_machines.is_empty() && !class.is_rerun())
+        let may_wait = (self.has_discard && !class.is_rerun())
             || self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
         let is_alternative =
-            |other| other != self.machine && !self.discarded_machines.contains(&other);
+            |other| other != self.machine && !self.survey.excluded_machines.contains(&other);
         let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
             && may_wait
             && self.holders.list_machines().any(is_alternative);
@@ -161,9 +177,19 @@ impl Requester<'_> {
         let is_awaited = |machine| {
             may_wait
                 && self.holders.has_machine(machine)
-                && !self.discarded_machines.contains(&machine)
+                && !self.survey.excluded_machines.contains(&machine)
         };
-        !machines.has_healthier_machine(self.machine, failed_machines, is_awaited)
+        let uncounted_cause = failures.and_then(|failures| failures.uncounted_cause);
+        let needs_untried_machine = uncounted_cause.is_some_and(|cause| {
+            let has_build = |machine| self.holders.has_machine(machine);
+            machines.has_untried_healthy_machine(cause, failed_machines, self.survey, has_build)
+        });
+        !machines.has_healthier_machine(
+            self.machine,
+            failed_machines,
+            needs_untried_machine,
+            is_awaited,
+        )
     }
 }
 
@@ -191,6 +217,10 @@ impl TaskTable {
     /// Returns an upper bound on the number of leases of one task each that could be granted.
     pub fn count_queued(&self) -> u64 {
         self.queued_count
+    }
+
+    pub fn has_reruns(&self) -> bool {
+        !self.rerun_queue.is_empty()
     }
 
     pub fn count_tasks(&self) -> u64 {
@@ -224,6 +254,7 @@ impl TaskTable {
             machines: Vec::new(),
             last_reported_at: reported_at,
             attempts: AttemptCounts::default(),
+            uncounted_cause: None,
         });
         failures.last_reported_at = reported_at;
         if !failures.machines.contains(&machine) {
@@ -245,11 +276,12 @@ impl TaskTable {
         };
         let mut attempts = failures.attempts.merge_counts(task.class.attempts);
         attempts.add_attempt(cause);
-        if attempts.is_final() && needs_rerun(&failures.machines) {
-            return false;
+        let is_counted = !(attempts.is_final() && needs_rerun(&failures.machines));
+        failures.uncounted_cause = (!is_counted).then_some(cause);
+        if is_counted {
+            failures.attempts = attempts;
         }
-        failures.attempts = attempts;
-        true
+        is_counted
     }
 
     /// Applies `update` to each task in `indexes`, and queues those that then need a lease.
@@ -350,7 +382,7 @@ impl TaskTable {
             let is_alike = |task: &TaskState| {
                 task.needs_lease()
                     && task.class == first.class
-                    && task.has_first_execution == first.has_first_execution
+                    && task.needs_coverage() == first.needs_coverage()
             };
             let further_count = (start + 1..start + max_count)
                 .zip(tasks)
@@ -360,7 +392,7 @@ impl TaskTable {
             let run = TaskRun {
                 indexes: start..end,
                 class: first.class,
-                is_first: !first.has_first_execution,
+                is_first: first.needs_coverage(),
                 is_hedge: entry.exclusion.hedged_worker.is_some(),
             };
             self.queued_count -= end - entry.indexes.start;

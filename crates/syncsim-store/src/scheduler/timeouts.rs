@@ -20,6 +20,7 @@ impl Scheduler {
     pub(super) fn advance_time(&mut self, now: Instant) -> Vec<RecordBatch> {
         let was_stalled = now > self.last_tick_at + MAX_TICK_GAP;
         self.last_tick_at = now;
+        self.has_ticked = true;
         for team in self.teams.values_mut() {
             team.recent_usage -= team.recent_usage / USAGE_DECAY_TICK_COUNT;
         }

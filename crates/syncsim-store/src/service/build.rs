@@ -21,6 +21,21 @@ use crate::state::rows::Rows;
 const MAX_TEAM_UPLOAD_COUNT: usize = 64;
 const MAX_CHUNK_COUNT: u64 = MAX_BUILD_BYTES / BUILD_CHUNK_BYTES as u64;
 
+/// Returns the operation that adds a build to the team's unused ones. The first manifest is its root's.
+fn create_addition(team: &TeamName, manifests: &[BuildManifest]) -> Operation {
+    let team = team.clone();
+    match manifests {
+        [manifest] => Operation::AddBuild {
+            team,
+            manifest: manifest.clone(),
+        },
+        _ => Operation::AddBlobList {
+            team,
+            manifests: manifests.to_vec(),
+        },
+    }
+}
+
 impl Node {
     /// A client gets the same error for another team's blob as for one that does not exist.
     pub(super) async fn get_build_chunk(
@@ -85,6 +100,18 @@ impl RequestContext<'_> {
         }
     }
 
+    /// Returns the disk space above `min_free_disk_bytes`, or refuses if the disk has less.
+    pub(super) fn require_free_space(&self) -> Result<u64, FarmError> {
+        let available_bytes = self.leadership.available_bytes.load(Ordering::Relaxed);
+        let required_bytes = self.node.config.admission.min_free_disk_bytes;
+        available_bytes.checked_sub(required_bytes).ok_or_else(|| {
+            FarmError::Refused(format!(
+                "the leader has {available_bytes} bytes of free disk space, but must keep \
+                 {required_bytes}; delete old campaigns"
+            ))
+        })
+    }
+
     pub(super) async fn put_build_chunk(
         &self,
         build: BuildDigest,
@@ -99,12 +126,12 @@ impl RequestContext<'_> {
                  chunks of {MAX_CHUNK_BYTES} bytes"
             )));
         }
-        let available_bytes = self.leadership.available_bytes.load(Ordering::Relaxed);
-        let required_bytes = self.node.config.admission.min_free_disk_bytes;
-        if available_bytes < required_bytes {
+        let free_bytes = self.require_free_space()?;
+        let uncommitted_bytes = self.node.builds.count_uncommitted_bytes(&team);
+        if uncommitted_bytes > free_bytes {
             return Err(FarmError::Refused(format!(
-                "the leader has {available_bytes} bytes of free disk space, but must keep \
-                 {required_bytes}; delete old campaigns"
+                "the uploads of team {team} take {uncommitted_bytes} bytes of disk space, which is \
+                 more than the {free_bytes} that are left; delete old campaigns"
             )));
         }
         let upload = UploadId::from_team(&team, build);
@@ -130,6 +157,48 @@ impl RequestContext<'_> {
         &self,
         manifest: BuildManifest,
     ) -> Result<Response, FarmError> {
+        (self.claim_build(manifest.digest, self.commit_single_blob(manifest))).await
+    }
+
+    pub(super) async fn commit_blob_list(&self, list: BlobList) -> Result<Response, FarmError> {
+        (list.validate()).map_err(|error| FarmError::InvalidRequest(error.to_string()))?;
+        let root = BlobId::from_content(&list.encode());
+        (self.claim_build(root.digest, self.commit_listed_blobs(root, list))).await
+    }
+
+    /// Runs `commit`. If it confirms `build`, that is kept for the submission or queue that follows.
+    async fn claim_build(
+        &self,
+        build: BuildDigest,
+        commit: impl Future<Output = Result<Response, FarmError>>,
+    ) -> Result<Response, FarmError> {
+        let claim = (self.get_team()?, build);
+        self.leadership.build_retention.add_claim(&claim).await;
+        let result = commit.await;
+        let is_confirmed = match &result {
+            Ok(Response::MissingBlobs(digests)) => digests.is_empty(),
+            result => result.is_ok(),
+        };
+        if !is_confirmed {
+            self.leadership.build_retention.release_claim(&claim);
+        }
+        result
+    }
+
+    /// Keeps `build` beyond the deletion of a campaign if a command is using it. The caller must hold
+    /// the exclusive `removal_lock`.
+    pub(super) async fn retain_used_build(&self, build: BuildDigest) -> Result<(), FarmError> {
+        let key = (self.get_team()?, build);
+        if self.leadership.is_build_in_use(&key)
+            && let Some(manifests) = self.find_team_build(build).await?
+        {
+            self.propose(create_addition(&key.0, &manifests)).await?;
+            self.leadership.build_retention.add_retained_build(key);
+        }
+        Ok(())
+    }
+
+    async fn commit_single_blob(&self, manifest: BuildManifest) -> Result<Response, FarmError> {
         let build = manifest.digest;
         if manifest.size_bytes > MAX_SINGLE_BLOB_BUILD_BYTES {
             return Err(FarmError::InvalidRequest(format!(
@@ -168,10 +237,12 @@ impl RequestContext<'_> {
         Ok(Response::Done)
     }
 
-    pub(super) async fn commit_blob_list(&self, list: BlobList) -> Result<Response, FarmError> {
-        (list.validate()).map_err(|error| FarmError::InvalidRequest(error.to_string()))?;
+    async fn commit_listed_blobs(
+        &self,
+        root: BlobId,
+        list: BlobList,
+    ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
-        let root = BlobId::from_content(&list.encode());
         let ids = Vec::from_iter([root].into_iter().chain(list.0));
         let query = {
             let team = team.clone();
@@ -215,24 +286,19 @@ impl RequestContext<'_> {
         team: TeamName,
         manifests: Vec<BuildManifest>,
     ) -> Result<(), FarmError> {
+        // An earlier confirmation says nothing of a build that was deleted since.
+        let confirmed_builds = &self.leadership.confirmed_builds;
+        confirmed_builds
+            .lock()
+            .unwrap()
+            .remove(&manifests[0].digest);
         self.require_majority(&manifests, None).await?;
-        let operation = match &manifests[..] {
-            [manifest] => Operation::AddBuild {
-                team: team.clone(),
-                manifest: manifest.clone(),
-            },
-            _ => Operation::AddBlobList {
-                team: team.clone(),
-                manifests: manifests.clone(),
-            },
-        };
-        let (log_id, _) = self.propose(operation).await?;
+        let (log_id, _) = self.propose(create_addition(&team, &manifests)).await?;
         // A node that saved the files may have lost its disk and recovered before the manifests were
         // in the log. From now on recovery refetches the files, so this second check is final.
         self.require_majority(&manifests, Some(log_id.index))
             .await?;
         self.node.builds.end_uploads(&team, &manifests);
-        let confirmed_builds = &self.leadership.confirmed_builds;
         confirmed_builds.lock().unwrap().insert(manifests[0].digest);
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::{MAX_NAME_BYTES, MAX_WAIT};
-use syncsim_farm::message::{CampaignSpec, FarmError, Response};
+use syncsim_farm::message::{CampaignSpec, ConclusionEntry, FarmError, Response};
 use tokio::time::timeout;
 
 use super::RequestContext;
@@ -51,6 +51,17 @@ impl RequestContext<'_> {
     }
 
     pub(super) async fn submit_campaign(
+        &self,
+        idempotency_key: String,
+        spec: CampaignSpec,
+    ) -> Result<Response, FarmError> {
+        let claim = (self.get_team()?, spec.build);
+        let result = self.admit_campaign(idempotency_key, spec).await;
+        self.leadership.build_retention.release_claim(&claim);
+        result
+    }
+
+    async fn admit_campaign(
         &self,
         idempotency_key: String,
         spec: CampaignSpec,
@@ -117,11 +128,35 @@ impl RequestContext<'_> {
         self.get_campaign(campaign).await
     }
 
+    pub(super) async fn save_conclusions(
+        &self,
+        campaign: CampaignId,
+        mut entries: Vec<ConclusionEntry>,
+    ) -> Result<Response, FarmError> {
+        let seeds = (self.read_campaign(campaign, |_, campaign| Ok(campaign.seeds))).await?;
+        self.require_free_space()?;
+        // A follower of release 0.2.0 stops at a seed outside the campaign.
+        entries.retain(|entry| seeds.get_index(entry.seed).is_some());
+        let operation = Operation::SaveConclusions {
+            team: self.get_team()?,
+            campaign,
+            entries,
+        };
+        self.propose(operation).await.map(|_| Response::Done)
+    }
+
     pub(super) async fn delete_campaign(
         &self,
         campaign: CampaignId,
     ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
+        let _guard = self.leadership.build_retention.removal_lock.write().await;
+        match (self.read_campaign(campaign, |_, campaign| Ok(campaign.build))).await {
+            Ok(build) => self.retain_used_build(build).await?,
+            // The state machine knows whether the request is a repetition.
+            Err(FarmError::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
         self.propose(Operation::DeleteCampaign { team, campaign })
             .await?;
         Ok(Response::Done)

@@ -21,10 +21,15 @@ impl RequestContext<'_> {
                 "idempotency_key or machine is longer than {MAX_NAME_BYTES} bytes"
             )));
         }
-        let machines = self.read(move |rows| rows.find_machines(&name)).await?;
+        let machines = self.read({
+            let name = name.clone();
+            move |rows| rows.find_machines(&name)
+        });
+        let machines = machines.await?;
         self.propose(Operation::StartDiscard {
             idempotency_key,
             machines: machines.clone(),
+            name: Some(name),
         })
         .await?;
         for _ in 0..MAX_STEP_COUNT {

@@ -18,6 +18,7 @@ use crate::raft::Vote;
 use crate::raft::state_machine::Raft;
 use crate::scheduler::SchedulerHandle;
 use crate::scheduler::TICK_INTERVAL;
+use crate::state::admission::count_usable_bytes;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
 
@@ -77,6 +78,8 @@ async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), Stor
         backlog_bytes: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),
         campaign_waiters: Mutex::default(),
         confirmed_builds: Mutex::default(),
+        queue_machines: Mutex::default(),
+        build_retention: Default::default(),
         end: SetOnce::new(),
     });
     leadership.measure_disk(node).await?;
@@ -109,8 +112,38 @@ impl Leadership {
             .disk
             .run(|disk| Ok(disk.get_available_bytes()?))
             .await?;
-        self.available_bytes
-            .store(available_bytes, Ordering::Relaxed);
+        let size = node.state.get_checkpoint().size;
+        let usable_bytes = count_usable_bytes(available_bytes, size, &node.config.admission);
+        self.available_bytes.store(usable_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// No worker could run their tasks. The client's next request tells it that the build is missing.
+    async fn remove_queues_without_build(&self, node: &Node) -> Result<(), StoreError> {
+        let queues = Vec::from_iter(
+            (self.lock_task_queues().list_builds()).map(|(id, build)| (id, build.1)),
+        );
+        for (id, build) in queues {
+            let manifest = node.state.read(move |rows| rows.get_manifest(build));
+            if manifest.await?.1.is_none() {
+                self.lock_task_queues().remove_queue(id);
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove_unused_builds(&self, node: &Node) -> Result<(), StoreError> {
+        let retention = &self.build_retention;
+        let available_bytes = self.available_bytes.load(Ordering::Relaxed);
+        for key in (retention.list_removable_builds(node, available_bytes, self.started_at)).await?
+        {
+            let _guard = retention.removal_lock.write().await;
+            let (team, build) = key.clone();
+            let operation = Operation::RemoveUnusedBuild { team, build };
+            if !self.is_build_in_use(&key) && self.propose(node, operation).await.is_ok() {
+                retention.remove_retained_build(&key);
+            }
+        }
         Ok(())
     }
 
@@ -159,6 +192,8 @@ impl Leadership {
             self.lock_task_queues().remove_abandoned_queues();
             self.measure_disk(node).await?;
             version::enable_common_version(node, self).await;
+            self.remove_queues_without_build(node).await?;
+            self.remove_unused_builds(node).await?;
             while node.state.read(Rows::has_pending_discard).await?.1
                 && self.propose(node, Operation::ContinueDiscard).await.is_ok()
             {}

@@ -6,12 +6,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use openraft::ReadPolicy;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, MachineId};
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::FarmError;
 use syncsim_runner::BuildDigest;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::build_retention::{BuildRetention, TeamBuild};
 use super::shrink_states::ShrinkStates;
 use super::task_queues::TaskQueues;
 use crate::raft::Vote;
@@ -31,21 +33,31 @@ pub(crate) struct Leadership {
     pub(super) task_queues: Mutex<TaskQueues>,
     pub(super) shrink_states: Mutex<ShrinkStates>,
     pub(super) started_at: Instant,
-    /// The last measured free space of this node's disk.
+    /// The last measured free space of this node's disk and state file.
     pub available_bytes: AtomicU64,
     pub(super) is_leasing_paused: AtomicBool,
     pub(super) backlog_bytes: Arc<Semaphore>,
     pub(super) campaign_waiters: Mutex<BTreeMap<CampaignId, Vec<oneshot::Sender<()>>>>,
     /// The builds that a majority has confirmed to this leader since their manifests committed.
     pub confirmed_builds: Mutex<BTreeSet<BuildDigest>>,
+    /// The machines that are known to be saved as working for a team's task queues.
+    pub(super) queue_machines: Mutex<BTreeSet<(TeamName, MachineId)>>,
+    pub(super) build_retention: BuildRetention,
     pub(super) end: SetOnce<()>,
 }
 
 impl Observer for Leadership {
     fn observe_events(&self, events: Vec<SchedulerEvent>) {
         for event in &events {
-            if let SchedulerEvent::CampaignRemoved { campaign } = event {
-                self.campaign_waiters.lock().unwrap().remove(campaign);
+            match event {
+                SchedulerEvent::CampaignRemoved { campaign } => {
+                    self.campaign_waiters.lock().unwrap().remove(campaign);
+                }
+                // A state does not say which machines it rests on, and can be computed again.
+                SchedulerEvent::MachineDiscarded { .. } => {
+                    *self.lock_shrink_states() = ShrinkStates::default();
+                }
+                _ => {}
             }
         }
         self.scheduler.apply_events(events);
@@ -85,6 +97,10 @@ impl Leadership {
 
     pub(super) fn lock_shrink_states(&self) -> MutexGuard<'_, ShrinkStates> {
         self.shrink_states.lock().unwrap()
+    }
+
+    pub(super) fn is_build_in_use(&self, build: &TeamBuild) -> bool {
+        (self.build_retention).is_in_use(build, &self.lock_task_queues())
     }
 
     pub fn is_leasing_paused(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Answers the requests of clients and workers.
 
 mod build;
+mod build_retention;
 mod campaign;
 mod discard;
 pub(crate) mod leader_duties;
@@ -182,13 +183,7 @@ impl RequestContext<'_> {
                 machine,
             } => self.discard_results(idempotency_key, machine).await,
             Request::SaveConclusions { campaign, entries } => {
-                let team = self.get_team()?;
-                let operation = Operation::SaveConclusions {
-                    team,
-                    campaign,
-                    entries,
-                };
-                self.propose(operation).await.map(|_| Response::Done)
+                self.save_conclusions(campaign, entries).await
             }
             Request::ListConclusions { campaign, first } => {
                 let list = move |rows: &Rows, campaign| rows.list_conclusions(&campaign, first);
@@ -212,6 +207,7 @@ impl RequestContext<'_> {
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
         if !batches.is_empty() {
             leadership.scheduler.observe_batches(&mut batches);
+            self.register_queue_machines(&mut batches).await?;
             leadership.lock_task_queues().take_batches(&mut batches);
         }
         if !batches.is_empty() {

@@ -50,14 +50,9 @@ impl ShrinkStates {
 
     /// Adds the state of each shrink task of `response`, as far as they fit.
     pub(super) fn attach_states(&self, response: &mut ExchangeResponse) {
-        let inputs = &mut response.task_inputs;
-        let mut response_bytes: usize = inputs.iter().map(|(_, input)| input.count_bytes()).sum();
-        for lease in &response.leases {
-            if let Some((_, state)) = find_task_key(lease).and_then(|key| self.states.get(&key))
-                && response_bytes < MAX_PAYLOAD_BYTES
-            {
-                response_bytes += state.count_bytes();
-                inputs.push((lease.id, state.clone()));
+        for lease in response.leases.clone() {
+            if let Some((_, state)) = find_task_key(&lease).and_then(|key| self.states.get(&key)) {
+                response.add_task_input(lease.id, state);
             }
         }
     }

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use syncsim_farm::encoding::encode_canonically;
+use syncsim_farm::encoding::{ProtocolVersion, encode_canonically};
 use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::limits::MAX_WAIT;
 use syncsim_farm::message::{
     BuildKey, CampaignSpec, FarmError, QueueStatus, Response, TaskRequest, TaskResponse,
     WorkerState,
 };
+use syncsim_farm::record::RecordBatch;
 use tokio::time::timeout;
 
 use super::RequestContext;
 use super::leadership::{Leadership, describe_unavailable};
 use crate::scheduler::CampaignDefinition;
+use crate::state::command::Operation;
+use crate::state::rows::Rows;
 
 /// For this long, a new leader does not revoke the leases of a queue that it lacks, because the
 /// client is about to submit their tasks again.
@@ -42,7 +45,12 @@ impl RequestContext<'_> {
             return Ok(Response::Tasks(TaskResponse::default()));
         }
         if leadership.lock_task_queues().get_queue(id).is_none() {
-            self.create_queue(id, request.build).await?;
+            let retention = &leadership.build_retention;
+            let _guard = retention.removal_lock.read().await;
+            let claim = (self.get_team()?, request.build.digest);
+            if self.create_queue(id, request.build).await? {
+                retention.release_claim(&claim);
+            }
         }
         (leadership.lock_task_queues()).change_tasks(
             id,
@@ -84,7 +92,41 @@ impl RequestContext<'_> {
         Ok(Response::Tasks(response))
     }
 
-    async fn create_queue(&self, id: CampaignId, build: BuildKey) -> Result<(), FarmError> {
+    /// Saves the machines of the outputs in `batches`, so that a discard finds what rests on them.
+    pub(super) async fn register_queue_machines(
+        &self,
+        batches: &mut [RecordBatch],
+    ) -> Result<(), FarmError> {
+        for batch in batches.iter_mut().filter(|batch| !batch.outputs.is_empty()) {
+            let team = self.leadership.lock_task_queues().get_team(batch.campaign);
+            let Some(team) = team else {
+                batch.outputs.clear();
+                continue;
+            };
+            let key = (team.clone(), batch.machine);
+            let known_machines = &self.leadership.queue_machines;
+            if self.node.state.get_enabled_version() < ProtocolVersion(4)
+                || known_machines.lock().unwrap().contains(&key)
+            {
+                continue;
+            }
+            let machine = batch.machine;
+            let operation = Operation::AddQueueMachine {
+                team: team.clone(),
+                machine,
+                name: batch.machine_name.clone(),
+            };
+            let is_saved = move |rows: &Rows| rows.has_queue_machine(&team, machine);
+            if !self.node.state.read(is_saved).await?.1 {
+                self.propose(operation).await?;
+            }
+            known_machines.lock().unwrap().insert(key);
+        }
+        Ok(())
+    }
+
+    /// Returns false if a concurrent request has created the queue.
+    async fn create_queue(&self, id: CampaignId, build: BuildKey) -> Result<bool, FarmError> {
         let team = self.get_team()?;
         let spec = CampaignSpec::for_queue(build);
         (self.leadership.scheduler).check_confinement(team.clone(), &spec)?;

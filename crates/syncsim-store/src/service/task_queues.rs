@@ -13,6 +13,7 @@ use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::{MAX_ATTEMPT_COUNT, MAX_PAYLOAD_BYTES};
 use syncsim_farm::message::{ExchangeResponse, FarmError, Payload, Task, TaskIndex};
 use syncsim_farm::record::{AttemptRecord, RecordBatch};
+use syncsim_runner::BuildDigest;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -21,7 +22,7 @@ use crate::scheduler::{
 };
 
 /// A queue whose client has been silent for this long is removed.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A status visits every worker under the scheduler's lock, and a busy queue has hundreds of replies a second.
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_TEAM_QUEUE_COUNT: usize = 64;
@@ -39,7 +40,7 @@ struct PendingTask {
 }
 
 pub(super) struct Queue {
-    team: TeamName,
+    build: (TeamName, BuildDigest),
     pub generation: u64,
     pub has_output: Arc<Notify>,
     pending_tasks: BTreeMap<TaskIndex, PendingTask>,
@@ -66,15 +67,27 @@ impl TaskQueues {
         self.queues.get(&id)
     }
 
+    pub(super) fn get_team(&self, id: CampaignId) -> Option<TeamName> {
+        self.queues.get(&id).map(|queue| queue.build.0.clone())
+    }
+
+    /// Returns the ID of each queue, with its team and build.
+    pub(super) fn list_builds(
+        &self,
+    ) -> impl Iterator<Item = (CampaignId, &(TeamName, BuildDigest))> {
+        self.queues.iter().map(|(&id, queue)| (id, &queue.build))
+    }
+
+    /// Returns false if the queue exists.
     pub(super) fn add_queue(
         &mut self,
         id: CampaignId,
         definition: CampaignDefinition,
         generation: u64,
-    ) -> Result<(), FarmError> {
+    ) -> Result<bool, FarmError> {
         let team = definition.team.clone();
         if self.queues.contains_key(&id) {
-            return Ok(());
+            return Ok(false);
         }
         if self.list_team_queues(&team).count() >= MAX_TEAM_QUEUE_COUNT {
             return Err(FarmError::Busy(format!(
@@ -82,7 +95,7 @@ impl TaskQueues {
             )));
         }
         let queue = Queue {
-            team,
+            build: (team, definition.spec.build),
             generation,
             has_output: Arc::default(),
             pending_tasks: BTreeMap::new(),
@@ -96,7 +109,7 @@ impl TaskQueues {
             campaign: id,
             definition: Box::new(definition),
         }]);
-        Ok(())
+        Ok(true)
     }
 
     /// Returns whether the queue's next reply gets a status, and counts it as sent.
@@ -137,7 +150,7 @@ impl TaskQueues {
         queue.last_contact_at = Instant::now();
         let events = (released_tasks.iter()).filter_map(|&index| queue.remove_task(id, index));
         self.scheduler.apply_events(Vec::from_iter(events));
-        let team = queue.team.clone();
+        let team = queue.build.0.clone();
         if !new_tasks.is_empty() && self.count_team_bytes(&team) >= MAX_TEAM_BYTES {
             return Err(FarmError::Busy(format!(
                 "the task queues of team {team} hold more than {MAX_TEAM_BYTES} bytes"
@@ -155,7 +168,7 @@ impl TaskQueues {
         for batch in batches.extract_if(.., |batch| batch.campaign.is_queue()) {
             let id = batch.campaign;
             let has_memory =
-                |queue: &Queue| self.count_team_bytes(&queue.team) < 2 * MAX_TEAM_BYTES;
+                |queue: &Queue| self.count_team_bytes(&queue.build.0) < 2 * MAX_TEAM_BYTES;
             if !self.queues.get(&id).is_some_and(has_memory) {
                 continue;
             }
@@ -176,25 +189,21 @@ impl TaskQueues {
 
     /// Drops each lease whose task has ended or whose input does not fit. The worker's next request releases it.
     pub(super) fn attach_inputs(&self, response: &mut ExchangeResponse) {
-        let mut response_bytes = 0;
-        response.leases.retain(|lease| {
+        let mut leases = std::mem::take(&mut response.leases);
+        leases.retain(|lease| {
             if lease.task != Task::Batch {
                 return true;
             }
             let queue = self.queues.get(&lease.campaign);
             let index = lease.seeds.first.0 as TaskIndex;
             let task = queue.and_then(|queue| queue.pending_tasks.get(&index));
-            let Some(task) = task.filter(|_| response_bytes < MAX_PAYLOAD_BYTES) else {
-                return false;
-            };
-            response_bytes += task.input.count_bytes();
-            response.task_inputs.push((lease.id, task.input.clone()));
-            true
+            task.is_some_and(|task| response.add_task_input(lease.id, &task.input))
         });
+        response.leases = leases;
     }
 
     fn list_team_queues(&self, team: &TeamName) -> impl Iterator<Item = &Queue> {
-        self.queues.values().filter(|queue| queue.team == *team)
+        self.queues.values().filter(|queue| queue.build.0 == *team)
     }
 
     fn count_team_bytes(&self, team: &TeamName) -> usize {
@@ -291,6 +300,7 @@ fn create_pending_event(
         progress: SeedProgress {
             missing_result_count: 1,
             result_machine: None,
+            has_coverage: false,
             attempts,
         },
     }

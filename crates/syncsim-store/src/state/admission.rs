@@ -1,12 +1,14 @@
 //! Submission of campaigns: idempotency, bounded queues and disk reservation.
 
 use syncsim_core::result::Coverage;
+use syncsim_farm::config::AdmissionConfig;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignSpec, FarmError};
 
 use super::build::report_missing_build;
 use super::campaign::{Campaign, Totals};
+use super::checkpoint::StoredSize;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
 use super::submission::Submission;
@@ -25,11 +27,25 @@ fn compute_reserved_bytes(seed_count: u64) -> u64 {
         + seed_count.min(RESERVED_FAILURE_COUNT) * RESERVED_BYTES_PER_FAILURE
 }
 
+/// Adds the pages that deletions have freed in the state file to the file system's `available_bytes`.
+/// The log and builds cannot use them, so they count only while the file system has room too.
+pub(crate) fn count_usable_bytes(
+    available_bytes: u64,
+    size: StoredSize,
+    limits: &AdmissionConfig,
+) -> u64 {
+    match available_bytes < limits.min_free_disk_bytes / 4 {
+        true => available_bytes,
+        false => available_bytes.saturating_add(size.peak_bytes - size.current_bytes),
+    }
+}
+
 /// `team_reservations` has one entry for each of the team's campaigns that has not ended.
 fn check_admission(
     submission: &Submission,
     totals: &Totals,
     team_reservations: &[u64],
+    counts_new_reservation: bool,
 ) -> Result<(), FarmError> {
     let Submission { team, limits, .. } = submission;
     let team_limit = limits.max_campaign_count_per_team;
@@ -45,12 +61,13 @@ fn check_admission(
             limits.max_campaign_count
         )));
     }
-    // A team may only add a campaign while as much space stays free as the team already holds,
+    // A team may only add a campaign while as much space stays free as the team then holds,
     // so that one team cannot reserve the whole disk.
     let unreserved_bytes = (submission.available_bytes)
         .saturating_sub(limits.min_free_disk_bytes)
         .saturating_sub(totals.reserved_bytes)
-        .saturating_sub(team_reservations.iter().sum());
+        .saturating_sub(team_reservations.iter().sum())
+        / (1 + u64::from(counts_new_reservation));
     let required_bytes = compute_reserved_bytes(submission.spec.seeds.count);
     if required_bytes > unreserved_bytes {
         return Err(FarmError::Refused(format!(
@@ -62,6 +79,11 @@ fn check_admission(
 }
 
 impl Rows {
+    /// Returns the disk space that the unfinished campaigns of all teams have reserved.
+    pub fn count_reserved_bytes(&self) -> Result<u64, StoreError> {
+        Ok(self.get_totals()?.reserved_bytes)
+    }
+
     /// Returns the ID and specification of the team's campaign with `idempotency_key`.
     pub fn find_submission(
         &self,
@@ -98,7 +120,13 @@ impl Transaction<'_> {
             .ok_or_else(|| report_missing_build(spec.build))?;
         let mut totals = self.rows.get_totals()?;
         let active_prefix = key::encode_active_campaigns(team);
-        check_admission(&submission, &totals, &self.rows.list(&active_prefix)?)?;
+        let reservations = self.rows.list(&active_prefix)?;
+        check_admission(
+            &submission,
+            &totals,
+            &reservations,
+            self.rows.has_version_4(),
+        )?;
 
         let reserved_bytes = compute_reserved_bytes(spec.seeds.count);
         let last_id = CampaignId(totals.last_campaign_id);

@@ -1,7 +1,7 @@
 //! The saved builds and their blobs.
 //!
 //! A build is kept while a retained campaign uses it, or while it is among a team's latest uploads
-//! that the team has not submitted yet. A blob is kept while a build has it. Teams whose builds have
+//! that the team has not submitted yet and the leader has not removed. A blob is kept while a build has it. Teams whose builds have
 //! equal blobs share their files, but each must have uploaded them, and can use only its own.
 
 use std::ops::ControlFlow;
@@ -124,6 +124,13 @@ impl Rows {
         Ok((self.get(&key::encode_unused_builds(team))?).unwrap_or_default())
     }
 
+    /// Returns the uploads that each team has not submitted yet, oldest first.
+    pub fn list_all_unused_builds(&self) -> Result<Vec<(TeamName, Vec<BuildDigest>)>, StoreError> {
+        let teams = self.list_keys(key::UNUSED_BUILDS, key::decode_team)?;
+        let list_builds = |team| self.list_unused_builds(&team).map(|builds| (team, builds));
+        teams.into_iter().flatten().map(list_builds).collect()
+    }
+
     /// A counter of 0 has no row.
     fn change_counter(&mut self, key: Vec<u8>, difference: i64) -> Result<(), StoreError> {
         let count: u64 = self.get(&key)?.unwrap_or_default();
@@ -182,13 +189,37 @@ impl Transaction<'_> {
         team: &TeamName,
         build: BuildDigest,
     ) -> Result<(), StoreError> {
+        if !self.take_unused_build(team, build)? {
+            self.change_reference_count(team, build, 1)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_unused_build(
+        &mut self,
+        team: &TeamName,
+        build: BuildDigest,
+    ) -> Result<(), StoreError> {
+        if self.take_unused_build(team, build)? {
+            self.change_reference_count(team, build, -1)?;
+        }
+        Ok(())
+    }
+
+    /// Removes `build` from the team's uploads and returns true, if it is among them. The caller
+    /// takes over its reference.
+    fn take_unused_build(
+        &mut self,
+        team: &TeamName,
+        build: BuildDigest,
+    ) -> Result<bool, StoreError> {
         let mut unused = self.rows.list_unused_builds(team)?;
         let Some(index) = unused.iter().position(|&digest| digest == build) else {
-            return self.change_reference_count(team, build, 1);
+            return Ok(false);
         };
         unused.remove(index);
         self.rows.put(key::encode_unused_builds(team), &unused);
-        Ok(())
+        Ok(true)
     }
 
     /// Adds or removes a campaign or an upload of the team.

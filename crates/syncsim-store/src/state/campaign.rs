@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm::encoding::since_version_3;
+use syncsim_farm::encoding::{ProtocolVersion, since_version_3, since_version_4};
 use syncsim_farm::id::{CampaignId, Digest, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
@@ -49,6 +49,9 @@ pub(crate) struct Campaign {
     /// Whether any of its records has a machine, or any of its seeds a list of revisions.
     #[serde(default, with = "since_version_3")]
     pub has_provenance: bool,
+    /// That of its specification. It is `None` if the store had no version 4 at the submission.
+    #[serde(default, with = "since_version_4")]
+    pub protocol_version: Option<ProtocolVersion>,
 }
 
 impl Campaign {
@@ -79,6 +82,7 @@ impl Campaign {
             decided_at_unix_millis: None,
             ended_at_unix_millis: None,
             has_provenance: false,
+            protocol_version: Some(spec.protocol_version),
         }
     }
 
@@ -140,6 +144,26 @@ impl Rows {
             )))?,
             None => Err(FarmError::NotFound(format!("campaign {id}")))?,
         }
+    }
+
+    /// Returns whether workers report the newer outcomes of `campaign` as `internal_error`. Its results
+    /// then differ from those of a campaign with the same input for which they do not.
+    pub(super) fn has_downgraded_results(&self, campaign: &Campaign) -> Result<bool, StoreError> {
+        let version = match campaign.protocol_version {
+            _ if !self.has_version_4() => return Ok(false),
+            Some(version) => version,
+            None => self.get_spec(campaign.get_id())?.protocol_version,
+        };
+        Ok(version <= ProtocolVersion::FIRST)
+    }
+
+    /// Before version 4, a deletion leaves no row, and every ID up to the newest counts as assigned.
+    fn is_deleted(&self, team: &TeamName, id: CampaignId) -> Result<bool, StoreError> {
+        if self.has_version_4() {
+            return self.contains(&key::encode_deleted_campaign(team, id));
+        }
+        let was_assigned = (1..=self.get_totals()?.last_campaign_id).contains(&id.0);
+        Ok(was_assigned && !self.contains(&key::encode_campaign(id))?)
     }
 
     pub fn has_garbage(&self) -> Result<bool, StoreError> {
@@ -233,8 +257,7 @@ impl Transaction<'_> {
         team: &TeamName,
         id: CampaignId,
     ) -> Result<(), RequestError> {
-        let was_assigned = (1..=self.rows.get_totals()?.last_campaign_id).contains(&id.0);
-        if was_assigned && !self.rows.contains(&key::encode_campaign(id))? {
+        if self.rows.is_deleted(team, id)? {
             return Ok(());
         }
         let campaign = self.rows.get_team_campaign(team, id)?;
@@ -244,6 +267,9 @@ impl Transaction<'_> {
         }
         self.change_reference_count(team, campaign.build, -1)?;
         let rows = &mut *self.rows;
+        if rows.has_version_4() {
+            rows.put(key::encode_deleted_campaign(team, id), &());
+        }
         rows.remove(key::encode_campaign(id));
         rows.remove(key::append_number(key::encode_team_campaigns(team), id.0));
         rows.remove(key::encode_idempotency_key(team, &campaign.idempotency_key));

@@ -1,12 +1,13 @@
 //! The commands of the replicated log. Applying one depends on nothing but the rows.
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm::encoding::{EncodingError, ProtocolVersion};
+use syncsim_farm::encoding::{EncodingError, ProtocolVersion, since_version_4};
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
 use syncsim_farm::message::ConclusionEntry;
 use syncsim_farm::record::RecordBatch;
+use syncsim_runner::BuildDigest;
 
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction, separate_errors};
@@ -41,6 +42,9 @@ pub(crate) enum Operation {
     StartDiscard {
         idempotency_key: String,
         machines: Vec<MachineId>,
+        /// The operator's name for `machines`, which may be that of their host.
+        #[serde(default, with = "since_version_4")]
+        name: Option<String>,
     },
     /// Discards results from a bounded number of blocks.
     ContinueDiscard,
@@ -53,6 +57,17 @@ pub(crate) enum Operation {
         team: TeamName,
         campaign: CampaignId,
         entries: Vec<ConclusionEntry>,
+    },
+    /// Precedes the first output of `machine` that a task queue of `team` gets.
+    AddQueueMachine {
+        team: TeamName,
+        machine: MachineId,
+        name: Option<String>,
+    },
+    /// Has no effect on a campaign that has the build.
+    RemoveUnusedBuild {
+        team: TeamName,
+        build: BuildDigest,
     },
 }
 
@@ -139,13 +154,27 @@ impl Transaction<'_> {
             Operation::EnableVersion(version) => self.rows.enable_version(version),
             Operation::StartDiscard {
                 idempotency_key,
-                machines,
+                mut machines,
+                name,
             } => {
+                if let Some(name) = name {
+                    // Another boot may have saved its first record since the leader listed them.
+                    machines = self.rows.find_machines(&name)?;
+                    self.discard_host(&idempotency_key, name)?;
+                }
                 for machine in machines {
                     self.start_discard(&idempotency_key, machine)?;
                 }
             }
             Operation::ContinueDiscard => self.continue_discard()?,
+            Operation::AddQueueMachine {
+                team,
+                machine,
+                name,
+            } => self.rows.add_queue_machine(&team, machine, name)?,
+            Operation::RemoveUnusedBuild { team, build } => {
+                self.remove_unused_build(&team, build)?
+            }
         }
         Ok(None)
     }

@@ -21,7 +21,7 @@ impl Transaction<'_> {
         &mut self,
         team: &TeamName,
         id: CampaignId,
-        entries: Vec<ConclusionEntry>,
+        mut entries: Vec<ConclusionEntry>,
     ) -> Result<(), RequestError> {
         let campaign = self.rows.get_team_campaign(team, id)?;
         let sizes = entries.iter().map(|entry| entry.conclusion.as_str().len());
@@ -30,6 +30,8 @@ impl Transaction<'_> {
                 format!("a conclusion has {size} bytes; the limit is {MAX_CONCLUSION_BYTES}");
             return Err(FarmError::InvalidRequest(message).into());
         }
+        // The log of an earlier release may have a seed outside the campaign, which has no block.
+        entries.retain(|entry| campaign.seeds.get_index(entry.seed).is_some());
         for entry in entries {
             let block = self
                 .rows

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use syncsim_core::result::Coverage;
 use syncsim_farm::encoding::core_value::Embedded;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, MachineId};
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;
+use super::slot::UNKNOWN_MACHINE;
 use crate::error::StoreError;
 
 /// The most bytes of names of one kind of counter.
@@ -31,6 +32,14 @@ fn bound_new_names(totals: &BTreeMap<String, u64>, counts: &mut BTreeMap<String,
     }
 }
 
+fn merge_coverage(mut totals: Coverage, mut coverage: Coverage) -> Coverage {
+    for (totals, counts) in totals.list_maps_mut().zip(coverage.list_maps_mut()) {
+        bound_new_names(totals, counts);
+    }
+    totals.merge(&coverage);
+    totals
+}
+
 impl Rows {
     pub(super) fn get_coverage(&self, campaign: CampaignId) -> Result<Coverage, StoreError> {
         let key = key::encode_data(campaign, CampaignData::Coverage);
@@ -45,17 +54,41 @@ impl Rows {
     pub(super) fn add_coverage(
         &mut self,
         campaign: CampaignId,
-        mut coverage: Coverage,
+        machine: MachineId,
+        coverage: Coverage,
     ) -> Result<(), StoreError> {
         if coverage == Coverage::default() {
             return Ok(());
         }
-        let mut totals = self.get_coverage(campaign)?;
-        for (totals, counts) in totals.list_maps_mut().zip(coverage.list_maps_mut()) {
-            bound_new_names(totals, counts);
+        let totals = self.get_coverage(campaign)?;
+        if self.has_version_4() {
+            let prefix = key::encode_data(campaign, CampaignData::MachineCoverage);
+            let key = key::encode_machine(&prefix, machine);
+            if !self.contains(&key)? && self.get_first::<Embedded<Coverage>>(&prefix)?.is_none() {
+                // The totals so far are from before version 4.
+                let key = key::encode_machine(&prefix, UNKNOWN_MACHINE);
+                self.put(key, &Embedded(totals.clone()));
+            }
+            let part = (self.get(&key)?).map_or_else(Coverage::default, |Embedded(part)| part);
+            self.put(key, &Embedded(merge_coverage(part, coverage.clone())));
         }
-        totals.merge(&coverage);
-        self.put_coverage(campaign, totals);
+        self.put_coverage(campaign, merge_coverage(totals, coverage));
+        Ok(())
+    }
+
+    /// Makes the campaign's coverage the sum of what machines other than `machine` have reported.
+    pub(super) fn remove_coverage(
+        &mut self,
+        campaign: CampaignId,
+        machine: MachineId,
+    ) -> Result<(), StoreError> {
+        let prefix = key::encode_data(campaign, CampaignData::MachineCoverage);
+        let key = key::encode_machine(&prefix, machine);
+        if self.contains(&key)? {
+            self.remove(key);
+            let parts = self.list(&prefix)?.into_iter().map(|Embedded(part)| part);
+            self.put_coverage(campaign, parts.fold(Coverage::default(), merge_coverage));
+        }
         Ok(())
     }
 }

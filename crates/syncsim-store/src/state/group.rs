@@ -66,6 +66,11 @@ impl Membership {
     }
 }
 
+fn encode_hang_count_key(campaign: CampaignId, location: &str) -> Vec<u8> {
+    let digest = Digest::from_content(location.as_bytes());
+    key::encode_group_data(campaign, CampaignData::HangCounts, &digest)
+}
+
 impl Rows {
     /// Adds the seed to its group if `difference` is 1, and removes it if it is -1.
     pub(super) fn change_membership(
@@ -102,11 +107,26 @@ impl Rows {
         campaign: CampaignId,
         location: &str,
     ) -> Result<bool, StoreError> {
-        let digest = Digest::from_content(location.as_bytes());
-        let key = key::encode_group_data(campaign, CampaignData::HangCounts, &digest);
+        let key = encode_hang_count_key(campaign, location);
         let hang_count = self.get::<u64>(&key)?.unwrap_or(0) + 1;
         self.put(key, &hang_count);
         Ok(hang_count <= SHRUNK_HANG_COUNT)
+    }
+
+    /// Lets one more hang at `location` be shrunk, because a seed that had a task no longer hangs.
+    pub(super) fn return_hang_shrink(
+        &mut self,
+        campaign: CampaignId,
+        location: &str,
+    ) -> Result<(), StoreError> {
+        let key = encode_hang_count_key(campaign, location);
+        let task_count = self.get::<u64>(&key)?.unwrap_or(0).min(SHRUNK_HANG_COUNT);
+        self.put(key, &task_count.saturating_sub(1));
+        self.put(
+            key::encode_data(campaign, CampaignData::ReturnedHangShrinks),
+            &(),
+        );
+        Ok(())
     }
 
     /// Returns the groups, largest first.

@@ -10,8 +10,8 @@ pub const APPLIED: &[u8] = &[0];
 pub const STORED_SIZE: &[u8] = &[1];
 pub const TOTALS: &[u8] = &[2];
 pub const BUILDS: &[u8] = &[3];
-const UNUSED_BUILDS: &[u8] = &[4];
-const CAMPAIGNS: &[u8] = &[5];
+pub const UNUSED_BUILDS: &[u8] = &[4];
+pub const CAMPAIGNS: &[u8] = &[5];
 const TEAM_CAMPAIGNS: &[u8] = &[6];
 pub const ACTIVE_CAMPAIGNS: &[u8] = &[7];
 const IDEMPOTENCY_KEYS: &[u8] = &[8];
@@ -21,13 +21,17 @@ pub const BLOCKS: &[u8] = &[11];
 pub const ENABLED_VERSION: &[u8] = &[12];
 pub const MACHINE_NAMES: &[u8] = &[13];
 pub const DISCARDS: &[u8] = &[14];
-/// For each unfinished discard, the key from which it continues to scan blocks.
+/// For each unfinished discard, the key from which it continues to scan campaigns or blocks.
 pub const DISCARD_CURSORS: &[u8] = &[15];
 const TEAM_BUILDS: &[u8] = &[24];
 /// For each team and blob, the number of the team's builds that have it among several.
 const TEAM_BLOBS: &[u8] = &[25];
 /// For each build of several blobs, the number of teams that have it.
 const LIST_TEAM_COUNTS: &[u8] = &[26];
+pub const HOST_DISCARDS: &[u8] = &[27];
+/// For each team, the machines that have given an output to one of its task queues.
+const QUEUE_MACHINES: &[u8] = &[28];
+const DELETED_CAMPAIGNS: &[u8] = &[29];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]
@@ -44,6 +48,10 @@ pub enum CampaignData {
     /// For each symptom, the failing seeds that may get one of the last shrink tasks.
     DeferredShrinks = 16,
     Conclusions = 17,
+    /// For each machine, its part of `Coverage`.
+    MachineCoverage = 18,
+    /// Exists while a seed that no longer hangs has left its shrink task to another hang.
+    ReturnedHangShrinks = 19,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -73,6 +81,18 @@ fn encode_team(kind: &[u8], team: &TeamName) -> Vec<u8> {
     [kind, team.as_str().as_bytes(), b"/"].concat()
 }
 
+pub fn encode_host_discard(host: &str) -> Vec<u8> {
+    [HOST_DISCARDS, host.as_bytes()].concat()
+}
+
+pub fn encode_queue_machine(team: &TeamName, machine: MachineId) -> Vec<u8> {
+    append_number(encode_team(QUEUE_MACHINES, team), machine.0)
+}
+
+pub fn encode_deleted_campaign(team: &TeamName, campaign: CampaignId) -> Vec<u8> {
+    append_number(encode_team(DELETED_CAMPAIGNS, team), campaign.0)
+}
+
 pub fn encode_build(build: BuildDigest) -> Vec<u8> {
     [BUILDS, &build.0].concat()
 }
@@ -95,6 +115,14 @@ pub fn encode_list_team_count(build: BuildDigest) -> Vec<u8> {
 
 pub fn encode_unused_builds(team: &TeamName) -> Vec<u8> {
     encode_team(UNUSED_BUILDS, team)
+}
+
+/// Returns the team of a key from [`encode_unused_builds`].
+pub fn decode_team(key: &[u8]) -> Option<TeamName> {
+    str::from_utf8(key.get(1..)?.strip_suffix(b"/")?)
+        .ok()?
+        .parse()
+        .ok()
 }
 
 pub fn encode_campaign(campaign: CampaignId) -> Vec<u8> {

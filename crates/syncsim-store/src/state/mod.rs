@@ -22,6 +22,8 @@ mod shrink_budget;
 mod slot;
 pub(crate) mod staging;
 pub(crate) mod submission;
+#[cfg(test)]
+mod tests;
 pub(crate) mod transaction;
 
 use std::collections::BTreeSet;

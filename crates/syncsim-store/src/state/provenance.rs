@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
 use syncsim_farm::encoding::ProtocolVersion;
-use syncsim_farm::id::{MachineId, SeedRange};
+use syncsim_farm::id::{MachineId, SeedRange, find_host_name};
 use syncsim_farm::message::{
     DiscardedRecords, EvidenceMachines, FarmError, MachineEntry, Page, RevisionEntry, SeedRevision,
 };
@@ -51,7 +51,7 @@ impl Rows {
         self.scan(key::MACHINE_NAMES, key::MACHINE_NAMES, |row| {
             let machine = MachineId(key::read_last_number(row.key));
             let saved_name: String = row.decode()?;
-            let host = saved_name.rsplit_once('/').map(|(host, _)| host);
+            let host = find_host_name(&saved_name);
             if machine == named_machine || saved_name == name || host == Some(name) {
                 machines.push(machine);
             }

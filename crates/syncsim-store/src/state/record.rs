@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
+use syncsim_core::result::Coverage;
 use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
 use syncsim_farm::message::{CampaignCounts, CampaignState};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
@@ -24,7 +25,8 @@ use crate::settings::Defect;
 
 #[derive(Clone, Copy)]
 enum Record<'a> {
-    Result(&'a ResultRecord),
+    /// With whether its batch has coverage.
+    Result(&'a ResultRecord, bool),
     Attempt(&'a AttemptRecord),
     Shrink(&'a ShrinkRecord),
 }
@@ -36,6 +38,8 @@ pub(super) struct Contribution {
     membership: Option<Membership>,
     pending_shrink: Option<PendingShrink>,
     has_shrink_task: bool,
+    /// The location, if the seed is a hang that has a shrink task.
+    shrunk_hang_location: Option<String>,
 }
 
 impl Contribution {
@@ -47,6 +51,9 @@ impl Contribution {
             membership: Membership::from_detail(&state.detail),
             pending_shrink: state.detail.get_pending_shrink(),
             has_shrink_task: state.detail.has_shrink_task(),
+            shrunk_hang_location: (state.detail.get_hang_location())
+                .filter(|_| state.detail.has_shrink_task())
+                .map(str::to_owned),
         }
     }
 
@@ -84,13 +91,14 @@ impl Transaction<'_> {
         else {
             return Ok(());
         };
-        if self.rows.is_discarded(batch.machine, batch.campaign)? {
+        if self.rows.is_discarded(&batch)? {
             return Ok(());
         }
+        let has_coverage = batch.coverage != Coverage::default();
         let results = batch
             .results
             .iter()
-            .map(|result| (result.seed, Record::Result(result)));
+            .map(|result| (result.seed, Record::Result(result, has_coverage)));
         let attempts = batch
             .attempts
             .iter()
@@ -116,7 +124,8 @@ impl Transaction<'_> {
                 .register_machine(batch.machine, batch.machine_name)?;
         }
         campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
-        self.rows.add_coverage(batch.campaign, batch.coverage)?;
+        self.rows
+            .add_coverage(batch.campaign, batch.machine, batch.coverage)?;
         self.save_campaign(campaign)
     }
 
@@ -165,8 +174,8 @@ impl Transaction<'_> {
         machine: MachineId,
         other_slot: Option<&(CampaignId, Slot)>,
     ) -> Result<bool, StoreError> {
-        let result = match record {
-            Record::Result(result) => result,
+        let (result, has_coverage) = match record {
+            Record::Result(result, has_coverage) => (result, has_coverage),
             Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result, machine)),
             Record::Attempt(attempt)
                 if self.rows.keeps_provenance() && state.is_stale_attempt(attempt) =>
@@ -176,13 +185,19 @@ impl Transaction<'_> {
             Record::Attempt(attempt) => {
                 let is_counted = state.add_attempt(attempt, machine);
                 counts.attempt_count += u64::from(is_counted);
+                if self.rows.has_version_4() && state.slot.verdict.is_none() {
+                    state.detail.attempt_count_at_result.get_or_insert(0);
+                }
                 return Ok(is_counted);
             }
         };
         let is_resend = state.slot.execution_ids.contains(&result.execution_id)
             && !self.settings.has_defect(Defect::DoubleCounting);
-        if is_resend || !state.add_result(result, machine) {
+        if is_resend || !state.add_result(result, machine, has_coverage) {
             return Ok(false);
+        }
+        if self.rows.has_version_4() && state.slot.verdict.is_none() {
+            state.detail.attempt_count_at_result = Some(state.detail.attempts.len());
         }
         counts.result_count += 1;
         self.result_count += 1;
@@ -258,6 +273,11 @@ impl Transaction<'_> {
                 }
             }
         }
+        if let (Some(location), None) = (&before.shrunk_hang_location, &after.shrunk_hang_location)
+            && self.rows.has_version_4()
+        {
+            self.rows.return_hang_shrink(id, location)?;
+        }
         match (before.verdict, after.verdict) {
             (_, None) => self.events.push(SchedulerEvent::SeedProgressed {
                 campaign: id,
@@ -304,9 +324,15 @@ impl Transaction<'_> {
         mut visit: impl FnMut(CampaignId, Block) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
         let prefix = key::encode_block_prefix(&campaign.input_digest, block_index);
+        let is_comparable = |other: Campaign| -> Result<_, StoreError> {
+            let rows = &self.rows;
+            Ok(rows.has_downgraded_results(&other)? == rows.has_downgraded_results(campaign)?)
+        };
         self.rows.scan(&prefix, &prefix, |row| {
             let id = CampaignId(key::read_last_number(row.key));
-            if id == campaign.get_id() || !self.rows.contains(&key::encode_campaign(id))? {
+            if id == campaign.get_id()
+                || !(self.rows.get_campaign(id)?).map_or(Ok(false), is_comparable)?
+            {
                 return Ok(ControlFlow::Continue(()));
             }
             Ok(visit(id, row.decode()?))

@@ -118,6 +118,11 @@ impl Rows {
         self.put(key::ENABLED_VERSION.to_vec(), &enabled_version);
     }
 
+    /// Returns whether every node applies log entries by the rules of protocol version 4.
+    pub fn has_version_4(&self) -> bool {
+        self.enabled_version >= ProtocolVersion(4)
+    }
+
     pub fn remove(&mut self, key: Vec<u8>) {
         self.record_change(key, None);
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
-use syncsim_farm::encoding::since_version_3;
+use syncsim_farm::encoding::{since_version_3, since_version_4};
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::ShrinkState;
@@ -44,6 +44,10 @@ pub(super) struct SeedDetail {
     pub attempt_machines: Vec<MachineId>,
     #[serde(default, with = "since_version_3")]
     pub shrink_machine: Option<MachineId>,
+    /// How many of `attempts` precede the latest result that the pending seed got. It is `None`
+    /// before version 4, when all attempts count as successive.
+    #[serde(default, with = "since_version_4")]
+    pub attempt_count_at_result: Option<usize>,
 }
 
 impl Default for SeedDetail {
@@ -56,6 +60,7 @@ impl Default for SeedDetail {
             origins: Vec::new(),
             attempt_machines: Vec::new(),
             shrink_machine: None,
+            attempt_count_at_result: None,
         }
     }
 }
@@ -80,10 +85,23 @@ impl SeedDetail {
 
     fn count_attempts(&self, task: TaskKind) -> AttemptCounts {
         let mut counts = AttemptCounts::default();
-        for attempt in self.attempts.iter().filter(|attempt| attempt.task == task) {
-            counts.add_attempt(attempt.cause);
+        for (count, attempt) in (1..).zip(&self.attempts) {
+            if attempt.task == task {
+                counts.add_attempt(attempt.cause);
+            }
+            match self.attempt_count_at_result {
+                None => counts.successive_fault_count = counts.total_count,
+                Some(earlier_count) if count <= earlier_count => counts.successive_fault_count = 0,
+                Some(_) => {}
+            }
         }
         counts
+    }
+
+    /// Returns whether the attempts make the seed a hang, unless its results differ.
+    pub fn has_hang_attempts(&self) -> bool {
+        let evidence = self.count_attempts(TaskKind::Execute).create_evidence();
+        decide_verdict(1, evidence) == Some(Verdict::HANDLER_TIMEOUT)
     }
 
     /// Returns `None` unless the verdict is `handler_timeout`.
@@ -234,7 +252,12 @@ impl SeedState {
     }
 
     /// Saves a result whose execution ID is new, and returns whether it was needed.
-    pub fn add_result(&mut self, record: &ResultRecord, machine: MachineId) -> bool {
+    pub fn add_result(
+        &mut self,
+        record: &ResultRecord,
+        machine: MachineId,
+        has_coverage: bool,
+    ) -> bool {
         let fingerprint = Fingerprint::from(record);
         let first_result = self.slot.first_result.as_ref();
         let stored_count = (self.detail.results.len()).max(first_result.iter().len());
@@ -261,6 +284,8 @@ impl SeedState {
         let is_distinct = usize::from(record_index) == stored_count;
         let is_needed = is_distinct || self.slot.execution_ids.len() < MAX_EXECUTION_ID_COUNT;
         if is_needed {
+            let index = self.slot.execution_ids.len() as u32;
+            self.slot.missing_coverage_bits |= u64::from(!has_coverage).unbounded_shl(index);
             self.slot.execution_ids.push(record.execution_id);
             self.slot.origins.push(Origin {
                 machine,
@@ -355,13 +380,11 @@ impl SeedState {
         let evidence = Evidence {
             results: &self.list_own_fingerprints(),
             other_results: &distinct,
-            attempt_count: attempts.total_count.into(),
-            handler_timeout_count: attempts.handler_timeout_count.into(),
-            memory_limit_count: attempts.memory_limit_count.into(),
             has_known_mismatch: matches!(
                 self.detail.shrink,
                 ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
             ),
+            ..attempts.create_evidence()
         };
         let verdict = decide_verdict(self.slot.count_required_passes(execution_count), evidence);
         (self.slot.verdict, self.detail.verdict) = (verdict, verdict);
@@ -388,6 +411,8 @@ impl SeedState {
                 &self.list_own_fingerprints(),
             ),
             result_machine: origin.map(|(machine, _)| machine),
+            has_coverage: (0..self.slot.execution_ids.len())
+                .any(|index| self.slot.has_coverage(index)),
             attempts: self.detail.count_attempts(TaskKind::Execute),
         }
     }

@@ -82,6 +82,7 @@ impl Transaction<'_> {
         &mut self,
         campaign: &mut Campaign,
     ) -> Result<(), StoreError> {
+        self.request_returned_hang_shrinks(campaign)?;
         let id = campaign.get_id();
         let counts = campaign.overview.counts;
         let may_lack_shrinks = self.rows.keeps_provenance()
@@ -112,6 +113,37 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Gives the tasks of seeds that no longer hang to the first other hangs at their locations.
+    fn request_returned_hang_shrinks(&mut self, campaign: &mut Campaign) -> Result<(), StoreError> {
+        let id = campaign.get_id();
+        let marker_key = key::encode_data(id, CampaignData::ReturnedHangShrinks);
+        if campaign.overview.state == CampaignState::Canceled
+            || campaign.overview.counts.pending_count > 0
+            || !self.rows.contains(&marker_key)?
+        {
+            return Ok(());
+        }
+        self.rows.remove(marker_key);
+        let prefix = key::encode_data(id, CampaignData::SeedDetails);
+        let mut hangs = Vec::new();
+        self.rows.scan(&prefix, &prefix, |row| {
+            let detail: SeedDetail = row.decode()?;
+            if let Some(location) = detail.get_hang_location()
+                && detail.shrink == ShrinkState::NotRequested
+            {
+                hangs.push((Seed(key::read_last_number(row.key)), location.to_owned()));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        for (seed, location) in hangs {
+            if campaign.remaining_shrink_count > 0 && self.rows.count_hang(id, &location)? {
+                self.reopen_campaign(campaign)?;
+                self.request_missing_shrink(campaign, seed)?;
+            }
+        }
+        Ok(())
+    }
+
     fn request_missing_shrink(
         &mut self,
         campaign: &mut Campaign,
@@ -120,7 +152,10 @@ impl Transaction<'_> {
         let block = self.rows.get_block(campaign, get_block_index(seed))?;
         let mut state =
             (self.rows).load_seed(campaign.get_id(), seed, block.get_slot(seed).clone())?;
-        if is_shrink_missing(&state.detail) {
+        let is_hang = state.detail.get_hang_location().is_some();
+        if is_shrink_missing(&state.detail)
+            || (is_hang && self.rows.has_version_4() && !state.detail.has_shrink_task())
+        {
             let before = Contribution::new(&state, campaign.execution_count);
             campaign.request_shrink(&mut state.detail);
             self.store_seed(campaign, &state, true, before)?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::trace::Checkpoints;
-use syncsim_farm::encoding::since_version_3;
+use syncsim_farm::encoding::{since_version_3, since_version_4};
 use syncsim_farm::id::{ExecutionId, MachineId};
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 
@@ -24,6 +24,9 @@ pub(super) struct Slot {
     /// How many results were left when a discard took the verdict. The next one needs two more.
     #[serde(default, with = "since_version_3")]
     pub rerun_start: Option<u8>,
+    /// Bit `N` is set if the result at index `N` of `execution_ids` came without coverage.
+    #[serde(default, with = "since_version_4")]
+    pub missing_coverage_bits: u64,
 }
 
 /// Says that a machine gave one of a seed's distinct results.
@@ -34,6 +37,11 @@ pub(super) struct Origin {
 }
 
 impl Slot {
+    /// Returns whether the campaign's coverage includes the result at `index` of `execution_ids`.
+    pub fn has_coverage(&self, index: usize) -> bool {
+        self.missing_coverage_bits.unbounded_shr(index as u32) & 1 == 0
+    }
+
     /// Returns one origin for each of `execution_ids`.
     pub fn list_origins(&self) -> SmallVec<[Origin; 2]> {
         let unknown = Origin {

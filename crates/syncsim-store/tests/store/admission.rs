@@ -1,5 +1,6 @@
 //! Bounded queues, disk reservation, idempotent submission, cancellation and deletion.
 
+use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{CampaignState, FarmError};
 
 use crate::farm::{TestFarm, create_client, create_spec, get_farm_error, wait_until};
@@ -106,4 +107,19 @@ async fn deleting_a_campaign_frees_its_rows_and_its_build() {
     assert!(matches!(error, FarmError::NotFound(_)), "{error}");
     let export = farm.client.export_campaign(kept).await.unwrap();
     assert!(export.verdicts.iter().all(|entry| entry.verdict.is_some()));
+}
+
+#[tokio::test]
+async fn only_an_id_that_the_team_has_deleted_can_be_deleted_again() {
+    let farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("old", 0, 1).await;
+    farm.submit_campaign("new", 0, 1).await;
+    farm.client.cancel_campaign(campaign).await.unwrap();
+    for _ in 0..2 {
+        farm.client.delete_campaign(campaign).await.unwrap();
+    }
+    for id in [1, campaign.0 ^ 1] {
+        let error = get_farm_error(farm.client.delete_campaign(CampaignId(id)).await);
+        assert!(matches!(error, FarmError::NotFound(_)), "{error}");
+    }
 }

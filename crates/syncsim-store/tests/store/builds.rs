@@ -10,7 +10,7 @@ use syncsim_runner::BuildDigest;
 use crate::farm::{TestFarm, create_client, create_spec, get_farm_error, wait_until};
 
 /// Returns a root and one blob for each of `texts`.
-fn create_build(texts: &[&str]) -> Vec<Blob> {
+pub fn create_build(texts: &[&str]) -> Vec<Blob> {
     let mut blobs = Vec::from_iter(texts.iter().map(|&text| Blob::from_content(text.into())));
     let list = BlobList(blobs.iter().map(Blob::get_id).collect());
     blobs.insert(0, Blob::from_content(list.encode()));
@@ -21,7 +21,7 @@ fn list_digests<'a>(blobs: impl IntoIterator<Item = &'a Blob>) -> Vec<BuildDiges
     blobs.into_iter().map(|blob| blob.get_id().digest).collect()
 }
 
-async fn list_missing_blobs(client: &FarmClient, build: &[Blob]) -> Vec<BuildDigest> {
+pub async fn list_missing_blobs(client: &FarmClient, build: &[Blob]) -> Vec<BuildDigest> {
     let request = Request::CommitBlobList(BlobList(build[1..].iter().map(Blob::get_id).collect()));
     match client.call_leader(&request).await.unwrap() {
         Response::MissingBlobs(digests) => digests,
@@ -29,7 +29,7 @@ async fn list_missing_blobs(client: &FarmClient, build: &[Blob]) -> Vec<BuildDig
     }
 }
 
-fn has_file(farm: &TestFarm, store: u64, blob: &Blob) -> bool {
+pub fn has_file(farm: &TestFarm, store: u64, blob: &Blob) -> bool {
     let name = format!("build-{}", blob.get_id().digest);
     farm.get_data_directory(store).join(name).exists()
 }

@@ -4,33 +4,47 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Oracle;
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::message::{CampaignState, FarmError, ShrinkState};
-use syncsim_farm::record::ResultRecord;
+use syncsim_farm::record::{RecordBatch, ResultRecord};
 use syncsim_farm::verdict::Verdict;
 
 use crate::farm::{TestFarm, create_pass, get_farm_error};
 use crate::verdicts::{create_failure, list_verdicts};
 
-const FAULTY: &str = "faulty/boot";
-const PASS: Option<Verdict> = Some(Verdict::Pass);
-const FAIL: Option<Verdict> = Some(Verdict::Fail(Oracle::Model));
-const MISMATCH: Option<Verdict> = Some(Verdict::NONDETERMINISM);
+pub const FAULTY: &str = "faulty/boot";
+pub const PASS: Option<Verdict> = Some(Verdict::Pass);
+pub const FAIL: Option<Verdict> = Some(Verdict::Fail(Oracle::Model));
+pub const MISMATCH: Option<Verdict> = Some(Verdict::NONDETERMINISM);
 
 type CreateResult = fn(u64, u64) -> ResultRecord;
 
-fn create_other_pass(seed: u64, execution_id: u64) -> ResultRecord {
+pub fn create_other_pass(seed: u64, execution_id: u64) -> ResultRecord {
     ResultRecord {
         trace_hash: TraceHash(1),
         ..create_pass(seed, execution_id)
     }
 }
 
-async fn save_result(farm: &TestFarm, campaign: CampaignId, machine: &str, result: ResultRecord) {
+pub async fn save_machine_records(
+    farm: &TestFarm,
+    campaign: CampaignId,
+    machine: &str,
+    fill: impl FnOnce(&mut RecordBatch),
+) {
     farm.save_records(campaign, |batch| {
         batch.machine = MachineId::from_name(machine);
         batch.machine_name = Some(machine.into());
-        batch.results.push(result);
+        fill(batch);
     })
     .await;
+}
+
+pub async fn save_result(
+    farm: &TestFarm,
+    campaign: CampaignId,
+    machine: &str,
+    result: ResultRecord,
+) {
+    save_machine_records(farm, campaign, machine, |batch| batch.results.push(result)).await;
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{Oracle, Outcome, Violation};
 use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, ExecutionId};
 use syncsim_farm::message::{CampaignState, ShrinkState};
 use syncsim_farm::record::{
@@ -12,6 +13,7 @@ use syncsim_farm::verdict::Verdict;
 use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::FailureGroupKey;
 
+use crate::discard::{FAIL, FAULTY, MISMATCH, PASS, save_result};
 use crate::farm::{TestFarm, create_pass};
 
 pub fn create_failure(seed: u64, execution_id: u64) -> ResultRecord {
@@ -25,7 +27,7 @@ pub fn create_failure(seed: u64, execution_id: u64) -> ResultRecord {
     }
 }
 
-fn create_attempt(seed: u64, execution_id: u64, task: TaskKind) -> AttemptRecord {
+pub fn create_attempt(seed: u64, execution_id: u64, task: TaskKind) -> AttemptRecord {
     AttemptRecord {
         location: None,
         seed: Seed(seed),
@@ -46,7 +48,7 @@ async fn save_shrink(farm: &TestFarm, campaign: CampaignId, seed: u64, result: S
         .await;
 }
 
-fn create_shrunk_result(step_count: u32) -> ShrinkResult {
+pub fn create_shrunk_result(step_count: u32) -> ShrinkResult {
     ShrinkResult::Shrunk {
         group: FailureGroupKey {
             oracle: Oracle::Model,
@@ -250,4 +252,39 @@ async fn oracle_of_a_later_release_is_saved_and_grouped_by_its_name() {
     );
     let status = farm.client.get_campaign(campaign).await.unwrap();
     assert_eq!(status.failure_groups[0].key.oracle, oracle);
+}
+
+#[tokio::test]
+async fn a_campaign_of_version_1_is_compared_only_with_others_of_that_version() {
+    let farm = TestFarm::start(1);
+    let mut campaigns = Vec::new();
+    for (key, version) in [("a", 3), ("b", 1), ("c", 4), ("d", 1)] {
+        let mut spec = farm.create_spec(0, 2).await;
+        spec.protocol_version = ProtocolVersion(version);
+        let status = farm.client.submit_campaign(key, &spec).await.unwrap();
+        let campaign = status.overview.id;
+        // A worker reports a newer failure as another outcome. Only seed 1 of "d" really differs.
+        let create_result = match version {
+            1 => create_pass,
+            _ => create_failure,
+        };
+        (farm.save_results(campaign, [1, 2].map(|id| create_result(0, id)))).await;
+        let create_result = if key == "b" {
+            create_pass
+        } else {
+            create_failure
+        };
+        (farm.save_results(campaign, [1, 2].map(|id| create_result(1, id)))).await;
+        campaigns.push((campaign, version));
+    }
+    save_result(&farm, campaigns[0].0, FAULTY, create_pass(0, 3)).await;
+    let operator = farm.create_operator_client();
+    operator.discard_results("key", FAULTY).await.unwrap();
+    for (campaign, version) in campaigns {
+        let expected = match version {
+            1 => [PASS, MISMATCH],
+            _ => [FAIL, FAIL],
+        };
+        assert_eq!(list_verdicts(&farm, campaign).await, expected);
+    }
 }

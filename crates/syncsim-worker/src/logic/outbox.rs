@@ -37,7 +37,8 @@ pub(super) struct Outbox {
     machine: MachineId,
     machine_name: Option<String>,
     random: fastrand::Rng,
-    open_batches: BTreeMap<CampaignId, SizedBatch>,
+    /// First executions have batches of their own, so that the store knows which results have coverage.
+    open_batches: BTreeMap<(CampaignId, bool), SizedBatch>,
     /// A sealed batch never changes, so that the store recognizes a resend as a whole.
     sealed_batches: VecDeque<SizedBatch>,
 }
@@ -60,6 +61,10 @@ impl Outbox {
         }
     }
 
+    pub fn get_machine_name(&self) -> Option<String> {
+        self.machine_name.clone()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.open_batches.is_empty() && self.sealed_batches.is_empty()
     }
@@ -78,16 +83,17 @@ impl Outbox {
 
     pub fn add_outcome(&mut self, lease: &Lease, seed: Seed, outcome: TaskOutcome) {
         let execution_id = ExecutionId(self.random.u64(..));
-        let open = self
-            .open_batches
-            .entry(lease.campaign)
-            .or_insert_with(|| SizedBatch {
-                batch: RecordBatch {
-                    machine_name: self.machine_name.clone(),
-                    ..RecordBatch::new(lease.campaign, self.machine)
-                },
-                size_bytes: 0,
-            });
+        let key = (
+            lease.campaign,
+            lease.task == Task::Execute { is_first: true },
+        );
+        let open = self.open_batches.entry(key).or_insert_with(|| SizedBatch {
+            batch: RecordBatch {
+                machine_name: self.machine_name.clone(),
+                ..RecordBatch::new(lease.campaign, self.machine)
+            },
+            size_bytes: 0,
+        });
         let batch = &mut open.batch;
         let text_bytes = match outcome {
             TaskOutcome::Attempt(Attempt::Completed(report)) => {
@@ -106,7 +112,7 @@ impl Outbox {
         open.size_bytes += RECORD_BYTES + text_bytes;
         if open.size_bytes >= BATCH_BYTES {
             self.sealed_batches
-                .extend(self.open_batches.remove(&lease.campaign).map(seal_batch));
+                .extend(self.open_batches.remove(&key).map(seal_batch));
         }
     }
 

@@ -190,6 +190,7 @@ impl WorkerLogic {
                 .saturating_sub(lease_count.max(job_count)),
             wait_millis: wait.as_millis() as u32,
             protocol_version: ProtocolVersion::CURRENT,
+            machine_name: self.outbox.get_machine_name(),
             confinement_problem: self.options.confinement_problem.clone(),
             shrink_states: self.take_shrink_states(),
         };

@@ -69,7 +69,7 @@ fn lost_worker_counts_as_an_attempt_only_once_the_seed_runs_alone() {
 }
 
 /// Fails each lease of `worker`, in the order in which the leader handles such an exchange.
-fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
+pub(super) fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
     fail_leases_with_cause(fixture, worker, AttemptFailureCause::Killed);
 }
 
@@ -337,6 +337,10 @@ fn straggler_is_hedged_once_and_revoked_when_the_hedge_wins() {
     fixture.run_round(&mut others);
     assert_eq!(fixture.count_pending_seeds(), 0);
     assert_eq!(
+        Vec::from_iter(fixture.coverage_counts.values().copied()),
+        [1; 3]
+    );
+    assert_eq!(
         fixture.send_request(&mut straggler).revoked_leases,
         [late_lease.id]
     );
@@ -375,6 +379,8 @@ proptest! {
             WorkerState { job_count: 2, prefetch_count: 1, wait_millis: 2000, ..create_worker(number) }
         };
         let mut workers = [0, 1, 2].map(start_worker);
+        // A new leader does not know the second execution of a worker that stays silent.
+        let knows_all_leases = !operations.iter().any(|(_, operation)| matches!(operation, Operation::ChangeLeader));
         for (number, (index, operation)) in (3..).zip(operations) {
             let worker = &mut workers[index];
             match operation {
@@ -390,6 +396,7 @@ proptest! {
             fixture.run_round(&mut workers[..1]);
         }
         prop_assert_eq!(fixture.count_pending_seeds(), 0);
+        prop_assert!(!knows_all_leases || fixture.coverage_counts.len() == 47, "each seed has coverage");
         let fleet = fixture.scheduler.get_fleet_status();
         prop_assert_eq!((fleet.worker_count, fleet.job_count, fleet.lease_count), (1, 2, 0));
         prop_assert!(fixture.scheduler.campaigns.values().all(|campaign| campaign.lease_count == 0));

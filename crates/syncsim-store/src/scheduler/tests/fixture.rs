@@ -26,6 +26,8 @@ pub struct Fixture {
     pub definitions: BTreeMap<CampaignId, CampaignDefinition>,
     /// The machine of each saved result.
     pub results: BTreeMap<(CampaignId, Seed), Vec<MachineId>>,
+    /// How many of a seed's saved results have coverage, if any has.
+    pub coverage_counts: BTreeMap<(CampaignId, Seed), u32>,
     /// The attempts that the scheduler has proposed for lost workers.
     pub attempts: Vec<AttemptRecord>,
     pub saved_attempts: BTreeMap<(CampaignId, Seed), BTreeSet<ExecutionId>>,
@@ -51,6 +53,7 @@ impl Fixture {
             now,
             definitions: BTreeMap::new(),
             results: BTreeMap::new(),
+            coverage_counts: BTreeMap::new(),
             attempts: Vec::new(),
             saved_attempts: BTreeMap::new(),
             execution_duration: Duration::from_millis(100),
@@ -118,6 +121,7 @@ impl Fixture {
             progress: SeedProgress {
                 missing_result_count: 1,
                 result_machine: None,
+                has_coverage: false,
                 attempts: AttemptCounts::default(),
             },
         });
@@ -193,7 +197,10 @@ impl Fixture {
     pub fn save_results(&mut self, worker: &mut WorkerState, max_count: u64) {
         for held in &mut worker.leases {
             let Lease {
-                campaign, seeds, ..
+                campaign,
+                seeds,
+                task,
+                ..
             } = &mut held.lease;
             let execution_count = seeds.count.min(max_count);
             let machines = &mut self.scheduler.campaigns.get_mut(campaign).unwrap().machines;
@@ -208,6 +215,9 @@ impl Fixture {
                     .entry((*campaign, seed))
                     .or_default()
                     .push(worker.machine);
+                if *task == (Task::Execute { is_first: true }) {
+                    *self.coverage_counts.entry((*campaign, seed)).or_default() += 1;
+                }
                 self.publish_seed(*campaign, seed);
             }
             seeds.first.0 = seeds.first.0.wrapping_add(execution_count);
@@ -263,11 +273,14 @@ impl Fixture {
         let key = (campaign, seed);
         let event = match self.results.get(&key).map_or(&[][..], Vec::as_slice) {
             machines @ ([] | [_]) => {
+                let attempt_count = self.saved_attempts.get(&key).map_or(0, BTreeSet::len) as u8;
                 let progress = SeedProgress {
                     missing_result_count: 2 - machines.len() as u8,
                     result_machine: machines.first().copied(),
+                    has_coverage: self.coverage_counts.contains_key(&key),
                     attempts: AttemptCounts {
-                        total_count: self.saved_attempts.get(&key).map_or(0, BTreeSet::len) as u8,
+                        total_count: attempt_count,
+                        successive_fault_count: attempt_count,
                         ..AttemptCounts::default()
                     },
                 };

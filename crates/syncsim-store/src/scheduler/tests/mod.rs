@@ -1,6 +1,7 @@
 mod confinement;
 mod faults;
 mod fixture;
+mod machines;
 mod policy;
 mod sharing;
 mod shrinking;

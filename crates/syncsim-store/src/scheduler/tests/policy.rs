@@ -232,6 +232,7 @@ fn worker_that_rejects_the_build_gets_no_lease() {
 #[test]
 fn older_worker_gets_only_campaigns_of_its_version() {
     let mut fixture = Fixture::new();
+    fixture.scheduler.certified_team_count = Some(1);
     let newer = fixture.add_seeds(10);
     let mut worker = WorkerState {
         protocol_version: ProtocolVersion::FIRST,
@@ -254,6 +255,7 @@ fn seed_that_timed_out_is_leased_alone_with_a_doubled_limit() {
     let mut worker = create_worker(1);
     fixture.take_leases(&mut worker);
     let progress = SeedProgress {
+        has_coverage: true,
         missing_result_count: 2,
         result_machine: None::<MachineId>,
         attempts: AttemptCounts {

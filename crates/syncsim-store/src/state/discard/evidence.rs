@@ -2,7 +2,8 @@
 
 use syncsim_farm::id::MachineId;
 use syncsim_farm::message::{DiscardedRecords, ShrinkState};
-use syncsim_farm::record::ResultRecord;
+use syncsim_farm::record::{ResultRecord, ShrinkResult};
+use syncsim_farm::verdict::{Fingerprint, Verdict};
 
 use crate::state::seed::{SeedDetail, SeedState};
 use crate::state::slot::Slot;
@@ -40,6 +41,7 @@ impl SeedState {
         } else {
             detail.attempts = self.detail.attempts.clone();
             detail.attempt_machines = self.detail.attempt_machines.clone();
+            detail.attempt_count_at_result = self.detail.attempt_count_at_result;
         }
         match &self.detail.shrink {
             ShrinkState::Ended(result) if self.detail.shrink_machine == Some(machine) => {
@@ -55,6 +57,51 @@ impl SeedState {
         Some(discarded)
     }
 
+    /// Removes another machine's shrink state if the hang or failure that it is about was in
+    /// `previous` and is now discarded.
+    pub(super) fn remove_unfounded_shrink(&mut self, previous: &Self) {
+        let is_unfounded = match self.detail.shrink {
+            ShrinkState::Ended(ShrinkResult::Nondeterminism { .. }) => {
+                self.has_lost_shrunk_failure(previous)
+            }
+            _ => previous.detail.has_hang_attempts() && !self.detail.has_hang_attempts(),
+        };
+        if is_unfounded {
+            self.detail.shrink = ShrinkState::NotRequested;
+            self.detail.shrink_machine = None;
+        }
+    }
+
+    /// A shrink mismatch contradicts the first result, or a copy from the campaign that found it.
+    fn has_lost_shrunk_failure(&self, previous: &Self) -> bool {
+        let remaining = Vec::from_iter(self.list_results().iter().map(Fingerprint::from));
+        let own_origins = previous.slot.list_origins();
+        let is_own = |index| {
+            own_origins
+                .iter()
+                .any(|origin| origin.record_index == index)
+        };
+        let results = previous.detail.results.iter().map(Fingerprint::from);
+        remaining.is_empty()
+            || (0..).zip(results).any(|(index, result)| {
+                matches!(result.outcome, Verdict::Fail(_))
+                    && (index == 0 || !is_own(index))
+                    && !remaining.contains(&result)
+            })
+    }
+
+    /// Before version 4, a discard could leave `nondeterminism` and remove all its evidence. Makes
+    /// such a seed pending and returns true. It restores the verdict of `previous.detail`.
+    pub(super) fn reset_unfounded_verdict(&mut self, previous: &mut Self) -> bool {
+        let is_unfounded =
+            self.slot.verdict == Some(Verdict::NONDETERMINISM) && !self.slot.has_detail;
+        if is_unfounded {
+            previous.detail.verdict = previous.slot.verdict;
+            self.slot.verdict = None;
+        }
+        is_unfounded
+    }
+
     /// Returns `None` if that would lose a mismatch among the results of other machines.
     fn split_results(
         &self,
@@ -65,7 +112,8 @@ impl SeedState {
         let records = self.list_results();
         let own_origins = self.slot.list_origins();
         let mut has_unstored_result = false;
-        for (&execution_id, origin) in self.slot.execution_ids.iter().zip(&own_origins) {
+        let own_results = self.slot.execution_ids.iter().zip(&own_origins);
+        for (index, (&execution_id, origin)) in own_results.enumerate() {
             let Some(record) = records.get(usize::from(origin.record_index)) else {
                 has_unstored_result |= origin.machine != machine;
                 continue;
@@ -77,7 +125,7 @@ impl SeedState {
             if origin.machine == machine {
                 discarded.push(record);
             } else {
-                remaining.add_result(&record, origin.machine);
+                remaining.add_result(&record, origin.machine, self.slot.has_coverage(index));
             }
         }
         let origins = self.list_origins().into_iter();

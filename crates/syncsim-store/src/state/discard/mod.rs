@@ -5,6 +5,8 @@
 //! may work on later campaigns.
 
 mod evidence;
+mod host;
+mod queue_outputs;
 
 use std::ops::ControlFlow;
 
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::message::{DiscardProgress, DiscardedRecords, ShrinkState};
+use syncsim_farm::record::RecordBatch;
 use syncsim_farm::verdict::Verdict;
 
 use super::block::Block;
@@ -50,12 +53,12 @@ impl Rows {
         self.get(&key::encode_machine(key::DISCARDS, machine))
     }
 
-    pub(super) fn is_discarded(
-        &self,
-        machine: MachineId,
-        campaign: CampaignId,
-    ) -> Result<bool, StoreError> {
-        Ok((self.get_discard(machine)?).is_some_and(|discard| campaign <= discard.last_campaign))
+    pub(super) fn is_discarded(&self, batch: &RecordBatch) -> Result<bool, StoreError> {
+        let discard = self.get_discard(batch.machine)?;
+        Ok(
+            discard.is_some_and(|discard| batch.campaign <= discard.last_campaign)
+                || self.is_host_discarded(batch)?,
+        )
     }
 
     pub fn has_pending_discard(&self) -> Result<bool, StoreError> {
@@ -73,7 +76,9 @@ impl Rows {
 
     pub(super) fn list_discard_events(&self) -> Result<Vec<SchedulerEvent>, StoreError> {
         let discards = self.list::<Discard>(key::DISCARDS)?;
-        Ok(discards.iter().map(Discard::create_event).collect())
+        let mut events = self.list_host_discard_events()?;
+        events.extend(discards.iter().map(Discard::create_event));
+        Ok(events)
     }
 }
 
@@ -107,14 +112,18 @@ impl Transaction<'_> {
         };
         self.events.push(discard.create_event());
         (self.rows).put(key::encode_machine(key::DISCARDS, machine), &discard);
+        let first_key = match self.rows.has_version_4() {
+            true => key::CAMPAIGNS,
+            false => key::BLOCKS,
+        };
         (self.rows).put(
             key::encode_machine(key::DISCARD_CURSORS, machine),
-            &key::BLOCKS,
+            &first_key,
         );
         Ok(())
     }
 
-    /// Scans the next blocks for one unfinished discard, if there is any.
+    /// Scans the next campaigns or blocks for one unfinished discard, if there is any.
     pub(super) fn continue_discard(&mut self) -> Result<(), StoreError> {
         let cursor = self.rows.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?;
         let Some((cursor_key, mut next_key)) = cursor else {
@@ -123,6 +132,12 @@ impl Transaction<'_> {
         let machine = MachineId(key::read_last_number(&cursor_key));
         let discard_key = key::encode_machine(key::DISCARDS, machine);
         let mut discard: Discard = self.rows.get_required(&discard_key)?;
+        if next_key.starts_with(key::CAMPAIGNS) {
+            let last_campaign = discard.last_campaign;
+            let next_key = self.discard_queue_outputs(machine, last_campaign, &next_key)?;
+            (self.rows).put(cursor_key, &next_key.unwrap_or_else(|| key::BLOCKS.into()));
+            return Ok(());
+        }
         let mut block_count = 0;
         while block_count < MAX_SCANNED_BLOCK_COUNT && !discard.progress.is_complete {
             let mut prefix = None;
@@ -153,13 +168,26 @@ impl Transaction<'_> {
     ) -> Result<usize, StoreError> {
         let block_index = key::read_last_number(prefix);
         let ids = self.rows.list_keys(prefix, key::read_last_number)?;
-        let mut blocks = Vec::new();
+        let mut groups = [Vec::new(), Vec::new()];
         for &id in &ids {
             if let Some(campaign) = self.rows.get_campaign(CampaignId(id))? {
                 let block = self.rows.get_block(&campaign, block_index)?;
-                blocks.push((campaign, block));
+                let is_downgraded = self.rows.has_downgraded_results(&campaign)?;
+                groups[usize::from(is_downgraded)].push((campaign, block));
             }
         }
+        for blocks in groups {
+            self.discard_from_comparable_blocks(discard, block_index, blocks)?;
+        }
+        Ok(ids.len())
+    }
+
+    fn discard_from_comparable_blocks(
+        &mut self,
+        discard: &mut Discard,
+        block_index: u64,
+        mut blocks: Vec<(Campaign, Block)>,
+    ) -> Result<(), StoreError> {
         let revisions = Vec::from_iter(blocks.iter().map(|block| block.0.overview.revision));
         for offset in 0..BLOCK_SEED_COUNT {
             let seed = Seed(block_index * BLOCK_SEED_COUNT + offset);
@@ -168,11 +196,14 @@ impl Transaction<'_> {
         for ((mut campaign, block), revision) in blocks.into_iter().zip(revisions) {
             if campaign.overview.revision != revision {
                 self.rows.put_block(&mut campaign, block_index, &block)?;
+                if campaign.get_id() <= discard.last_campaign {
+                    (self.rows).remove_coverage(campaign.get_id(), discard.machine)?;
+                }
                 self.request_returned_shrinks(&mut campaign)?;
                 self.save_campaign(campaign)?;
             }
         }
-        Ok(ids.len())
+        Ok(())
     }
 
     fn discard_from_seed(
@@ -191,10 +222,17 @@ impl Transaction<'_> {
         let mut changes = Vec::new();
         for (campaign, block) in &*blocks {
             let id = campaign.get_id();
-            let previous = (self.rows).load_seed(id, seed, block.get_slot(seed).clone())?;
+            let mut previous = (self.rows).load_seed(id, seed, block.get_slot(seed).clone())?;
             let mut state = previous.clone();
             let applies = id <= discard.last_campaign || !has_new_result;
-            let discarded = (applies.then(|| state.remove_records(discard.machine))).flatten();
+            let mut discarded = (applies.then(|| state.remove_records(discard.machine))).flatten();
+            if self.rows.has_version_4() {
+                if discarded.is_some() {
+                    state.remove_unfounded_shrink(&previous);
+                } else if state.reset_unfounded_verdict(&mut previous) {
+                    discarded = Some(DiscardedRecords::default());
+                }
+            }
             changes.push(SeedChange {
                 before: Contribution::new(&previous, campaign.execution_count),
                 previous,

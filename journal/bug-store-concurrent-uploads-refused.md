@@ -1,0 +1,10 @@
+# Two uploads of one build were both refused
+
+An independent test of the store submitted one new build twice at once. Both commands ended with "64 unfinished uploads".
+
+**Cause.** `save_blob` of a blob that was already saved left an entry for two minutes, which counted against the limit.
+
+**Fix.** It removes the entry and any partial file. An incomplete upload of an unsaved blob stays, because another client may
+be sending its other chunks. It costs nothing.
+
+**Test.** `a_repeated_save_of_a_blob_is_no_unfinished_upload`.

@@ -1,0 +1,13 @@
+# A discard left `nondeterminism` without evidence
+
+An independent test of the store discarded a machine whose wrong failures a healthy machine could not shrink. The seeds
+stayed `nondeterminism`, with no evidence and no rerun.
+
+**Cause.** The discard kept any shrink result of another machine, also if the failure or hang that it was about was gone.
+
+**Fix.** From version 4 on, a mismatch goes with the failure that it contradicts, and a hang's plan with the hang. Keeping a
+mismatch whenever any failure remains was not enough: another campaign may have copied it beside a different, real failure.
+Any later discard also reruns the seeds that 0.2.0 left without evidence.
+
+**Tests.** `a_shrink_mismatch_stays_only_with_the_failure_that_it_contradicts`,
+`a_failure_does_not_keep_the_plan_of_a_discarded_hang`, and the fixture `version_3`.
