@@ -21,7 +21,7 @@ pub const BLOCKS: &[u8] = &[11];
 pub const ENABLED_VERSION: &[u8] = &[12];
 pub const MACHINE_NAMES: &[u8] = &[13];
 pub const DISCARDS: &[u8] = &[14];
-/// For each unfinished discard, the key from which it continues to scan campaigns or blocks.
+/// For each unfinished discard, the key from which it continues to scan blocks or campaigns.
 pub const DISCARD_CURSORS: &[u8] = &[15];
 const TEAM_BUILDS: &[u8] = &[24];
 /// For each team and blob, the number of the team's builds that have it among several.
@@ -52,6 +52,8 @@ pub enum CampaignData {
     MachineCoverage = 18,
     /// Exists while a seed that no longer hangs has left its shrink task to another hang.
     ReturnedHangShrinks = 19,
+    /// For each machine whose unfinished discard has already raised the campaign's revision.
+    RevisedMarkers = 21,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -156,6 +158,13 @@ pub fn encode_data(campaign: CampaignId, data: CampaignData) -> Vec<u8> {
     let mut key = encode_data_prefix(campaign);
     key.push(data as u8);
     key
+}
+
+pub fn encode_revised_marker(campaign: CampaignId, machine: MachineId) -> Vec<u8> {
+    encode_machine(
+        &encode_data(campaign, CampaignData::RevisedMarkers),
+        machine,
+    )
 }
 
 pub fn encode_seed_data(campaign: CampaignId, data: CampaignData, seed: Seed) -> Vec<u8> {

@@ -5,9 +5,12 @@ use std::path::Path;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{Request, Response};
+use syncsim_farm::verdict::Verdict;
 use syncsim_store::NodeIdentity;
 
-use crate::farm::{TestFarm, create_client};
+use crate::discard::{MISMATCH, PASS, save_result};
+use crate::farm::{TestFarm, create_client, create_pass};
+use crate::verdicts::list_verdicts;
 
 fn decompress_file(path: &Path) -> Vec<u8> {
     zstd::decode_all(File::open(path).unwrap()).unwrap()
@@ -29,6 +32,9 @@ fn restore_farm(fixture_directory: &Path) -> TestFarm {
     access.cluster_id = identity.cluster_id;
     farm.configs[0].farm.cluster_id = identity.cluster_id;
     farm.client = create_client(&access);
+    let mut access = farm.get_worker_access();
+    access.cluster_id = identity.cluster_id;
+    farm.worker = create_client(&access);
     farm
 }
 
@@ -58,4 +64,19 @@ async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
     farm.start_node(1);
     responses.retain(|(request, _)| !matches!(request, Request::ListCampaigns { .. }));
     assert_responses(&farm, &responses).await;
+}
+
+#[tokio::test]
+async fn version_3_applies_the_entry_that_stopped_its_release_and_keeps_its_verdicts() {
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version_3");
+    let mut farm = restore_farm(&fixture_directory);
+    farm.start_node(1);
+    let campaign = farm.client.list_campaigns().await.unwrap()[0].id;
+    let expected = [PASS, Some(Verdict::ATTEMPTS_EXHAUSTED), MISMATCH];
+    assert_eq!(list_verdicts(&farm, campaign).await, expected);
+
+    // The submission enables version 4, in which these attempts would not exhaust the seed.
+    farm.submit_campaign("new", 0, 1).await;
+    save_result(&farm, campaign, "healthy", create_pass(1, 1)).await;
+    assert_eq!(list_verdicts(&farm, campaign).await, expected);
 }

@@ -112,51 +112,56 @@ impl Transaction<'_> {
         };
         self.events.push(discard.create_event());
         (self.rows).put(key::encode_machine(key::DISCARDS, machine), &discard);
-        let first_key = match self.rows.has_version_4() {
-            true => key::CAMPAIGNS,
-            false => key::BLOCKS,
-        };
         (self.rows).put(
             key::encode_machine(key::DISCARD_CURSORS, machine),
-            &first_key,
+            &key::BLOCKS,
         );
         Ok(())
     }
 
-    /// Scans the next campaigns or blocks for one unfinished discard, if there is any.
+    /// Scans the next blocks, or after those the next campaigns, for one unfinished discard, if there is any.
     pub(super) fn continue_discard(&mut self) -> Result<(), StoreError> {
         let cursor = self.rows.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?;
-        let Some((cursor_key, mut next_key)) = cursor else {
+        let Some((cursor_key, first_key)) = cursor else {
             return Ok(());
         };
         let machine = MachineId(key::read_last_number(&cursor_key));
         let discard_key = key::encode_machine(key::DISCARDS, machine);
         let mut discard: Discard = self.rows.get_required(&discard_key)?;
-        if next_key.starts_with(key::CAMPAIGNS) {
-            let last_campaign = discard.last_campaign;
-            let next_key = self.discard_queue_outputs(machine, last_campaign, &next_key)?;
-            (self.rows).put(cursor_key, &next_key.unwrap_or_else(|| key::BLOCKS.into()));
-            return Ok(());
+        let next_key = match first_key.starts_with(key::CAMPAIGNS) {
+            true => self.discard_queue_outputs(machine, discard.last_campaign, &first_key)?,
+            false => (self.discard_from_next_blocks(&mut discard, first_key)?)
+                .or_else(|| self.rows.has_version_4().then(|| key::CAMPAIGNS.into())),
+        };
+        discard.progress.is_complete = next_key.is_none();
+        match next_key {
+            None => self.rows.remove(cursor_key),
+            Some(next_key) => self.rows.put(cursor_key, &next_key),
         }
+        self.rows.put(discard_key, &discard);
+        Ok(())
+    }
+
+    /// Scans blocks from `next_key` on, and returns where to continue unless it has reached the end.
+    fn discard_from_next_blocks(
+        &mut self,
+        discard: &mut Discard,
+        mut next_key: Vec<u8>,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
         let mut block_count = 0;
-        while block_count < MAX_SCANNED_BLOCK_COUNT && !discard.progress.is_complete {
+        while block_count < MAX_SCANNED_BLOCK_COUNT {
             let mut prefix = None;
             self.rows.scan(key::BLOCKS, &next_key, |row| {
                 prefix = Some(key::remove_last_number(row.key).to_vec());
                 Ok(ControlFlow::Break(()))
             })?;
-            discard.progress.is_complete = prefix.is_none();
-            if let Some(prefix) = prefix {
-                block_count += self.discard_from_blocks(&mut discard, &prefix)?;
-                next_key = key::append_number(prefix, u64::MAX);
-            }
+            let Some(prefix) = prefix else {
+                return Ok(None);
+            };
+            block_count += self.discard_from_blocks(discard, &prefix)?;
+            next_key = key::append_number(prefix, u64::MAX);
         }
-        match discard.progress.is_complete {
-            true => self.rows.remove(cursor_key),
-            false => self.rows.put(cursor_key, &next_key),
-        }
-        self.rows.put(discard_key, &discard);
-        Ok(())
+        Ok(Some(next_key))
     }
 
     /// Changes the blocks that all campaigns have for one input and range of seeds together, because
@@ -196,7 +201,11 @@ impl Transaction<'_> {
         for ((mut campaign, block), revision) in blocks.into_iter().zip(revisions) {
             if campaign.overview.revision != revision {
                 self.rows.put_block(&mut campaign, block_index, &block)?;
-                if campaign.get_id() <= discard.last_campaign {
+                if campaign.get_id() <= discard.last_campaign && self.rows.has_version_4() {
+                    (self.rows).put(
+                        key::encode_revised_marker(campaign.get_id(), discard.machine),
+                        &(),
+                    );
                     (self.rows).remove_coverage(campaign.get_id(), discard.machine)?;
                 }
                 self.request_returned_shrinks(&mut campaign)?;

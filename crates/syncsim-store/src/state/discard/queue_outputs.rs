@@ -72,7 +72,10 @@ impl Transaction<'_> {
         })?;
         for mut campaign in campaigns {
             let id = campaign.get_id();
-            if id <= last_campaign && self.rows.may_rest_on_outputs(&campaign, machine)? {
+            let marker_key = key::encode_revised_marker(id, machine);
+            if self.rows.contains(&marker_key)? {
+                self.rows.remove(marker_key);
+            } else if id <= last_campaign && self.rows.may_rest_on_outputs(&campaign, machine)? {
                 campaign.overview.revision += 1;
                 self.rows.put(key::encode_campaign(id), &campaign);
             }
