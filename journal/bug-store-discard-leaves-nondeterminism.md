@@ -10,4 +10,5 @@ mismatch whenever any failure remains was not enough: another campaign may have 
 Any later discard also reruns the seeds that 0.2.0 left without evidence.
 
 **Tests.** `a_shrink_mismatch_stays_only_with_the_failure_that_it_contradicts`,
-`a_failure_does_not_keep_the_plan_of_a_discarded_hang`, and the fixture `version_3`.
+`a_failure_does_not_keep_the_plan_of_a_discarded_hang`, and
+`a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence`.

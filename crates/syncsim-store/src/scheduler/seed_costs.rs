@@ -20,6 +20,10 @@ use super::untouched_seeds::UntouchedSeeds;
 const MAX_PREDICTED_COUNT: u64 = 1 << 16;
 /// One lease waits for the sizes of at most this many plans.
 const CHUNK_SEED_COUNT: u64 = 1 << 12;
+/// A plan's size takes draws for each tier, some from long lists. The leader does nothing else
+/// meanwhile, so both counts above shrink for a scenario with more tiers or bytes than these.
+const MAX_UNSCALED_TIER_COUNT: usize = 8;
+const MAX_UNSCALED_SCENARIO_BYTES: usize = 32 << 10;
 /// A seed may take this multiple of its prediction without delaying the end. Its faults can cost a
 /// factor of four, a slow machine two, and a lost worker two more.
 const DURATION_MARGIN: f64 = 16.0;
@@ -30,6 +34,8 @@ pub(super) struct SeedCosts {
     scenario: Scenario,
     first_seed: Seed,
     seed_count: u64,
+    /// Divides `MAX_PREDICTED_COUNT` and `CHUNK_SEED_COUNT`.
+    count_divisor: u64,
     /// By descending index, from the campaign's last seed.
     features: Vec<Features>,
     model: CostModel,
@@ -44,7 +50,14 @@ impl SeedCosts {
     pub fn new(spec: &CampaignSpec) -> Option<Self> {
         let scenario = spec.scenario.parse::<Scenario>().ok()?;
         scenario.validate().ok()?;
+        let count_divisor = (scenario.notebooks.len().div_ceil(MAX_UNSCALED_TIER_COUNT)).max(
+            spec.scenario
+                .as_str()
+                .len()
+                .div_ceil(MAX_UNSCALED_SCENARIO_BYTES),
+        );
         let mut costs = Self {
+            count_divisor: count_divisor as u64,
             scenario,
             first_seed: spec.seeds.first,
             seed_count: spec.seeds.count,
@@ -126,8 +139,10 @@ impl SeedCosts {
 
     fn add_chunk(&mut self) {
         let end = self.get_first_predicted_index();
-        let start = (end.saturating_sub(CHUNK_SEED_COUNT))
-            .max(self.seed_count.saturating_sub(MAX_PREDICTED_COUNT));
+        let start = (end.saturating_sub(CHUNK_SEED_COUNT.div_ceil(self.count_divisor))).max(
+            self.seed_count
+                .saturating_sub(MAX_PREDICTED_COUNT / self.count_divisor),
+        );
         for index in (start..end).rev() {
             self.features.push(self.get_features(index));
             self.untouched_cost = None;
@@ -143,5 +158,33 @@ impl SeedCosts {
         *self
             .untouched_cost
             .insert(costs.iter().map(|cost| cost.0).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_farm::document::Document;
+
+    use super::*;
+    use crate::scheduler::tests::fixture::Fixture;
+
+    #[test]
+    fn a_scenario_with_many_tiers_takes_no_more_draws() {
+        let mut fixture = Fixture::new();
+        let campaign = fixture.add_seeds(1_000_000);
+        let mut spec = fixture.definitions[&campaign].spec.clone();
+        for tier_count in [1, 1000] {
+            let mut scenario = Scenario::default();
+            scenario.notebooks = vec![scenario.notebooks[0].clone(); tier_count];
+            spec.scenario = Document::from_value(&scenario);
+            let mut costs = SeedCosts::new(&spec).unwrap();
+            (0..100).for_each(|_| costs.add_chunk());
+            let draw_count = (costs.features.len() * tier_count) as u64;
+            let max_draw_count = MAX_PREDICTED_COUNT * MAX_UNSCALED_TIER_COUNT as u64;
+            assert!(
+                (MAX_PREDICTED_COUNT..=max_draw_count).contains(&draw_count),
+                "{draw_count}"
+            );
+        }
     }
 }

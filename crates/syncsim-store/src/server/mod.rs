@@ -168,8 +168,9 @@ async fn handle_peer_request(
 async fn handle_metrics_request(
     State(node): State<Arc<Node>>,
     Extension(tls): Extension<TlsContext>,
+    Extension(identity): Extension<Identity>,
 ) -> impl IntoResponse {
-    match node.render_metrics(&tls).await {
+    match node.render_metrics(&tls, &identity).await {
         Ok(text) => Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
     }

@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use syncsim_farm::http::TlsContext;
+use syncsim_farm::identity::Identity;
 use syncsim_farm::message::NodeRole;
 
 use super::leadership::Leadership;
@@ -34,13 +35,21 @@ fn register_labeled_gauge(
     registry.register(name, help, family);
 }
 
-fn register_certificate_metrics(registry: &mut Registry, tls: &TlsContext) {
+/// Returns whether `reader` may see the metrics that name `holder`.
+fn is_visible(holder: &Identity, reader: &Identity) -> bool {
+    !matches!(holder, Identity::Client { .. })
+        || holder == reader
+        || matches!(reader, Identity::Store(_))
+}
+
+fn register_certificate_metrics(registry: &mut Registry, tls: &TlsContext, reader: &Identity) {
     let help = "The version of the certificate registry that this node enforces";
     register_gauges(
         registry,
         [("registry_version", help, tls.get_registry_version())],
     );
-    let expiries = tls.list_expiries().into_iter();
+    let expiries =
+        (tls.list_expiries().into_iter()).filter(|expiry| is_visible(&expiry.identity, reader));
     register_labeled_gauge(
         registry,
         (
@@ -58,10 +67,14 @@ impl Node {
     }
 
     /// Returns the node's metrics in the OpenMetrics text format.
-    pub(crate) async fn render_metrics(&self, tls: &TlsContext) -> Result<String, StoreError> {
+    pub(crate) async fn render_metrics(
+        &self,
+        tls: &TlsContext,
+        reader: &Identity,
+    ) -> Result<String, StoreError> {
         let mut registry = Registry::with_prefix("syncsim_store");
         self.metrics.register(&mut registry);
-        register_certificate_metrics(&mut registry, tls);
+        register_certificate_metrics(&mut registry, tls, reader);
         let role = self.get_node_status().role;
         let available_bytes = self
             .disk
@@ -96,7 +109,7 @@ impl Node {
             ],
         );
         if let Some(leadership) = self.leadership.get() {
-            self.register_leader_metrics(&mut registry, &leadership)
+            self.register_leader_metrics(&mut registry, &leadership, reader)
                 .await?;
         }
         let mut output = String::new();
@@ -108,6 +121,7 @@ impl Node {
         &self,
         registry: &mut Registry,
         leadership: &Leadership,
+        reader: &Identity,
     ) -> Result<(), StoreError> {
         let fleet = leadership.scheduler.get_fleet_status();
         register_gauges(
@@ -149,7 +163,15 @@ impl Node {
             "node",
         );
         register_labeled_gauge(registry, lag_metric, lags);
-        let (_, queues) = self.state.read(Rows::list_team_queues).await?;
+        let (_, mut queues) = self.state.read(Rows::list_team_queues).await?;
+        queues.retain(|queue| {
+            is_visible(
+                &Identity::Client {
+                    team: queue.team.clone(),
+                },
+                reader,
+            )
+        });
         let campaigns = queues
             .iter()
             .map(|queue| (queue.team.to_string(), queue.campaign_count));

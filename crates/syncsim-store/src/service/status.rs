@@ -62,12 +62,11 @@ impl Node {
 
 impl RequestContext<'_> {
     pub(super) async fn get_farm_status(&self) -> Result<Response, FarmError> {
-        let queues = self.read(|rows| Ok(rows.list_team_queues()?)).await?;
-        let own_team = self.get_team().ok();
+        let team = self.get_team()?;
+        let mut queues = self.read(|rows| Ok(rows.list_team_queues()?)).await?;
+        queues.retain(|queue| queue.team == team);
         let mut blocked_teams = self.leadership.scheduler.list_blocked_teams();
-        for blocked in &mut blocked_teams {
-            (blocked.reason).take_if(|_| own_team.as_ref() != Some(&blocked.team));
-        }
+        blocked_teams.retain(|blocked| blocked.team == team);
         Ok(Response::Farm(Box::new(FarmStatus {
             leader: self.node.config.identity.node_id,
             replicas: self.node.list_replicas(),

@@ -324,3 +324,36 @@ fn the_free_pages_of_the_state_file_count_while_the_disk_has_room() {
     let usable = [400, 100, 99].map(|available| count_usable_bytes(available, size, &limits));
     assert_eq!(usable, [1400, 1100, 99]);
 }
+
+#[test]
+fn a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence() {
+    const FAILURE: u8 = 1;
+    const MISMATCH: u8 = 8;
+    let mut rows = create_rows(ProtocolVersion(3));
+    let team: TeamName = "a".parse().unwrap();
+    let manifest = BuildManifest::from_content(b"build");
+    let submission = Box::new(create_submission(team.clone(), 0, &manifest));
+    apply_operation(&mut rows, Operation::AddBuild { team, manifest }).unwrap();
+    let id = apply_operation(&mut rows, Operation::SubmitCampaign(submission));
+    let id = id.unwrap().unwrap();
+    for (machine, kind, number) in [(1, FAILURE, 1), (1, FAILURE, 2), (2, MISMATCH, 3)] {
+        let mut batch = RecordBatch::new(id, MachineId(machine));
+        add_record(&mut batch, Seed(63), kind, number);
+        apply_operation(&mut rows, Operation::SaveRecords(vec![batch])).unwrap();
+    }
+    for (version, expected_error_count) in [(3, 1), (4, 0)] {
+        rows.enable_version(ProtocolVersion(version));
+        let discard = Operation::StartDiscard {
+            idempotency_key: version.to_string(),
+            machines: vec![MachineId(1)],
+            name: None,
+        };
+        apply_operation(&mut rows, discard).unwrap();
+        while rows.has_pending_discard().unwrap() {
+            apply_operation(&mut rows, Operation::ContinueDiscard).unwrap();
+        }
+        let counts = rows.get_campaign(id).unwrap().unwrap().overview.counts;
+        assert_eq!(counts.harness_error_count, expected_error_count);
+    }
+    check_campaign(&rows, id);
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use syncsim_farm::config::FarmAccess;
 use syncsim_farm::id::StoreId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -11,7 +12,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use crate::farm::{TestFarm, wait_until};
+use crate::farm::{TestFarm, create_client, wait_until};
 
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 
@@ -30,10 +31,10 @@ fn list_documented_metrics() -> BTreeSet<&'static str> {
         .collect()
 }
 
-fn create_connector(farm: &TestFarm) -> TlsConnector {
-    let certificate_file = farm.get_team_access("first").certificate_file;
+fn create_connector(reader: &FarmAccess) -> TlsConnector {
+    let certificate_file = &reader.certificate_file;
     let get_path = |key| {
-        let file_name = get_scrape_setting(key).strip_prefix("clients/notes/");
+        let file_name = get_scrape_setting(key).strip_prefix("store-1/");
         certificate_file.with_file_name(file_name.unwrap())
     };
     let read_certificate = |key| CertificateDer::from_pem_file(get_path(key)).unwrap();
@@ -52,11 +53,19 @@ fn create_connector(farm: &TestFarm) -> TlsConnector {
 
 /// Returns each sample by its name and labels, without the prefix `syncsim_store_`.
 async fn scrape_metrics(farm: &TestFarm, id: StoreId) -> BTreeMap<String, f64> {
+    scrape_metrics_as(farm, id, &farm.configs[0].farm).await
+}
+
+async fn scrape_metrics_as(
+    farm: &TestFarm,
+    id: StoreId,
+    reader: &FarmAccess,
+) -> BTreeMap<String, f64> {
     let server_name = get_scrape_setting("server_name").replace('1', &id.to_string());
     let address = &farm.configs[id as usize - 1].listen_address;
     let stream = TcpStream::connect(address).await.unwrap();
     let server_name = ServerName::try_from(server_name).unwrap();
-    let handshake = create_connector(farm).connect(server_name, stream);
+    let handshake = create_connector(reader).connect(server_name, stream);
     let mut stream = handshake.await.unwrap();
     let request = b"GET /metrics HTTP/1.1\r\nHost: store\r\nConnection: close\r\n\r\n";
     stream.write_all(request).await.unwrap();
@@ -114,4 +123,32 @@ async fn recovering_nodes_and_followers_serve_their_own_metrics() {
     let samples = scrape_metrics(&farm, follower).await;
     assert_eq!(samples["is_recovering"], 0.0);
     assert_eq!(samples.contains_key("workers"), samples["is_leader"] == 1.0);
+}
+
+#[tokio::test]
+async fn only_a_store_node_and_the_team_itself_see_its_queue() {
+    let farm = TestFarm::start(1);
+    farm.submit_campaign("key", 0, 1).await;
+    for (reader, expected_count) in [
+        (farm.configs[0].farm.clone(), 3),
+        (farm.get_team_access("first"), 3),
+        (farm.get_team_access("second"), 0),
+        (farm.get_worker_access(), 0),
+    ] {
+        let samples = scrape_metrics_as(&farm, 1, &reader).await;
+        let names = samples.keys().filter(|name| name.contains("first"));
+        assert_eq!(
+            names.count(),
+            expected_count,
+            "{:?}",
+            reader.certificate_file
+        );
+    }
+    for (team, expected_count) in [("first", 1), ("second", 0)] {
+        let client = create_client(&farm.get_team_access(team));
+        assert_eq!(
+            client.get_farm_status().await.unwrap().queues.len(),
+            expected_count
+        );
+    }
 }

@@ -1,6 +1,7 @@
 //! `syncsim farm status`.
 
 mod diagnosis;
+mod queues;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use syncsim_farm::registry::Expiry;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
 use self::diagnosis::{Diagnosis, diagnose_farm};
+use self::queues::add_other_teams;
 use crate::campaign::{FarmConnection, renew_local_farm};
 use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::{NodeProcess, list_node_processes};
@@ -92,7 +94,7 @@ pub(super) fn is_revoked(farm: &FarmAccess) -> bool {
     TlsContext::load(farm).is_ok_and(|tls| tls.is_revoked())
 }
 
-/// Returns the configuration of a team that is not revoked. Every team sees the same status.
+/// Returns the configuration of a team that is not revoked. Every team sees the same store nodes and workers.
 pub(super) fn find_status_config(farm: &FarmDirectory) -> Option<PathBuf> {
     let mut paths = farm
         .list_teams()
@@ -130,13 +132,23 @@ pub async fn print_farm_status(
         report.leader.is_some()
             && (wait.is_none() || report.stores.iter().all(StoreReport::has_caught_up))
     };
-    let report = loop {
+    let mut report = loop {
         let report = query_farm(&connection, &directory_argument, list_node_processes(path)).await;
         if is_ready(&report) || Instant::now() >= deadline || connection.tls.is_revoked() {
             break report;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     };
+    if report.leader.is_some() {
+        add_other_teams(
+            &farm,
+            &config_path,
+            RETRY_TIMEOUT,
+            &mut report.queues,
+            &mut report.blocked_teams,
+        )
+        .await;
+    }
     print_result(is_json, &report, || format_report(&report))?;
     Ok(if is_ready(&report) {
         ExitStatus::Success

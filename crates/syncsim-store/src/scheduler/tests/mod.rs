@@ -1,6 +1,6 @@
 mod confinement;
 mod faults;
-mod fixture;
+pub(super) mod fixture;
 mod machines;
 mod policy;
 mod sharing;

@@ -1,0 +1,50 @@
+//! A team sees only its own queue, so a farm's directory asks with each team's certificate.
+
+use std::path::Path;
+use std::time::Duration;
+
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory};
+use syncsim_farm::http::{HttpTransport, TlsContext};
+use syncsim_farm::message::{BlockedTeam, FarmStatus, TeamQueue};
+use tokio::task::JoinSet;
+
+/// Returns `None` if the certificate at `config_path` is unreadable or gets no answer.
+async fn query_team(config_path: &Path, retry_timeout: Duration) -> Option<FarmStatus> {
+    let access = ClientConfig::load(config_path).ok()?.farm;
+    let transport = HttpTransport::new(&access, &TlsContext::load(&access).ok()?);
+    let client = FarmClient::new(
+        transport,
+        access.cluster_id,
+        access.store_addresses.len() as u64,
+    );
+    (client
+        .with_retry_timeout(retry_timeout)
+        .get_farm_status()
+        .await)
+        .ok()
+}
+
+/// Adds the entries of the teams of `farm` to those that `queried_config_path` has got.
+pub(super) async fn add_other_teams(
+    farm: &FarmDirectory,
+    queried_config_path: &Path,
+    retry_timeout: Duration,
+    queues: &mut Vec<TeamQueue>,
+    blocked_teams: &mut Vec<BlockedTeam>,
+) {
+    let teams = farm.list_teams();
+    let paths = teams.iter().map(|team| farm.get_client_config_path(team));
+    let queries: JoinSet<_> = (paths.filter(|path| path != queried_config_path))
+        .map(|path| async move { query_team(&path, retry_timeout).await })
+        .collect();
+    for status in queries.join_all().await.into_iter().flatten() {
+        queues.extend(status.queues);
+        blocked_teams.extend(status.blocked_teams);
+    }
+    // A leader of an earlier release lists every team in each answer, with the reason only for the own one.
+    queues.sort_by_key(|queue| queue.team.clone());
+    queues.dedup_by_key(|queue| queue.team.clone());
+    blocked_teams.sort_by_key(|blocked| (blocked.team.clone(), blocked.reason.is_none()));
+    blocked_teams.dedup_by_key(|blocked| blocked.team.clone());
+}
