@@ -175,6 +175,14 @@ impl Campaign {
         self.is_resumed && now < self.added_at + REANNOUNCEMENT_PERIOD
     }
 
+    pub fn find_lowest_pending_index(&self) -> Option<u64> {
+        let untouched_index = self.untouched.get_lowest(1).map(|indexes| indexes.start);
+        (untouched_index
+            .into_iter()
+            .chain(self.executions.get_first_index()))
+        .min()
+    }
+
     pub fn has_reruns(&self) -> bool {
         self.executions.has_reruns() || self.shrinks.has_reruns()
     }

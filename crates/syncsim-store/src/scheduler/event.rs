@@ -1,10 +1,11 @@
 //! What the scheduler learns from the committed state.
 
+use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm::id::{CampaignId, MachineId, SeedRange, WorkerId};
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::{BuildManifest, CampaignSpec};
+use syncsim_farm::message::{BuildManifest, CampaignSpec, HeldLease};
 use syncsim_farm::verdict::{Evidence, decide_verdict};
 use syncsim_runner::AttemptFailureCause;
 
@@ -44,6 +45,8 @@ pub enum SchedulerEvent {
         campaign: CampaignId,
         seed: Seed,
     },
+    /// An earlier leader has saved this lease. Only a new leader sends it, after the campaign's seeds.
+    LeaseInherited(SavedLease),
     /// The campaigns up to `last_campaign` accept no record of `machine`.
     MachineDiscarded {
         machine: MachineId,
@@ -54,6 +57,16 @@ pub enum SchedulerEvent {
         host: String,
         last_campaign: CampaignId,
     },
+}
+
+/// The latest lease of a campaign's lowest pending seed, as the log stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedLease {
+    pub worker: WorkerId,
+    pub machine: MachineId,
+    pub held: HeldLease,
+    /// The workers that were lost with its seeds before it was granted.
+    pub loss_count: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -18,11 +18,13 @@ const HEDGE_DELAY: Duration = Duration::from_millis(1500);
 pub(super) struct ActiveLease {
     pub lease: Lease,
     pub is_started: bool,
+    /// The `is_started` with which the lease is in the log, if it is.
+    pub saved_start: Option<bool>,
     /// The tasks without a reported record.
     indexes: Range<u64>,
     machine: MachineId,
     /// The tasks' loss count when the lease was granted.
-    loss_count: u8,
+    pub loss_count: u8,
     /// When the lease was granted or last narrowed.
     progressed_at: Instant,
     hedging: Hedging,
@@ -69,6 +71,7 @@ impl ActiveLease {
         Self {
             lease,
             is_started: false,
+            saved_start: None,
             indexes,
             machine,
             loss_count,
@@ -82,6 +85,10 @@ impl ActiveLease {
         campaign
             .get_table(self.lease.task.get_kind())
             .has_task_in(self.indexes.clone())
+    }
+
+    pub fn has_lowest_seed(&self, campaign: &Campaign) -> bool {
+        (campaign.find_lowest_pending_index()).is_some_and(|index| self.indexes.contains(&index))
     }
 
     /// Releases the tasks before `remaining`, whose records the worker has reported.

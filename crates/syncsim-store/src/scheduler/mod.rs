@@ -1,5 +1,5 @@
 //! The leader's scheduler. Its state is soft: it is rebuilt from [`SchedulerEvent`]s and the workers'
-//! requests after each leader change, and no verdict depends on it.
+//! requests after each leader change, and no result depends on it.
 //!
 //! This file is the asynchronous shell. The other files are a state machine without I/O or a clock.
 
@@ -16,6 +16,7 @@ mod preemption;
 mod ranking;
 mod reconciliation;
 mod refusal;
+mod saved_leases;
 mod seed_costs;
 mod shared_slots;
 mod state;
@@ -118,6 +119,11 @@ impl SchedulerHandle {
             sequence,
         };
         receiver.await.unwrap_or_default()
+    }
+
+    /// Must follow [`Self::answer_exchange`]. The caller saves these leases before it replies.
+    pub fn take_unsaved_leases(&self, worker: WorkerId) -> Vec<SavedLease> {
+        self.lock_shell().scheduler.take_unsaved_leases(worker)
     }
 
     /// Expires leases. Returns failed attempts, which the caller proposes like a worker's batches.

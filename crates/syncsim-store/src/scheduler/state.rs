@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
-use super::event::{CampaignDefinition, SchedulerEvent};
+use super::event::{CampaignDefinition, SavedLease, SchedulerEvent};
 use super::lease::ActiveLease;
 use super::refusal::describe_problem;
 
@@ -35,6 +35,8 @@ pub(super) struct Scheduler {
     pub discarded_machines: BTreeMap<MachineId, CampaignId>,
     /// The same for all boots of a host.
     pub discarded_hosts: BTreeMap<String, CampaignId>,
+    /// The saved leases whose workers this leader has yet to hear from, and since when.
+    pub inherited_leases: Vec<(SavedLease, Instant)>,
     /// Workers whose request is held, longest first, with the request's sequence number.
     pub waiting_workers: VecDeque<(WorkerId, u64)>,
     /// Answers to held requests, for the caller to deliver.
@@ -97,6 +99,7 @@ impl Scheduler {
             builds: BTreeMap::new(),
             discarded_machines: BTreeMap::new(),
             discarded_hosts: BTreeMap::new(),
+            inherited_leases: Vec::new(),
             waiting_workers: VecDeque::new(),
             replies: Vec::new(),
             is_leasing_paused: false,
@@ -146,6 +149,7 @@ impl Scheduler {
             SchedulerEvent::ShrinkEnded { campaign, seed } => {
                 self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
             }
+            SchedulerEvent::LeaseInherited(saved) => self.inherit_lease(saved, now),
             SchedulerEvent::MachineDiscarded {
                 machine,
                 last_campaign,
@@ -200,6 +204,7 @@ impl Scheduler {
         self.apply_host_discard(state.machine, state.machine_name.as_deref());
         let wait = Duration::from_millis(state.wait_millis.into()).min(self.config.lease_timeout);
         let revoked_leases = self.reconcile_worker(state, now);
+        self.release_inherited_leases(id, now);
         let mut response = self.assign_work(id, now);
         response.revoked_leases.extend(revoked_leases);
         if !response.is_empty() || wait.is_zero() {

@@ -231,6 +231,10 @@ impl TaskTable {
         self.tasks.get(&index)
     }
 
+    pub fn get_first_index(&self) -> Option<u64> {
+        self.tasks.keys().next().copied()
+    }
+
     pub fn has_task_in(&self, indexes: Range<u64>) -> bool {
         self.tasks.range(indexes).next().is_some()
     }

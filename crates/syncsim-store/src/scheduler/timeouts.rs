@@ -49,6 +49,9 @@ impl Scheduler {
             self.observe_batch(batch, now);
         }
         attempts.retain(|batch| !batch.attempts.is_empty());
+        if !was_stalled {
+            attempts.extend(self.expire_inherited_leases(now));
+        }
         self.hedge_stragglers(now);
         attempts
     }
@@ -99,7 +102,11 @@ impl Scheduler {
 }
 
 /// The attempt has the ID of its lease, so a lease that expires twice counts once.
-fn create_lost_attempt(lease: &Lease, worker: WorkerId, machine: MachineId) -> RecordBatch {
+pub(super) fn create_lost_attempt(
+    lease: &Lease,
+    worker: WorkerId,
+    machine: MachineId,
+) -> RecordBatch {
     let mut batch = RecordBatch::new(lease.campaign, machine);
     batch.attempts.push(AttemptRecord {
         seed: lease.seeds.first,

@@ -17,6 +17,7 @@ mod version;
 use std::sync::{Arc, Mutex};
 
 use openraft::rt::WatchReceiver;
+use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{self, CampaignId};
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::message::{ExchangeRequest, FarmError, Reply, Request, Response};
@@ -214,7 +215,16 @@ impl RequestContext<'_> {
             self.propose(Operation::SaveRecords(batches)).await?;
         }
         leadership.hide_unknown_queue_leases(&mut worker);
+        let worker_id = worker.id;
         let mut response = leadership.scheduler.answer_exchange(worker).await;
+        // A single node stops with its workers whenever a local run is interrupted.
+        if self.node.config.identity.node_count > 1
+            && self.node.state.get_enabled_version() >= ProtocolVersion(4)
+        {
+            for lease in leadership.scheduler.take_unsaved_leases(worker_id) {
+                self.propose(Operation::SaveLease(lease)).await?;
+            }
+        }
         leadership.lock_task_queues().attach_inputs(&mut response);
         leadership.lock_shrink_states().attach_states(&mut response);
         Ok(Response::Exchange(response))

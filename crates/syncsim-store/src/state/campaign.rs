@@ -18,7 +18,7 @@ use super::seed::SeedDetail;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
-use crate::scheduler::SchedulerEvent;
+use crate::scheduler::{SavedLease, SchedulerEvent};
 
 /// The most rows that one command removes, so that a deletion does not delay other entries.
 const MAX_REMOVAL_COUNT: usize = 2048;
@@ -166,6 +166,14 @@ impl Rows {
         Ok(was_assigned && !self.contains(&key::encode_campaign(id))?)
     }
 
+    pub(super) fn save_lease(&mut self, saved: &SavedLease) -> Result<(), StoreError> {
+        let id = saved.held.lease.campaign;
+        if self.contains(&key::encode_campaign(id))? {
+            self.put(key::encode_data(id, CampaignData::SavedLease), saved);
+        }
+        Ok(())
+    }
+
     pub fn has_garbage(&self) -> Result<bool, StoreError> {
         Ok(self.get_first::<Garbage>(key::GARBAGE)?.is_some())
     }
@@ -234,6 +242,10 @@ impl Transaction<'_> {
         totals.reserved_bytes -= self.rows.get_required::<u64>(&active_key)?;
         self.rows.put(key::TOTALS.to_vec(), &totals);
         self.rows.remove(active_key);
+        if self.rows.has_version_4() {
+            self.rows
+                .remove(key::encode_data(id, CampaignData::SavedLease));
+        }
         self.rows.put(key::encode_campaign(id), &campaign);
         self.events
             .push(SchedulerEvent::CampaignRemoved { campaign: id });

@@ -14,6 +14,7 @@ use super::transaction::{RequestError, Transaction, separate_errors};
 use crate::error::StoreError;
 use crate::raft::EncodedCommand;
 use crate::raft::Reply;
+use crate::scheduler::SavedLease;
 
 /// Precedes the version of a command. One of version 1 starts with its variant index instead.
 const VERSION_MARKER: u8 = 0xff;
@@ -69,6 +70,7 @@ pub(crate) enum Operation {
         team: TeamName,
         build: BuildDigest,
     },
+    SaveLease(SavedLease),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl Transaction<'_> {
                 machine,
                 name,
             } => self.rows.add_queue_machine(&team, machine, name)?,
+            Operation::SaveLease(lease) => self.rows.save_lease(&lease)?,
             Operation::RemoveUnusedBuild { team, build } => {
                 self.remove_unused_build(&team, build)?
             }

@@ -52,6 +52,8 @@ pub enum CampaignData {
     MachineCoverage = 18,
     /// Exists while a seed that no longer hangs has left its shrink task to another hang.
     ReturnedHangShrinks = 19,
+    /// See [`crate::scheduler::SavedLease`].
+    SavedLease = 20,
     /// For each machine whose unfinished discard has already raised the campaign's revision.
     RevisedMarkers = 21,
 }

@@ -250,6 +250,8 @@ impl Rows {
             let id = campaign.get_id();
             events.push(self.create_added_event(&campaign)?);
             self.push_seed_events(&campaign, &mut events)?;
+            let saved_lease = self.get(&key::encode_data(id, CampaignData::SavedLease))?;
+            events.extend(saved_lease.map(SchedulerEvent::LeaseInherited));
             let prefix = key::encode_data(id, CampaignData::PendingShrinks);
             for seed in self.list_keys(&prefix, |key| Seed(key::read_last_number(key)))? {
                 let key = key::encode_seed_data(id, CampaignData::SeedDetails, seed);

@@ -31,6 +31,7 @@ pub struct Fixture {
     /// The attempts that the scheduler has proposed for lost workers.
     pub attempts: Vec<AttemptRecord>,
     pub saved_attempts: BTreeMap<(CampaignId, Seed), BTreeSet<ExecutionId>>,
+    pub saved_leases: BTreeMap<CampaignId, SavedLease>,
     pub execution_duration: Duration,
 }
 
@@ -56,6 +57,7 @@ impl Fixture {
             coverage_counts: BTreeMap::new(),
             attempts: Vec::new(),
             saved_attempts: BTreeMap::new(),
+            saved_leases: BTreeMap::new(),
             execution_duration: Duration::from_millis(100),
         }
     }
@@ -145,6 +147,9 @@ impl Fixture {
         for (campaign, seed) in saved_seeds.copied().collect::<BTreeSet<_>>() {
             self.publish_seed(campaign, seed);
         }
+        for saved in self.saved_leases.clone().into_values() {
+            self.apply_event(SchedulerEvent::LeaseInherited(saved));
+        }
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
@@ -163,6 +168,9 @@ impl Fixture {
         worker.idle_job_count = worker.job_count.saturating_sub(worker.leases.len() as u32);
         let response = self.scheduler.handle_exchange(worker.clone(), self.now);
         worker.timings.clear();
+        for saved in self.scheduler.take_unsaved_leases(worker.id) {
+            self.saved_leases.insert(saved.held.lease.campaign, saved);
+        }
         response.unwrap_or_default()
     }
 

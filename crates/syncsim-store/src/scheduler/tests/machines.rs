@@ -217,3 +217,29 @@ fn last_attempt_waits_for_a_machine_that_has_yet_to_find_the_new_leader() {
     let attempt_count = fixture.saved_attempts.values().map(BTreeSet::len).max();
     assert_eq!(attempt_count, Some(MAX_ATTEMPT_COUNT - 1));
 }
+
+#[test]
+fn worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not() {
+    for is_worker_lost in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.add_seeds(1);
+        let mut worker = create_worker(0);
+        for (number, attempt_count) in (1..).zip([0, 0, 0, 1, 2, 3]) {
+            fixture.take_leases(&mut worker);
+            fixture.send_request(&mut worker);
+            assert_eq!(worker.leases.len(), 1);
+            fixture.change_leader();
+            if is_worker_lost {
+                worker = create_worker(number);
+                fixture.advance_time(Duration::from_secs(3));
+                assert_eq!(fixture.take_leases(&mut worker), []);
+            }
+            for _ in 0..7 {
+                fixture.send_request(&mut worker);
+                fixture.advance_time(Duration::from_secs(1));
+            }
+            let expected = if is_worker_lost { attempt_count } else { 0 };
+            assert_eq!(fixture.attempts.len(), expected);
+        }
+    }
+}
