@@ -79,7 +79,8 @@ impl SymbolTable {
     /// Returns the functions that are inlined at `address`, innermost first, and then the one that
     /// contains them.
     pub fn list_source_lines(&self, address: u64) -> Vec<SourceLine> {
-        let lines = self.lines.as_ref();
+        // A linker moves the debug information of each function that it discards to the address 0.
+        let lines = self.lines.as_ref().filter(|_| address != 0);
         let mut frames = lines.and_then(|lines| lines.find_frames(address).skip_all_loads().ok());
         let frames = std::iter::from_fn(|| frames.as_mut()?.next().ok()?);
         let source_lines = frames.map(|frame| SourceLine {
