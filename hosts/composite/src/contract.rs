@@ -7,6 +7,7 @@ use syncsim_core::contract::{
     Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind, PreviousVersion, RestorePolicy,
     Service, TransportMode,
 };
+use syncsim_core::time::VirtualDuration;
 use syncsim_runner::composition::VersionParts;
 
 /// Returns whether only a client's code meets the fault, so that no service has to declare it.
@@ -72,7 +73,7 @@ fn weaken_contract(contract: &mut Contract, other: &Contract) {
         contract.restore_policy = RestorePolicy::Reset;
     }
     contract.max_convergence_time = (contract.max_convergence_time).max(other.max_convergence_time);
-    contract.transport_timeout = contract.transport_timeout.min(other.transport_timeout);
+    contract.transport_timeout = contract.transport_timeout.max(other.transport_timeout);
     contract.idle_budget = contract.idle_budget.max(other.idle_budget);
     contract.exits_on_storage_error |= other.exits_on_storage_error;
     contract.rejects_edits |= other.rejects_edits;
@@ -90,8 +91,19 @@ pub fn combine_contracts<'a>(
     if version.services.is_empty() {
         return contract;
     }
-    for &(_, part) in &version.services {
-        let mut service_contract = get_contract(part).clone();
+    let default = Contract::default();
+    contract.part_transport_timeouts = [((0, None), contract.transport_timeout)].into();
+    for (name, part) in &version.services {
+        let mut service_contract = get_contract(*part).clone();
+        (contract.part_transport_timeouts)
+            .insert((0, Some(name.clone())), service_contract.transport_timeout);
+        // A service that states no limit of its own leaves the client's in force.
+        if service_contract.max_convergence_time == default.max_convergence_time {
+            service_contract.max_convergence_time = contract.max_convergence_time;
+        }
+        if service_contract.idle_budget == default.idle_budget {
+            service_contract.idle_budget = contract.idle_budget;
+        }
         let client_faults = FaultKind::KNOWN
             .iter()
             .filter(|&&fault| is_client_fault(fault));
@@ -113,6 +125,9 @@ pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, Version
     if versions.is_empty() {
         return Ok(contract);
     }
+    contract.part_transport_timeouts = ((0..).zip([&contract].into_iter().chain(&versions)))
+        .flat_map(|(age, version)| list_transport_timeouts(age, version))
+        .collect();
     for previous in &mut versions {
         check_compatibility(&contract, previous)?;
         if previous.services.len() < 2 {
@@ -139,6 +154,19 @@ pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, Version
     contract.previous_versions = versions.iter().map(describe_version).collect();
     contract.survived_faults.insert(FaultKind::Upgrade);
     Ok(contract)
+}
+
+/// Returns the entries of `part_transport_timeouts` for `version`, whose age is `age`.
+fn list_transport_timeouts(
+    age: u32,
+    version: &Contract,
+) -> Vec<((u32, Option<String>), VirtualDuration)> {
+    if version.part_transport_timeouts.is_empty() {
+        return vec![((age, None), version.transport_timeout)];
+    }
+    (version.part_transport_timeouts.iter())
+        .map(|((_, name), &timeout)| ((age, name.clone()), timeout))
+        .collect()
 }
 
 fn list_names(kinds: BTreeSet<EditKind>) -> BTreeSet<String> {
@@ -230,6 +258,51 @@ mod tests {
         assert_eq!(added_faults, [FaultKind::Upgrade].into());
         let missing_kinds = &contract.previous_versions[0].missing_edit_kinds;
         assert_eq!(Vec::from_iter(missing_kinds), ["set_tag"]);
+    }
+
+    fn add_service(client: &Contract, service: &Contract) -> Contract {
+        let version = VersionParts {
+            client: 0,
+            services: vec![("api".into(), 1)],
+        };
+        combine_contracts(&version, |index| [client, service][index])
+    }
+
+    #[test]
+    fn only_a_stated_limit_of_a_service_raises_that_of_the_client() {
+        let create_contract = |seconds, idle_budget| Contract {
+            max_convergence_time: VirtualDuration::from_secs(seconds),
+            idle_budget,
+            ..Contract::default()
+        };
+        let client = create_contract(20, 10);
+        for (service, expected) in [
+            (Contract::default(), &client),
+            (create_contract(5, 1), &client),
+            (create_contract(30, 40), &create_contract(30, 40)),
+        ] {
+            let contract = add_service(&client, &service);
+            assert_eq!(contract.max_convergence_time, expected.max_convergence_time);
+            assert_eq!(contract.idle_budget, expected.idle_budget);
+        }
+    }
+
+    #[test]
+    fn each_part_keeps_its_transport_timeout() {
+        let [short, long] = [60, 7200].map(VirtualDuration::from_secs);
+        let client = Contract {
+            transport_timeout: long,
+            ..Contract::default()
+        };
+        let newest = add_service(&client, &Contract::default());
+        let contract = combine_versions(vec![newest, Contract::default()]).unwrap();
+        assert_eq!(contract.transport_timeout, long);
+        let expected = [
+            ((0, None), long),
+            ((0, Some("api".into())), short),
+            ((1, None), short),
+        ];
+        assert_eq!(contract.part_transport_timeouts, expected.into());
     }
 
     fn create_schema_contract(collections: &[(&str, &[&str])]) -> Contract {

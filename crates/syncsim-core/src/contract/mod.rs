@@ -6,7 +6,7 @@ mod fault_kind;
 mod optional_edit_kind;
 pub mod schema;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,11 @@ pub struct Contract {
     pub hides_revoked_notebooks: bool,
     /// Whether a process may exit after a storage error or an eviction. It is then restarted.
     pub exits_on_storage_error: bool,
+    /// In a build of several parts, the `transport_timeout` of each: by the age of its version, and the
+    /// name of its service or `None` for the client's part. The composite host sets it.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub part_transport_timeouts: BTreeMap<(u32, Option<String>), VirtualDuration>,
 }
 
 impl Contract {
@@ -127,6 +132,7 @@ impl Default for Contract {
             hides_revoked_notebooks: false,
             exits_on_storage_error: false,
             disabled_checks: BTreeSet::new(),
+            part_transport_timeouts: BTreeMap::new(),
         }
     }
 }

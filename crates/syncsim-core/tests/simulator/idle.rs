@@ -243,6 +243,27 @@ fn dead_connection_must_be_noticed_within_the_convergence_time() {
     }
 }
 
+#[test]
+fn keepalive_is_that_of_the_part_that_a_process_runs() {
+    let half_open = Action::HalfOpenConnections(action::HalfOpenConnections {
+        client: READER,
+        notified: None,
+    });
+    let plan = create_plan([(500, half_open), (1_000, create_edit(AUTHOR))]);
+    let [short, long] = [60_000, 300 * DAY_MILLIS].map(to_duration);
+    for (current, previous, expected) in [
+        (short, long, "pass"),
+        (long, short, "convergence/different_states"),
+    ] {
+        let mut contract = create_contract(TransportMode::Ordered);
+        contract.transport_timeout = previous;
+        contract.part_transport_timeouts = [((0, None), current), ((1, None), previous)].into();
+        let script = add_ticks(Trigger::Start(READER_NODE), 30_000, |_, _| {});
+        let execution = execute_with_contract(&plan, contract, script);
+        assert_eq!(execution.describe_outcome(), expected);
+    }
+}
+
 /// Returns a plan with 3 edits, in which both clients are suspended from 10 s until day 7.
 fn create_paused_plan() -> Plan {
     let week_millis = 7 * DAY_MILLIS;

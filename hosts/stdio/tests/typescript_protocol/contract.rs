@@ -10,8 +10,8 @@ const SOURCES: [&str; 2] = [
     include_str!("../../../../crates/syncsim-core/src/contract/mod.rs"),
     include_str!("../../../../crates/syncsim-core/src/contract/deployment.rs"),
 ];
-/// An engine has its schema itself, and only `--previous-engine` sets the other.
-const OMITTED_FIELDS: [&str; 2] = ["schema", "is_separate_build"];
+/// An engine has its schema itself, and only a build of several parts has the others.
+const OMITTED_FIELDS: [&str; 3] = ["schema", "is_separate_build", "part_transport_timeouts"];
 /// `parse_contract` merges it into `edit_kinds`.
 const OPTIONAL_EDIT_KINDS: &str =
     "  /** Edit kinds in addition to `editKinds` or its default, such as `recreate_item`. */

@@ -42,6 +42,21 @@ impl World {
         (self.find_previous_version(process)).is_some_and(|version| version.is_separate_build)
     }
 
+    /// Returns the keepalive of the part that `process` runs.
+    pub(crate) fn get_transport_timeout(&self, process: ProcessIndex) -> VirtualDuration {
+        let age = self.get_device(process).version.age;
+        let find_timeout = |name| {
+            self.contract
+                .part_transport_timeouts
+                .get(&(age, name))
+                .copied()
+        };
+        let is_service = self.get_node_id(process) == NodeId::Backend;
+        (find_timeout(is_service.then(|| self.table.rows[process].plan.name.clone())))
+            .or_else(|| find_timeout(None))
+            .unwrap_or(self.contract.transport_timeout)
+    }
+
     /// Call it once all steps are prepared.
     pub(crate) fn assign_initial_versions(&mut self, plan: &Plan) {
         let max_age = self.contract.previous_versions.len() as u32;

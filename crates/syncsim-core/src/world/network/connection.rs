@@ -281,7 +281,7 @@ impl World {
     ) -> Option<VirtualDuration> {
         match &self.get_ends(connection, process).0.stream {
             Some(stream) => stream.get_silence_timeout(),
-            None => Some(self.contract.transport_timeout),
+            None => Some(self.get_transport_timeout(process)),
         }
     }
 
@@ -294,7 +294,7 @@ impl World {
     ) {
         if self.is_stream(connection) {
             self.reject_segment(process, connection, cause);
-        } else if SEND_TIMEOUT < self.contract.transport_timeout {
+        } else if SEND_TIMEOUT < self.get_transport_timeout(process) {
             let timed_out = Input::Closed(connection, CloseReason::TimedOut);
             self.schedule_timeout(SEND_TIMEOUT, process, cause, timed_out);
         }
