@@ -1,6 +1,6 @@
 //! Changes that keep a plan valid. The passes build their candidates from these.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::id::{ClientId, NotebookId, StepId};
 use syncsim_core::plan::action::ReadOnlyMember;
@@ -48,6 +48,22 @@ pub(super) fn is_keyed_fault(step: &Step) -> bool {
             ..
         })
     )
+}
+
+/// Makes the IDs of each client's edits ascend, as an engine may expect. The steps must be in order.
+pub(super) fn sort_edit_ids(plan: &mut Plan) {
+    let mut ids_by_client = BTreeMap::<ClientId, Vec<StepId>>::new();
+    for step in &plan.steps {
+        if let Some(edit) = step.action.get_edit() {
+            ids_by_client.entry(edit.client).or_default().push(step.id);
+        }
+    }
+    let mut new_ids = BTreeMap::new();
+    for ids in ids_by_client.into_values().filter(|ids| !ids.is_sorted()) {
+        let ascending_ids = BTreeSet::from_iter(ids.iter().copied());
+        new_ids.extend(ids.into_iter().zip(ascending_ids));
+    }
+    plan.replace_step_ids(&new_ids);
 }
 
 pub(super) fn remove_steps(plan: &mut Plan, ids: &BTreeSet<StepId>) {

@@ -11,7 +11,7 @@ use syncsim_core::result::Witness;
 use syncsim_core::trace::FiredFault;
 
 use super::ShrinkOptions;
-use super::candidate::has_permitted_edit;
+use super::candidate::{has_permitted_edit, sort_edit_ids};
 use super::recording::{ExecutedEdit, Recording};
 use super::state::{Execution, Symptom, hash_plan};
 
@@ -228,6 +228,7 @@ impl<'a, 'e> Search<'a, 'e> {
     fn make_attempt(&mut self, mut candidate: Option<Plan>) -> Attempt {
         if let Some(candidate) = &mut candidate {
             candidate.steps.sort_by_key(|step| step.at);
+            sort_edit_ids(candidate);
         }
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
         let (plan_hash, candidate) = candidate
@@ -341,8 +342,10 @@ impl<'a, 'e> Search<'a, 'e> {
         let original_limit = plan.event_limit;
         // With a round limit, a predicted candidate rarely depends on the event count of an earlier one.
         let event_limit = BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count;
-        plan.event_limit =
-            original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
+        if !depends_on_event_limit(&self.best.symptom.kind) {
+            plan.event_limit =
+                original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
+        }
         let execution = (self.execute)(Request {
             index: self.execution_count,
             plan,
@@ -364,6 +367,12 @@ impl<'a, 'e> Search<'a, 'e> {
     pub fn into_best(self) -> FailingPlan {
         Rc::unwrap_or_clone(self.best)
     }
+}
+
+/// Returns whether a lower `event_limit` can add or remove a failure of `kind`, instead of only ending
+/// the execution. The searches for these leaks size themselves by the limit.
+pub fn depends_on_event_limit(kind: &str) -> bool {
+    matches!(kind, "connection_leak" | "storage_leak")
 }
 
 fn find_unused_step_id(plan: &Plan) -> u32 {

@@ -84,19 +84,4 @@ pub(super) fn transfer_steps(
         }
     }
     retain_clients(plan, |client| !removed.contains(&client.id));
-    sort_edit_ids(plan, recipient);
-}
-
-/// Makes the IDs of the edits of `client` ascend, as an engine may expect.
-fn sort_edit_ids(plan: &mut Plan, client: ClientId) {
-    let ids: Vec<_> = (plan.steps.iter())
-        .filter(|step| {
-            step.action
-                .get_edit()
-                .is_some_and(|edit| edit.client == client)
-        })
-        .map(|step| step.id)
-        .collect();
-    let ascending_ids: BTreeSet<_> = ids.iter().copied().collect();
-    plan.replace_step_ids(&ids.into_iter().zip(ascending_ids).collect());
 }

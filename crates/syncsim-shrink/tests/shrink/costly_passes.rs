@@ -87,3 +87,39 @@ fn simultaneous_edits_of_one_item_replace_a_long_path_to_their_conflict() {
     }));
     assert_eq!(shrunk.plan.steps.len(), 3);
 }
+
+#[test]
+fn edit_ids_of_a_client_ascend_in_every_candidate() {
+    let original = create_edit_sequence(60, 1);
+    let mut sample_count = 0;
+    expect_shrunk(run_shrinker(&original, |plan| {
+        let edit_steps = plan
+            .steps
+            .iter()
+            .filter(|step| step.action.get_edit().is_some());
+        let ids = Vec::from_iter(edit_steps.map(|step| step.id.0));
+        assert!(ids.is_sorted(), "{ids:?}");
+        sample_count += u32::from(ids.last() > Some(&60));
+        let mut result = create_result((*plan == original).then_some((Oracle::Model, "kind")));
+        result.event_count = 20_000;
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            violation.witness.edit = Some(EditId(60));
+        }
+        Ok(Some(result))
+    }));
+    assert!(sample_count > 0);
+}
+
+#[test]
+fn leak_is_shrunk_under_the_event_limit_of_its_plan() {
+    for kind in ["connection_leak", "storage_leak"] {
+        let original = create_edit_sequence(10, 1);
+        let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
+            let is_leak = plan.event_limit == original.event_limit;
+            Ok(Some(create_result(
+                is_leak.then_some((Oracle::Settlement, kind)),
+            )))
+        }));
+        assert_eq!(shrunk.plan.steps.len(), 1);
+    }
+}
