@@ -1,9 +1,10 @@
 //! `syncsim run`: submits a campaign, or resumes it, follows it and exports it.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, ClusterId};
 use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
@@ -19,9 +20,9 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::{Gate, check_gate_paths};
 use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
-    Analysis, BackgroundTasks, CampaignRecord, EarlierVerdicts, FARM_DIRECTORY_NAME,
-    HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory, SavedResults,
-    export_single_failure, print_summary,
+    Analysis, BackgroundTasks, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
+    FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory,
+    SavedResults, export_single_failure, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -58,7 +59,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let consequence = "the engine was not built and started yet";
     let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence);
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
-    keep_released_cpu_timeout(arguments, &mut input.spec);
+    keep_released_cpu_timeout(arguments, &mut input, cluster_id);
     let cargo_options = arguments.spec.engine.cargo.to_options();
     let gate = Gate::load(&arguments.gate, &input, &cargo_options)?;
     drop(watchdog);
@@ -131,9 +132,22 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
 }
 
 /// A campaign that an earlier release began with its default CPU timeout resumes with that one.
-fn keep_released_cpu_timeout(arguments: &RunArguments, spec: &mut CampaignSpec) {
-    let path = (arguments.output_directory.as_deref()).filter(|_| !arguments.overwrite);
-    if let Some(Ok(Some(saved))) = path.map(CampaignRecord::load)
+fn keep_released_cpu_timeout(
+    arguments: &RunArguments,
+    input: &mut CampaignInput,
+    farm: Option<ClusterId>,
+) {
+    let spec = &mut input.spec;
+    let mut record = CampaignRecord::new(spec, &input.scenario, farm, None);
+    let get_default_path = |record: &CampaignRecord| {
+        Path::new(DEFAULT_PARENT_DIRECTORY).join(record.get_default_directory_name())
+    };
+    if !get_default_path(&record).exists() {
+        record.limits.cpu_timeout_millis = CampaignSpec::RELEASED_CPU_TIMEOUT_MILLIS;
+    }
+    let path = (arguments.output_directory.clone()).unwrap_or_else(|| get_default_path(&record));
+    if !arguments.overwrite
+        && let Ok(Some(saved)) = CampaignRecord::load(&path)
         && saved.limits.cpu_timeout_millis == CampaignSpec::RELEASED_CPU_TIMEOUT_MILLIS
     {
         let limits = arguments.spec.engine.override_limits(saved.limits);

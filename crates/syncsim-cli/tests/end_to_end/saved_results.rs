@@ -242,3 +242,24 @@ fn copy_without_empty_directories_is_an_output_directory() {
     );
     workspace.run_command(&format!("{command} --known-failures out"), 0);
 }
+
+#[test]
+fn default_directory_with_the_cpu_timeout_of_an_earlier_release_is_reused() {
+    let workspace = Workspace::new();
+    let command = format!("{RUN} --seed-count 2");
+    workspace.run_command(&format!("{command} --cpu-timeout 5m"), 0);
+    assert_contains(&workspace.run_command(&command, 0).stderr, "already holds");
+}
+
+#[test]
+fn companion_files_of_macos_and_emacs_are_no_failure_files() {
+    let workspace = Workspace::new();
+    workspace.create_failure_file();
+    for name in ["._0.json", ".#0.json"] {
+        workspace.write_file(&format!("out/failures/{name}"), [0, 5, 22, 7, 255]);
+    }
+    assert_eq!(
+        workspace.run_json_command("replay out/failures", 1)["error_count"],
+        0
+    );
+}

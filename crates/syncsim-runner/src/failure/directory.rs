@@ -43,7 +43,9 @@ impl FailureDirectory {
             };
             let is_build = directory.ends_with(BUILDS_DIRECTORY_NAME)
                 && name.parse::<crate::BuildDigest>().is_ok();
-            if has_extension(&"json") && !path.is_dir() {
+            // macOS keeps a file's attributes in `._NAME`, and Emacs its lock in `.#NAME`.
+            let is_companion = name.starts_with("._") || name.starts_with(".#");
+            if has_extension(&"json") && !path.is_dir() && !is_companion {
                 self.failure_paths.push(path);
             } else if name.starts_with('.') || is_build {
             } else if path.is_dir() {
