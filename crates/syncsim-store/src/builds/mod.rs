@@ -54,6 +54,7 @@ struct Upload {
     /// Held during each operation on the file, so that none follows its verification.
     file_lock: Arc<Mutex<()>>,
     last_use: Instant,
+    /// It is 0 once the upload has ended, while operations may still wait for `file_lock`.
     written_bytes: u64,
 }
 
@@ -108,15 +109,10 @@ impl Inventory {
         self.remove_build(disk, build)
     }
 
-    /// Removes the entry of an upload without a file, unless another operation waits for `file_lock`.
-    /// Returns how many bytes were written to it.
-    fn end_upload(&mut self, id: &UploadId, file_lock: &Arc<Mutex<()>>) -> u64 {
+    /// Marks an upload as having no file, and returns how many bytes were written to it.
+    fn end_upload(&mut self, id: &UploadId) -> u64 {
         let upload = self.uploads.get_mut(id);
-        let written_bytes = upload.map_or(0, |upload| std::mem::take(&mut upload.written_bytes));
-        if Arc::strong_count(file_lock) <= 2 {
-            self.uploads.remove(id);
-        }
-        written_bytes
+        upload.map_or(0, |upload| std::mem::take(&mut upload.written_bytes))
     }
 }
 
@@ -170,7 +166,8 @@ impl BuildFiles {
     /// Returns how many uploads the team has in progress besides `upload`.
     pub fn count_other_uploads(&self, upload: &UploadId) -> usize {
         let inventory = self.inventory.lock().unwrap();
-        (inventory.uploads.keys())
+        (inventory.uploads.iter())
+            .filter_map(|(id, other)| (other.written_bytes > 0).then_some(id))
             .filter(|other| other.team == upload.team && other.build != upload.build)
             .count()
     }
@@ -225,7 +222,7 @@ impl BuildFiles {
         index: u32,
         chunk: BuildChunk,
     ) -> Result<(), StoreError> {
-        let file_lock = self.use_upload(upload, chunk.0.len() as u64);
+        let file_lock = self.use_upload(upload, chunk.0.len().max(1) as u64);
         let name = upload.get_file_name();
         let write = move |disk: &dyn Disk| {
             let guard = file_lock.lock().unwrap();
@@ -263,7 +260,7 @@ impl BuildFiles {
                     // The other chunks of an incomplete file may still arrive from another client.
                     if is_saved || file.is_none() {
                         disk.remove_file(&name)?;
-                        inventory.end_upload(&upload, &file_lock);
+                        inventory.end_upload(&upload);
                     }
                     return Ok(is_saved);
                 }
@@ -283,7 +280,7 @@ impl BuildFiles {
             let mut inventory = inventory.lock().unwrap();
             inventory.saved.entry(build).or_insert(generation);
             inventory.verified.insert(build, manifest);
-            let written_bytes = inventory.end_upload(&upload, &file_lock);
+            let written_bytes = inventory.end_upload(&upload);
             if upload.team.is_some() {
                 let finished = FinishedUpload {
                     expiry_time,
@@ -355,7 +352,7 @@ impl BuildFiles {
         self.disk.run(read).await
     }
 
-    /// Removes idle uploads, and the files that are neither retained nor in `listed_builds`, which
+    /// Removes idle and ended uploads, and the files that are neither retained nor in `listed_builds`, which
     /// is the state after the entry at `applied_index`.
     pub async fn remove_unused_files(
         &self,
@@ -367,7 +364,7 @@ impl BuildFiles {
         let remove = move |disk: &dyn Disk| {
             let mut inventory = inventory.lock().unwrap();
             let is_idle = |_: &UploadId, upload: &mut Upload| {
-                upload.last_use + UPLOAD_IDLE_TIMEOUT < now
+                (upload.written_bytes == 0 || upload.last_use + UPLOAD_IDLE_TIMEOUT < now)
                     && Arc::strong_count(&upload.file_lock) == 1
             };
             for (upload, _) in inventory.uploads.extract_if(.., is_idle) {

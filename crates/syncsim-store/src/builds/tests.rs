@@ -104,6 +104,8 @@ async fn no_removal_of_an_earlier_file_takes_the_upload_that_replaces_it() {
         let id = UploadId::from_team(&team, blob);
         let chunk = BuildChunk::compress(CONTENT);
         let upload = async {
+            // It stands for a concurrent operation, which keeps the entry of the upload.
+            let _file_lock = files.use_upload(&id, 0);
             files.write_chunk(&id, 0, chunk.clone()).await.unwrap();
             assert!(files.finish_upload(&id, &manifest).await.unwrap());
         };
@@ -117,6 +119,8 @@ async fn no_removal_of_an_earlier_file_takes_the_upload_that_replaces_it() {
                     .await
             }
         }
+        let other_id = UploadId::from_team(&team, BuildManifest::from_content(b"other").digest);
+        assert_eq!(files.count_other_uploads(&other_id), 0);
         assert_eq!(files.count_uncommitted_bytes(&team), chunk.0.len() as u64);
         assert_eq!(
             files.read_chunk(blob, 0).await.unwrap(),
