@@ -12,6 +12,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
@@ -35,6 +36,8 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a client whose certificate is revoked or expired may stay connected to be told so.
 const REJECTION_PERIOD: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Accepted connections leave this many file descriptors for files and outgoing connections.
+const RESERVED_DESCRIPTOR_COUNT: usize = 64;
 
 /// Binds to `host:port`, also while connections of an earlier process are still closing.
 pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
@@ -55,9 +58,20 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 /// certificate expires or is revoked.
 pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
     let router = router.merge(create_registry_router(tls.clone()));
+    let max_connection_count = compute_max_connection_count();
     let mut connections = JoinSet::new();
+    let mut has_warned = false;
     loop {
         while connections.try_join_next().is_some() {}
+        if connections.len() >= max_connection_count {
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    "{max_connection_count} connections are open, so further ones wait; raise the \
+                     limit of open files (`ulimit -n`)"
+                );
+            }
+            connections.join_next().await;
+        }
         match listener.accept().await {
             Ok((stream, peer_address)) => {
                 let connection = serve_connection(stream, tls.clone(), router.clone());
@@ -73,6 +87,12 @@ pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router
             }
         }
     }
+}
+
+fn compute_max_connection_count() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    let limit = limit.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(usize::MAX));
+    limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)
 }
 
 async fn serve_connection(

@@ -36,6 +36,9 @@ pub(crate) fn open_database(
     }
     // The previous process may have ended between a write and its fsync.
     file.sync()?;
+    // If that fsync failed, Linux has marked the unwritten pages as clean, and no later one writes
+    // them. redb must not accept a commit that exists only in the page cache.
+    file.evict_cached_pages()?;
     prefetch_file(&*file)?;
     Database::builder()
         .set_cache_size(cache_bytes)
@@ -146,7 +149,143 @@ pub(crate) fn decode_value<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Res
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+    use std::sync::{Arc, Mutex};
+
+    use futures_util::future::BoxFuture;
+    use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+
     use super::*;
+
+    const TABLE: TableDefinition<u64, u64> = TableDefinition::new("table");
+
+    /// The page cache of Linux, in which a failed fsync discards the record of what is dirty.
+    #[derive(Debug, Default)]
+    struct PageCache {
+        cached: Vec<u8>,
+        stored: Vec<u8>,
+        dirty_ranges: Vec<std::ops::Range<usize>>,
+        /// The number of syncs that succeed before one fails.
+        remaining_sync_count: Option<u32>,
+    }
+
+    /// A disk with one file.
+    #[derive(Clone, Debug, Default)]
+    struct CachedFile(Arc<Mutex<PageCache>>);
+
+    impl DiskFile for CachedFile {
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(self.0.lock().unwrap().cached.len() as u64)
+        }
+
+        fn set_length(&self, length: u64) -> io::Result<()> {
+            let mut cache = self.0.lock().unwrap();
+            cache.cached.resize(length as usize, 0);
+            cache.stored.resize(length as usize, 0);
+            Ok(())
+        }
+
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            let range = offset as usize..offset as usize + buffer.len();
+            buffer.copy_from_slice(&self.0.lock().unwrap().cached[range]);
+            Ok(())
+        }
+
+        fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+            let range = offset as usize..offset as usize + data.len();
+            let mut cache = self.0.lock().unwrap();
+            cache.cached[range.clone()].copy_from_slice(data);
+            cache.dirty_ranges.push(range);
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            let cache = &mut *self.0.lock().unwrap();
+            let mut ranges = std::mem::take(&mut cache.dirty_ranges);
+            let remaining_count = cache.remaining_sync_count;
+            cache.remaining_sync_count = remaining_count.and_then(|count| count.checked_sub(1));
+            if remaining_count == Some(0) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            ranges.retain(|range| range.end <= cache.stored.len());
+            for range in ranges {
+                cache.stored[range.clone()].copy_from_slice(&cache.cached[range]);
+            }
+            Ok(())
+        }
+
+        fn evict_cached_pages(&self) -> io::Result<()> {
+            let cache = &mut *self.0.lock().unwrap();
+            cache.cached.clone_from(&cache.stored);
+            Ok(())
+        }
+    }
+
+    impl Disk for CachedFile {
+        fn create_file(&self, _: &str) -> io::Result<Box<dyn DiskFile>> {
+            Ok(Box::new(self.clone()))
+        }
+
+        fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn DiskFile>>> {
+            let exists = self.get_length()? > 0;
+            exists.then(|| self.create_file(name)).transpose()
+        }
+
+        fn rename_file(&self, _: &str, _: &str) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn remove_file(&self, _: &str) -> io::Result<()> {
+            self.set_length(0)
+        }
+
+        fn list_files(&self) -> io::Result<Vec<String>> {
+            unreachable!("a database lists no files")
+        }
+
+        fn sync_directory(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn get_available_bytes(&self) -> io::Result<u64> {
+            Ok(u64::MAX)
+        }
+
+        fn run_blocking(&self, _: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+            unreachable!("a database starts no tasks")
+        }
+    }
+
+    fn insert_rows(database: &Database, keys: std::ops::Range<u64>) -> Result<(), StoreError> {
+        let transaction = database.begin_write()?;
+        let mut table = transaction.open_table(TABLE)?;
+        for key in keys {
+            table.insert(key, key)?;
+        }
+        drop(table);
+        Ok(transaction.commit()?)
+    }
+
+    #[test]
+    fn commits_after_a_failed_fsync_survive_the_loss_of_the_page_cache() {
+        for sync_count in 0..3 {
+            let disk = CachedFile::default();
+            let open = || open_database(&disk, "name", 1 << 20).unwrap();
+            let database = open();
+            insert_rows(&database, 0..10).unwrap();
+            disk.0.lock().unwrap().remaining_sync_count = Some(sync_count);
+            let mut batches = (1..).map(|index| index * 2000..(index + 1) * 2000);
+            while insert_rows(&database, batches.next().unwrap()).is_ok() {}
+            drop(database);
+
+            insert_rows(&open(), 10..20).unwrap();
+            disk.evict_cached_pages().unwrap();
+            let database = open();
+            let table = database.begin_read().unwrap().open_table(TABLE).unwrap();
+            let keys = Vec::from_iter(table.iter().unwrap().map(|row| row.unwrap().0.value()));
+            assert!(keys.starts_with(&Vec::from_iter(0..20)));
+        }
+    }
 
     #[test]
     fn detects_every_flipped_bit_and_a_wrong_key() {

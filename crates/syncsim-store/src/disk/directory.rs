@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use rustix::io::Errno;
 
 use super::{Disk, DiskFile};
 use crate::error::StoreError;
@@ -16,6 +17,7 @@ use crate::error::StoreError;
 /// A process that was just killed may hold the lock for a moment longer.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// A directory that this process has locked.
 #[derive(Debug)]
@@ -55,7 +57,8 @@ impl DataDirectory {
     fn open_with_options(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.path.join(name);
         let mut options = OpenOptions::new();
-        match options.read(true).write(true).create(create).open(&path) {
+        options.read(true).write(true).create(create);
+        match retry_until_descriptor_is_free(|| options.open(&path)) {
             Ok(file) => Ok(Box::new(NamedFile {
                 file,
                 path,
@@ -76,6 +79,27 @@ fn create_directory(path: &Path) -> io::Result<()> {
     let mut builder = fs::DirBuilder::new();
     builder.recursive(true).mode(0o700).create(&path)?;
     File::open(parent)?.sync_all()
+}
+
+/// A lack of file descriptors is no fault of the disk, and ends when other files are closed.
+fn retry_until_descriptor_is_free<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match open() {
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::MFILE | Errno::NFILE)
+                ) =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "waiting for a file descriptor");
+                }
+                std::thread::sleep(OPEN_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
 }
 
 fn add_path(error: io::Error, path: &Path) -> io::Error {
@@ -108,7 +132,7 @@ impl Disk for DataDirectory {
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?
+        retry_until_descriptor_is_free(|| fs::read_dir(&self.path))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
@@ -159,5 +183,23 @@ impl DiskFile for NamedFile {
 
     fn sync(&self) -> io::Result<()> {
         self.describe(self.file.sync_data())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        let result = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        self.describe(result.map_err(io::Error::from))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lack_of_descriptors_is_retried() {
+        let mut errors = [Errno::MFILE, Errno::NFILE, Errno::IO, Errno::NOSPC].into_iter();
+        let result = retry_until_descriptor_is_free::<()>(|| Err(errors.next().unwrap().into()));
+        assert_eq!(Errno::from_io_error(&result.unwrap_err()), Some(Errno::IO));
     }
 }

@@ -41,6 +41,10 @@ pub trait DiskFile: Debug + Send + Sync + 'static {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Makes later reads of synced data come from the device. A file without a cache does nothing.
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Runs disk operations off the async threads, and stops the node when one fails.
