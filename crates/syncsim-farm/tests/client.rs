@@ -78,6 +78,7 @@ async fn silent_leader_is_replaced_within_a_second() {
                 role,
                 leader: None,
                 last_applied: None,
+                is_rebuilding: Some(false),
             })))
         }
         _ => create_reply(Ok(Response::Done)),
@@ -134,7 +135,10 @@ async fn reply_of_another_farm_is_an_error() {
 async fn log_id_below_a_confirmed_one_is_a_regression() {
     for (term, index, expected) in [(2, 10, false), (3, 11, false), (3, 9, true), (1, 12, true)] {
         let log_ids = Mutex::new(vec![LogId { term, index }, LogId { term: 2, index: 10 }]);
-        let client = create_client(move |_, _| {
+        let client = create_client(move |_, request| {
+            if *request == (Request::GetLogTerm { index: 10 }) {
+                return create_reply(Ok(Response::LogTerm(Some(2))));
+            }
             let log_id = log_ids.lock().unwrap().pop();
             Some(Reply {
                 cluster_id: CLUSTER_ID,

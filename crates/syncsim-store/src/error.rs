@@ -34,6 +34,11 @@ pub enum StoreError {
         confirmed_end_index: u64,
     },
     #[error(
+        "the data directory has a history that the farm has abandoned, as a disk from before a \
+         restore does; empty it and start the node again, and it copies the data from its peers"
+    )]
+    AbandonedHistory,
+    #[error(
         "another process has started as store node {node_id}; run only one process for each node ID"
     )]
     Superseded { node_id: u64 },

@@ -22,7 +22,7 @@ use self::watermark::Watermark;
 use crate::config::{ClientConfig, ConfigError};
 use crate::http::{HttpTransport, TlsContext};
 use crate::id::{ClusterId, LogId, StoreId};
-use crate::message::{FarmError, NodeRole, NodeStatus, Reply, Request, Response};
+use crate::message::{FarmError, NodeProgress, NodeRole, NodeStatus, Reply, Request, Response};
 
 /// How long a call is retried by default.
 pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,9 +66,9 @@ pub enum ClientError {
         actual: ClusterId,
     },
     #[error(
-        "the farm has lost confirmed data: it had confirmed {confirmed}, but is now at {actual}; \
-         after a deliberate restore from a backup, delete the client's state file, which is \
-         state.json beside its configuration by default"
+        "the farm has lost confirmed data: it had confirmed {confirmed}, but is now at {actual} \
+         without that entry; after a deliberate restore from a backup, delete the client's state \
+         file, which is state.json beside its configuration by default"
     )]
     LogRegression { confirmed: LogId, actual: LogId },
     #[error("the farm sent an invalid response: {0}")]
@@ -228,6 +228,48 @@ impl FarmClient {
         store: StoreId,
         request: &Request,
     ) -> Result<Response, ClientError> {
+        // Replies to concurrent requests may overtake each other, so only earlier ones are compared.
+        let confirmed = self.get_confirmed_log_id();
+        let reply = self.send_request(store, request).await?;
+        if let Some(actual) = reply.log_id {
+            if !self.continues_history(store, confirmed, actual).await? {
+                return Err(ClientError::LogRegression { confirmed, actual });
+            }
+            self.shared.watermark.advance(actual);
+        }
+        Ok(reply.result?)
+    }
+
+    /// Returns whether the log of `store`, which has reached `actual`, has the entry `confirmed`.
+    /// A restored farm uses the lost indexes again, but with other terms.
+    async fn continues_history(
+        &self,
+        store: StoreId,
+        confirmed: LogId,
+        actual: LogId,
+    ) -> Result<bool, ClientError> {
+        if actual.index < confirmed.index || actual.term < confirmed.term {
+            return Ok(false);
+        }
+        if actual.term == confirmed.term || confirmed == LogId::default() {
+            return Ok(true);
+        }
+        self.contains_log_id(store, confirmed).await
+    }
+
+    /// Returns `true` also if `store` cannot tell, because it or the entry precedes version 4.
+    async fn contains_log_id(&self, store: StoreId, log_id: LogId) -> Result<bool, ClientError> {
+        let index = log_id.index;
+        let reply = (self.send_request(store, &Request::GetLogTerm { index })).await?;
+        match reply.result {
+            Ok(Response::LogTerm(term)) => Ok(term.is_none_or(|term| term == log_id.term)),
+            Ok(_) => Err(create_mismatch_error()),
+            Err(FarmError::Refused(_)) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn send_request(&self, store: StoreId, request: &Request) -> Result<Reply, ClientError> {
         if !self.is_store(store) {
             return Err(FarmError::NotFound(format!("store node {store}")).into());
         }
@@ -237,8 +279,6 @@ impl FarmClient {
             }
             _ => request.get_wait() + REPLY_TIMEOUT.min(self.get_retry_timeout(Instant::now())),
         };
-        // Replies to concurrent requests may overtake each other, so only earlier ones are compared.
-        let confirmed = self.get_confirmed_log_id();
         let reply = timeout(
             reply_timeout,
             self.shared.transport.send_request(store, request),
@@ -252,13 +292,20 @@ impl FarmClient {
         if actual != expected {
             return Err(ClientError::WrongCluster { expected, actual });
         }
-        if let Some(actual) = reply.log_id {
-            if actual.index < confirmed.index || actual.term < confirmed.term {
-                return Err(ClientError::LogRegression { confirmed, actual });
-            }
-            self.shared.watermark.advance(actual);
+        Ok(reply)
+    }
+
+    /// Asks one node, once, what it has saved. A node before version 4 tells nothing of its blobs.
+    pub async fn get_node_progress(&self, store: StoreId) -> Result<NodeProgress, ClientError> {
+        match self.call_store(store, &Request::GetNodeProgress).await {
+            Ok(Response::NodeProgress(progress)) => Ok(progress),
+            Ok(_) => Err(create_mismatch_error()),
+            Err(ClientError::Farm(FarmError::Refused(_))) => Ok(NodeProgress {
+                last_applied: self.get_node_status(store).await?.last_applied,
+                missing_blob_count: 0,
+            }),
+            Err(error) => Err(error),
         }
-        Ok(reply.result?)
     }
 
     /// Asks one node, once, for its own view.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::since_version_3;
+use crate::encoding::{since_version_3, since_version_4};
 use crate::id::{LogId, StoreId};
 use crate::identity::TeamName;
 
@@ -60,6 +60,27 @@ pub struct NodeStatus {
     pub role: NodeRole,
     pub leader: Option<StoreId>,
     pub last_applied: Option<LogId>,
+    /// Whether the node has started without its data, and has not copied all of it yet. A node of
+    /// an earlier version does not tell.
+    #[serde(default, with = "since_version_4")]
+    pub is_rebuilding: Option<bool>,
+}
+
+/// What a store node has on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeProgress {
+    pub last_applied: Option<LogId>,
+    /// The blobs of the applied builds that the node has yet to copy. A blob that no node has does
+    /// not count.
+    pub missing_blob_count: u64,
+}
+
+impl NodeProgress {
+    /// Returns whether the node has every entry and blob that was confirmed up to `confirmed`.
+    pub fn has_caught_up(&self, confirmed: LogId) -> bool {
+        self.missing_blob_count == 0
+            && (self.last_applied).is_some_and(|applied| applied.index >= confirmed.index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -116,6 +116,11 @@ pub enum Request {
     },
     /// Lists the saved conclusions from `first` on. Answer: `Conclusions`.
     ListConclusions { campaign: CampaignId, first: Seed },
+    /// Any store node that has applied the entry at `index` answers. Answer: `LogTerm`, which is
+    /// `None` if the entry precedes protocol version 4 and is purged.
+    GetLogTerm { index: u64 },
+    /// Any store node answers, once its earlier writes are durable. Answer: `NodeProgress`.
+    GetNodeProgress,
 }
 
 impl Request {
@@ -131,6 +136,7 @@ impl Request {
             | Self::SaveConclusions { .. }
             | Self::ListConclusions { .. }
             | Self::DiscardResults { .. } => ProtocolVersion(3),
+            Self::GetLogTerm { .. } | Self::GetNodeProgress => ProtocolVersion(4),
             _ => ProtocolVersion::FIRST,
         }
     }
@@ -152,7 +158,7 @@ impl Request {
         match self {
             Self::Exchange(_) => matches!(identity, Identity::Worker),
             Self::DiscardResults { .. } => matches!(identity, Identity::Operator),
-            Self::GetNodeStatus => true,
+            Self::GetNodeStatus | Self::GetLogTerm { .. } | Self::GetNodeProgress => true,
             Self::GetBuild { .. } | Self::GetBuildChunk { .. } => {
                 !matches!(identity, Identity::Operator)
             }
@@ -196,6 +202,8 @@ pub enum Response {
     Tasks(TaskResponse),
     MissingBlobs(Vec<BuildDigest>),
     Conclusions(Page<ConclusionEntry>),
+    LogTerm(Option<u64>),
+    NodeProgress(NodeProgress),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

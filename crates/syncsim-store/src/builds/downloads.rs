@@ -1,6 +1,6 @@
 //! The downloads of builds that are in progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use futures_util::future::{BoxFuture, Shared};
@@ -14,8 +14,16 @@ pub(super) enum DownloadOutcome {
     Failed,
 }
 
-/// The downloads in progress, at most one for each build. They outlive the requests for them.
 #[derive(Default)]
-pub(crate) struct Downloads(
-    pub(super) Mutex<BTreeMap<BuildDigest, Shared<BoxFuture<'static, DownloadOutcome>>>>,
-);
+pub(crate) struct Downloads {
+    /// At most one for each build. They outlive the requests for them.
+    pub(super) active: Mutex<BTreeMap<BuildDigest, Shared<BoxFuture<'static, DownloadOutcome>>>>,
+    /// The blobs of the state that the last repair has found on no node.
+    pub(super) lost_blobs: Mutex<BTreeSet<BuildDigest>>,
+}
+
+impl Downloads {
+    pub fn is_lost(&self, blob: BuildDigest) -> bool {
+        self.lost_blobs.lock().unwrap().contains(&blob)
+    }
+}

@@ -97,6 +97,7 @@ async fn copy_build(
     manifest: &BuildManifest,
 ) -> Result<(), PeerError> {
     let build = manifest.digest;
+    node.downloads.lost_blobs.lock().unwrap().remove(&build);
     let upload = &UploadId { team: None, build };
     let copy_chunk = |index| async move {
         let (chunk, _) = read_peer_chunk(node, source, build, index).await?;
@@ -175,7 +176,7 @@ pub(crate) async fn save_on_majority(
     };
     let node_count = node.config.identity.node_count;
     let saves: FuturesUnordered<_> = (1..=node_count).map(wait_until_saved).collect();
-    let majority = node_count as usize / 2 + 1;
+    let majority = node.get_majority_count();
     let saved = saves.filter(|&is_saved| std::future::ready(is_saved));
     saved.take(majority).count().await == majority
 }
@@ -212,7 +213,6 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
     // Retentions are not durable, but the recovered log has every entry that one referred to.
     let recovered_last = node.log.get_last_log_id();
     let mut repaired_digests = None;
-    let mut reported_builds = BTreeSet::new();
     loop {
         sleep(REPAIR_INTERVAL).await;
         let (applied, digests) = node.state.list_build_digests().await?;
@@ -234,13 +234,14 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
         let manifests = stream::iter(node.state.list_build_manifests().await?.1);
         let outcomes = (manifests.map(find_absent_blob)).buffer_unordered(CONCURRENT_BLOB_COUNT);
         let absent_builds: BTreeSet<_> = outcomes.filter_map(std::future::ready).collect().await;
-        for build in absent_builds.difference(&reported_builds) {
+        let mut lost_blobs = node.downloads.lost_blobs.lock().unwrap();
+        for build in absent_builds.difference(&lost_blobs) {
             tracing::error!(
                 "no store node has a valid copy of blob {build}, so the campaigns whose build has \
                  it cannot run or be exported; submit any campaign with that build to upload it again"
             );
         }
-        reported_builds = absent_builds;
+        *lost_blobs = absent_builds;
         repaired_digests = Some::<BTreeSet<BuildDigest>>(digests);
     }
 }
@@ -256,7 +257,7 @@ pub(super) async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> 
         let manifest = manifest.clone();
         let task = node.spawn_task(async move {
             let outcome = download_build(&node_handle, &manifest).await;
-            node_handle.downloads.0.lock().unwrap().remove(&build);
+            node_handle.downloads.active.lock().unwrap().remove(&build);
             outcome.unwrap_or_else(|error| {
                 tracing::debug!("cannot download build {build}: {error}");
                 DownloadOutcome::Failed
@@ -266,7 +267,7 @@ pub(super) async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> 
         outcome.boxed().shared()
     };
     let download = {
-        let mut downloads = node.downloads.0.lock().unwrap();
+        let mut downloads = node.downloads.active.lock().unwrap();
         downloads
             .entry(build)
             .or_insert_with(start_download)

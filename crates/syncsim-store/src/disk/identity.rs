@@ -22,12 +22,33 @@ pub struct NodeIdentity {
     pub node_count: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskPhase {
+    /// The node may write the first log entry of a new farm.
+    Bootstrap,
+    /// The node has started without a log, and has not recovered since. The directory may lack
+    /// data that the node has confirmed.
+    Rebuilding,
+    Complete,
+}
+
 #[derive(Serialize, Deserialize)]
 struct IdentityFile {
     format_version: u32,
     identity: NodeIdentity,
-    /// Whether the node may write the first log entry of a new farm.
     is_bootstrap: bool,
+    #[serde(default)]
+    is_rebuilding: bool,
+}
+
+impl IdentityFile {
+    fn get_phase(&self) -> DiskPhase {
+        match (self.is_bootstrap, self.is_rebuilding) {
+            (true, _) => DiskPhase::Bootstrap,
+            (false, true) => DiskPhase::Rebuilding,
+            (false, false) => DiskPhase::Complete,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -52,15 +73,16 @@ fn read_identity_file(disk: &dyn Disk) -> Result<Option<IdentityFile>, StoreErro
     serde_json::from_slice(&text).map(Some).map_err(describe)
 }
 
-fn write_identity_file(
+pub(crate) fn write_identity_file(
     disk: &dyn Disk,
     identity: NodeIdentity,
-    is_bootstrap: bool,
+    phase: DiskPhase,
 ) -> Result<(), StoreError> {
     let content = IdentityFile {
         format_version: FORMAT_VERSION,
         identity,
-        is_bootstrap,
+        is_bootstrap: phase == DiskPhase::Bootstrap,
+        is_rebuilding: phase == DiskPhase::Rebuilding,
     };
     let text = serde_json::to_vec_pretty(&content).expect("the identity is serializable");
     disk.remove_file(TEMPORARY_FILE_NAME)?;
@@ -82,10 +104,10 @@ fn has_database(disk: &dyn Disk) -> Result<bool, StoreError> {
 pub fn initialize_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), StoreError> {
     match read_identity_file(disk)? {
         Some(file) => check_identity(file.identity, identity)?,
-        None => return write_identity_file(disk, identity, true),
+        None => return write_identity_file(disk, identity, DiskPhase::Bootstrap),
     }
     match has_database(disk)? {
-        false => write_identity_file(disk, identity, true),
+        false => write_identity_file(disk, identity, DiskPhase::Bootstrap),
         true => Err(StoreError::Config(format!(
             "the data directory of store node {} is already in use; to start a new farm, empty \
              the data directories of all nodes first",
@@ -94,27 +116,22 @@ pub fn initialize_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), St
     }
 }
 
-/// Checks that the directory is this node's or unused, and returns whether it was initialized.
-pub(crate) fn claim_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<bool, StoreError> {
+/// Checks that the directory is this node's or unused, and returns its phase.
+pub(crate) fn claim_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<DiskPhase, StoreError> {
     match read_identity_file(disk)? {
         Some(file) => {
             check_identity(file.identity, identity)?;
             // An older program must refuse the directory before it holds anything newer.
             if file.format_version < FORMAT_VERSION {
-                write_identity_file(disk, identity, file.is_bootstrap)?;
+                write_identity_file(disk, identity, file.get_phase())?;
             }
-            Ok(file.is_bootstrap)
+            Ok(file.get_phase())
         }
         None if has_database(disk)? => Err(StoreError::Corrupt(format!("{FILE_NAME} is missing"))),
-        None => write_identity_file(disk, identity, false).map(|()| false),
-    }
-}
-
-/// Once the log has its first entry, a missing log must not look like a new farm.
-pub(crate) fn end_bootstrap(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), StoreError> {
-    match read_identity_file(disk)? {
-        Some(file) if file.is_bootstrap => write_identity_file(disk, identity, false),
-        _ => Ok(()),
+        None => {
+            write_identity_file(disk, identity, DiskPhase::Rebuilding)?;
+            Ok(DiskPhase::Rebuilding)
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::Node;
 use crate::builds::replication::run_repair;
-use crate::disk::identity::end_bootstrap;
+use crate::disk::identity::{DiskPhase, write_identity_file};
 use crate::error::StoreError;
 use crate::raft;
 use crate::raft::compaction::run_compaction;
@@ -62,15 +62,25 @@ impl Node {
         if path == RecoveryPath::AllPeers && node_id == 1 {
             raft.trigger().elect(true).await?;
         }
-        let identity = self.config.identity;
         futures_util::try_join!(
             run_leadership(&self, &raft),
             run_compaction(&self, &raft),
             run_repair(&self),
             self.run_space_reclamation(),
-            self.disk.run(move |disk| end_bootstrap(disk, identity)),
+            self.mark_disk_complete(),
         )?;
         Ok(())
+    }
+
+    /// Once the node has recovered, a missing log must not look like a new farm.
+    async fn mark_disk_complete(&self) -> Result<(), StoreError> {
+        if self.config.initial_phase == DiskPhase::Complete {
+            return Ok(());
+        }
+        let identity = self.config.identity;
+        (self.disk)
+            .run(move |disk| write_identity_file(disk, identity, DiskPhase::Complete))
+            .await
     }
 
     async fn run_space_reclamation(&self) -> Result<(), StoreError> {

@@ -10,7 +10,7 @@ use tokio::sync::SetOnce;
 
 use crate::builds::BuildFiles;
 use crate::builds::downloads::Downloads;
-use crate::disk::identity::{NodeIdentity, claim_disk};
+use crate::disk::identity::{DiskPhase, NodeIdentity, claim_disk, write_identity_file};
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::{FatalError, StoreError};
 use crate::metrics::Metrics;
@@ -24,6 +24,7 @@ use crate::raft::state_machine::Raft;
 use crate::service::leadership::CurrentLeadership;
 use crate::settings::Settings;
 use crate::state::State;
+use crate::state::rows::Rows;
 
 /// Returns the milliseconds since the Unix epoch. Correctness never depends on it.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -45,6 +46,8 @@ pub struct NodeOptions {
 /// What does not change while a node runs.
 pub(crate) struct NodeConfig {
     pub identity: NodeIdentity,
+    /// The phase of the data directory until the node has recovered.
+    pub initial_phase: DiskPhase,
     pub admission: AdmissionConfig,
     pub scheduler: SchedulerConfig,
     pub settings: Settings,
@@ -77,7 +80,7 @@ impl Node {
         } = options;
         let fatal_error = Arc::<FatalError>::default();
         let disk = DiskExecutor::new(options.disk, fatal_error.clone());
-        let is_bootstrap = disk.run(move |disk| claim_disk(disk, identity)).await?;
+        let mut phase = disk.run(move |disk| claim_disk(disk, identity)).await?;
         let metrics = Metrics::default();
         let ((log, boot_vector, log_writer), state, builds) = futures_util::try_join!(
             Log::open(&disk, settings.log_cache_bytes, identity.node_count > 1),
@@ -85,6 +88,10 @@ impl Node {
             BuildFiles::open(disk.clone()),
         )?;
         disk.run(|disk| Ok(disk.sync_directory()?)).await?;
+        if phase == DiskPhase::Complete && log.get_last_log_id().is_none() {
+            phase = DiskPhase::Rebuilding;
+            (disk.run(move |disk| write_identity_file(disk, identity, phase))).await?;
+        }
         let mut random = fastrand::Rng::with_seed(options.random_seed);
         let boot_id = BootId::new(options.generation, (options.wall_clock)(), random.u64(..));
         let transport = options.transport;
@@ -92,6 +99,7 @@ impl Node {
         let node = Arc::new(Self {
             config: NodeConfig {
                 identity,
+                initial_phase: phase,
                 admission: options.admission,
                 scheduler: options.scheduler,
                 settings,
@@ -118,7 +126,7 @@ impl Node {
             random: Mutex::new(random),
         });
         node.spawn_service(log_writer.run());
-        if is_bootstrap && node.log.get_last_log_id().is_none() {
+        if phase == DiskPhase::Bootstrap && node.log.get_last_log_id().is_none() {
             let entry = raft::create_bootstrap_entry(identity.node_count);
             drop(node.log.write(Change::Append(vec![entry])));
         }
@@ -136,6 +144,10 @@ impl Node {
 
     pub(crate) fn get_fatal_error(&self) -> &Arc<FatalError> {
         &self.fatal_error
+    }
+
+    pub(crate) fn get_majority_count(&self) -> usize {
+        self.config.identity.node_count as usize / 2 + 1
     }
 
     pub(crate) fn get_unix_millis(&self) -> u64 {
@@ -181,6 +193,20 @@ impl Node {
                 fatal_error.report(error);
             }
         }));
+    }
+
+    /// Returns the term of the applied entry at `index`, if the state or the log still tells it.
+    pub(crate) async fn find_applied_term(&self, index: u64) -> Result<Option<u64>, StoreError> {
+        let find_term = move |rows: &Rows| rows.find_applied_term(index);
+        let (applied, term) = self.state.read(find_term).await?;
+        // While a snapshot is installed, the log may still have entries that were never committed.
+        if term.is_some() || index >= applied.next_index() || !self.contains_log_id(applied).await?
+        {
+            return Ok(term);
+        }
+        let entries = self.log.read_entries(index..index + 1).await?;
+        let log_id = (entries.first().map(|entry| entry.log_id)).or(self.log.get_purged_log_id());
+        Ok((log_id.filter(|log_id| log_id.index == index)).map(|log_id| log_id.leader_id.term))
     }
 
     /// Returns whether the log has this entry. It is `false` for one before the last purged entry.

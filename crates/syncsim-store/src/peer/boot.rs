@@ -30,6 +30,11 @@ impl BootId {
         }
     }
 
+    /// Returns the clock at the start of the run, or a later time of an earlier run.
+    pub fn get_clock_millis(self) -> u64 {
+        self.sequence % (1 << RUN_BIT_COUNT)
+    }
+
     pub fn get_generation(self) -> u64 {
         FIRST_GENERATION + (self.sequence >> RUN_BIT_COUNT)
     }

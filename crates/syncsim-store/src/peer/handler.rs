@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
-use syncsim_farm::id::StoreId;
+use syncsim_farm::id::{self, StoreId};
 use tokio::time::timeout;
 
 use super::PeerError;
@@ -98,6 +98,11 @@ impl Node {
                 manifests,
                 committed_index,
             } => PeerResponse::BuildSaved(save_blobs(self, &manifests, committed_index).await?),
+            PeerRequest::GetAppliedTerm { max_index } => {
+                let index = applied.index().unwrap_or_default().min(max_index);
+                let term = self.find_applied_term(index).await?;
+                PeerResponse::AppliedTerm(term.map(|term| id::LogId { term, index }))
+            }
             PeerRequest::ReadBuildChunk { build, index } => PeerResponse::BuildChunk {
                 is_running: self.get_raft().is_some(),
                 chunk: self.builds.read_chunk(build, index).await?,
@@ -110,7 +115,7 @@ impl Node {
         raft.map_err(|_| PeerError::Recovering)
     }
 
-    fn get_peer_status(&self) -> PeerStatus {
+    pub(crate) fn get_peer_status(&self) -> PeerStatus {
         // The vote is read after the log, so that it is at least that of the last entry.
         let last_log_id = self.log.get_last_log_id();
         PeerStatus {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
-use syncsim_farm::id::ClusterId;
+use syncsim_farm::id::{self, ClusterId};
 use syncsim_farm::message::{BuildChunk, BuildManifest};
 use syncsim_runner::BuildDigest;
 
@@ -67,6 +67,10 @@ pub(crate) enum PeerRequest {
         manifests: Vec<BuildManifest>,
         committed_index: Option<u64>,
     },
+    /// Asks for the last applied entry up to `max_index`. It needs protocol version 4.
+    GetAppliedTerm {
+        max_index: u64,
+    },
 }
 
 impl PeerRequest {
@@ -110,6 +114,8 @@ pub(crate) enum PeerResponse {
         is_running: bool,
     },
     Failed(String),
+    /// `None` if the node has applied nothing, or no longer knows the term.
+    AppliedTerm(Option<id::LogId>),
 }
 
 /// A node's Raft state, unflushed changes included.

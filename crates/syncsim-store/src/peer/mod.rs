@@ -81,6 +81,11 @@ pub(crate) enum PeerError {
         "no node has any data; restore a backup, or create a new farm with `syncsim farm init`"
     )]
     NotInitialized,
+    #[error(
+        "this node and node {node_id} have different histories; empty the data directory of the \
+         one whose disk is from before the last restore of a backup"
+    )]
+    DivergentHistory { node_id: StoreId },
     #[error("no reachable node has a valid copy of build {0}")]
     BuildUnavailable(syncsim_runner::BuildDigest),
     #[error(transparent)]

@@ -92,6 +92,7 @@ impl Validator {
                 .try_for_each(|manifest| manifest.validate().map_err(InvalidMessage::Manifest)),
             PeerRequest::GetStatus
             | PeerRequest::CommitBlankEntry
+            | PeerRequest::GetAppliedTerm { .. }
             | PeerRequest::OpenSnapshot
             | PeerRequest::ReadSnapshot { .. }
             | PeerRequest::ReadBuildChunk { .. } => Ok(()),
@@ -131,6 +132,7 @@ impl Validator {
                 .map_err(InvalidMessage::SnapshotRow),
             PeerResponse::BuildSaved(_)
             | PeerResponse::BuildChunk { .. }
+            | PeerResponse::AppliedTerm(_)
             | PeerResponse::Failed(_) => Ok(()),
         }
     }

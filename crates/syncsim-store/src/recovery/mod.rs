@@ -1,9 +1,11 @@
 //! Start-up recovery. A node cannot tell that its disk is old, so on every start, before it votes
 //! or acknowledges anything, it catches up with all that its earlier runs may have promised.
 //!
-//! [`target`] finds out how far that is, and [`copy`] copies the vote, snapshot and log.
+//! [`target`] finds out how far that is, [`history`] refuses a disk from before a restore, and
+//! [`copy`] copies the vote, snapshot and log.
 
 pub(crate) mod copy;
+mod history;
 mod target;
 
 use std::sync::Arc;
@@ -51,6 +53,7 @@ async fn attempt_recovery(node: &Arc<Node>) -> Result<RecoveryPath, PeerError> {
         RecoveryPath::BlankEntry
     } else {
         let target = target::find_target(node).await?;
+        history::check_history(node, &target).await?;
         copy::copy_until_target(node, &target).await?;
         target.path
     };

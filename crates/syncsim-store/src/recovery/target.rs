@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
+use super::history::choose_initial_term;
 use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse, PeerStatus};
 use crate::peer::{PeerChannel, PeerError};
@@ -27,6 +28,8 @@ pub(super) struct Target {
     pub log_id: Option<LogId>,
     /// A node whose log reaches `log_id`.
     pub source: u64,
+    /// The highest term of a majority that has recovered. No later leader had been elected.
+    pub max_term: Option<u64>,
 }
 
 type Round = BTreeMap<u64, PeerStatus>;
@@ -66,15 +69,35 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
     };
     let source =
         (second_round.iter()).max_by_key(|(_, peer)| (is_latest_leader(peer), peer.last_log_id));
+    let last_log_ids = second_round.values().filter_map(|peer| peer.last_log_id);
+    let log_id = last_log_ids.max();
+    let running_count = second_round.values().filter(|peer| peer.is_running).count();
     Ok(Target {
         path: RecoveryPath::AllPeers,
-        vote,
-        log_id: second_round
-            .values()
-            .filter_map(|status| status.last_log_id)
-            .max(),
+        vote: match running_count {
+            0 => Some(create_initial_vote(node, &second_round)),
+            _ => vote,
+        },
+        log_id,
+        max_term: (vote.filter(|_| running_count >= node.get_majority_count()))
+            .map(|vote| vote.leader_id.term),
         source: source.map_or(node.peers.node_id, |(&node_id, _)| node_id),
     })
+}
+
+/// Returns the vote with which a farm continues after all its nodes have been stopped. No vote or
+/// entry of any node is above it.
+fn create_initial_vote(node: &Node, round: &Round) -> Vote {
+    let statuses = Vec::from_iter(round.values().cloned().chain([node.get_peer_status()]));
+    let leader_ids = statuses.iter().flat_map(|status| {
+        let vote = status.vote.map(|vote| vote.leader_id);
+        (vote.into_iter()).chain(status.last_log_id.map(|log_id| log_id.leader_id))
+    });
+    // The vote is for node ID 0, which is below every other of its term.
+    let min_terms = leader_ids.map(|id| id.term + u64::from(id.node_id != 0));
+    let boot_ids = Vec::from_iter(statuses.iter().map(|status| status.boot_id));
+    let term = choose_initial_term(min_terms.max().unwrap_or(0), &boot_ids);
+    Vote::new(term, 0)
 }
 
 /// Asks all peers for their status, and a leader among them for a blank entry, concurrently.
@@ -125,6 +148,7 @@ async fn request_blank_entry(node: &Node, leader_id: u64) -> Result<Target, Peer
             vote: Some(raft::get_entry_vote(log_id)),
             log_id: Some(log_id),
             source: leader_id,
+            max_term: Some(log_id.leader_id.term),
         }),
         _ => Err(PeerError::UnexpectedResponse),
     }

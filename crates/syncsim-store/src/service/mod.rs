@@ -75,6 +75,8 @@ impl Node {
         }
         match request {
             Request::GetNodeStatus => Ok(Response::Node(self.get_node_status())),
+            Request::GetNodeProgress => Ok(Response::NodeProgress(self.get_node_progress().await?)),
+            Request::GetLogTerm { index } => self.get_log_term(index).await,
             Request::GetBuildChunk { build, index } => {
                 self.get_build_chunk(identity, build, index).await
             }
@@ -192,7 +194,11 @@ impl RequestContext<'_> {
             }
             Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
             Request::GetFarmStatus => self.get_farm_status().await,
-            Request::Exchange(_) | Request::GetBuildChunk { .. } | Request::GetNodeStatus => {
+            Request::Exchange(_)
+            | Request::GetBuildChunk { .. }
+            | Request::GetNodeStatus
+            | Request::GetNodeProgress
+            | Request::GetLogTerm { .. } => {
                 unreachable!("the callers answer these requests")
             }
         }

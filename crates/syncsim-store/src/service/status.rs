@@ -3,12 +3,16 @@
 use openraft::rt::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
 use syncsim_farm::id::{Digest, LogId};
-use syncsim_farm::message::{FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response};
+use syncsim_farm::message::{
+    FarmError, FarmStatus, NodeProgress, NodeRole, NodeStatus, ReplicaStatus, Response,
+};
 
 use super::leader_duties::get_leading_vote;
 use super::{RequestContext, convert_log_id};
+use crate::disk::identity::DiskPhase;
 use crate::error::StoreError;
 use crate::node::Node;
+use crate::raft::log_writer::Change;
 
 impl Node {
     pub fn get_node_status(&self) -> NodeStatus {
@@ -17,8 +21,10 @@ impl Node {
             role: NodeRole::Recovering,
             leader: None,
             last_applied: self.state.get_applied_log_id().map(convert_log_id),
+            is_rebuilding: Some(self.config.initial_phase == DiskPhase::Rebuilding),
         };
         if let Some(raft) = self.get_raft() {
+            status.is_rebuilding = Some(false);
             let metrics = raft.server_metrics().borrow_watched().clone();
             (status.role, status.leader) = match metrics.state {
                 ServerState::Leader if get_leading_vote(self, raft).is_some() => {
@@ -30,6 +36,25 @@ impl Node {
             };
         }
         status
+    }
+
+    pub(super) async fn get_node_progress(&self) -> Result<NodeProgress, StoreError> {
+        let (applied, blobs) = self.state.list_build_digests().await?;
+        // Raft applies an entry that a majority has saved, which need not include this node.
+        self.log.write(Change::Flush).await?;
+        let is_missing = |&blob: &_| !self.builds.contains(blob) && !self.downloads.is_lost(blob);
+        Ok(NodeProgress {
+            last_applied: applied.map(convert_log_id),
+            missing_blob_count: blobs.into_iter().filter(is_missing).count() as u64,
+        })
+    }
+
+    pub(super) async fn get_log_term(&self, index: u64) -> Result<Response, FarmError> {
+        if index >= self.state.get_applied_log_id().next_index() {
+            let reason = format!("it has not applied log index {index}");
+            return Err(FarmError::Unavailable(reason));
+        }
+        Ok(Response::LogTerm(self.find_applied_term(index).await?))
     }
 
     /// Returns the last applied entry and a digest of the state after it, which all nodes must

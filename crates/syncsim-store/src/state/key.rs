@@ -32,6 +32,8 @@ pub const HOST_DISCARDS: &[u8] = &[27];
 /// For each team, the machines that have given an output to one of its task queues.
 const QUEUE_MACHINES: &[u8] = &[28];
 const DELETED_CAMPAIGNS: &[u8] = &[29];
+/// For the first log index of each term, that term.
+pub const TERM_STARTS: &[u8] = &[40];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]

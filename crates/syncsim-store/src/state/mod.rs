@@ -24,6 +24,7 @@ pub(crate) mod staging;
 pub(crate) mod submission;
 #[cfg(test)]
 mod tests;
+mod terms;
 pub(crate) mod transaction;
 
 use std::collections::BTreeSet;
@@ -190,6 +191,7 @@ impl State {
         };
         let mut replies = Vec::with_capacity(entries.len());
         for Entry { log_id, payload } in entries {
+            let previous_version = transaction.rows.enabled_version;
             replies.push(match payload {
                 EntryPayload::Normal(command) => {
                     transaction.apply_command(Command::decode(&command)?)?
@@ -201,7 +203,7 @@ impl State {
                 }
                 EntryPayload::Blank => Ok(None),
             });
-            transaction.rows.applied.last_log_id = Some(log_id);
+            (transaction.rows).record_applied_entry(log_id, previous_version);
         }
         self.shared.result_counter.inc_by(transaction.result_count);
         let observer = self.shared.observer.lock().unwrap().clone();

@@ -1,0 +1,87 @@
+//! Keeps the histories before and after a restore apart.
+//!
+//! A restored farm continues from an earlier log index, and cannot tell that it was restored. But a
+//! restore stops all nodes. So whenever all have been stopped, they continue with a random term,
+//! and no log ID names two different entries. A node whose disk has the abandoned history then
+//! differs from its peers in the term of an applied entry.
+
+use futures_util::future::try_join_all;
+use syncsim_farm::encoding::ProtocolVersion;
+
+use super::target::{RecoveryPath, Target};
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::peer::message::{PeerRequest, PeerResponse};
+use crate::peer::{BootId, PeerChannel, PeerError};
+
+/// With the seconds since 1970 above these bits, a term stays exact as a JSON number.
+const RANDOM_BIT_COUNT: u32 = 20;
+
+/// Returns a term of at least `min_term`, for nodes that start together with `boot_ids`.
+///
+/// Each of them computes the same term, also from a `min_term` that another has raised to it. The
+/// clocks only make it likely that a later history has the higher terms.
+pub(super) fn choose_initial_term(min_term: u64, boot_ids: &[BootId]) -> u64 {
+    let clock_millis = boot_ids.iter().map(|id| id.get_clock_millis()).max();
+    let floor = min_term.max((clock_millis.unwrap_or(0) / 1000) << RANDOM_BIT_COUNT);
+    let random_number = boot_ids.iter().fold(0, |bits, id| bits ^ id.nonce);
+    floor + random_number.wrapping_sub(floor) % (1 << RANDOM_BIT_COUNT)
+}
+
+/// Fails unless this node's data and that of the peers behind `target` belong to one history.
+pub(super) async fn check_history(node: &Node, target: &Target) -> Result<(), PeerError> {
+    let last_term = node.log.get_last_log_id().map(|id| id.leader_id.term);
+    if target.max_term.is_some() && last_term > target.max_term {
+        return Err(StoreError::AbandonedHistory.into());
+    }
+    let (peer_ids, deciding_count) = match target.path {
+        RecoveryPath::BlankEntry => (std::slice::from_ref(&target.source), 1),
+        RecoveryPath::AllPeers => (node.peers.get_peer_ids(), node.get_majority_count()),
+    };
+    let comparisons = peer_ids.iter().map(|&id| has_other_history(node, id));
+    let answers = peer_ids.iter().zip(try_join_all(comparisons).await?);
+    let divergent_ids = Vec::from_iter(answers.filter_map(|(&id, differs)| differs.then_some(id)));
+    match divergent_ids[..] {
+        [] => Ok(()),
+        _ if divergent_ids.len() >= deciding_count => Err(StoreError::AbandonedHistory.into()),
+        [node_id, ..] => Err(PeerError::DivergentHistory { node_id }),
+    }
+}
+
+/// Compares the last log index that both nodes have applied.
+async fn has_other_history(node: &Node, peer_id: u64) -> Result<bool, PeerError> {
+    let is_supported = node.peers.get_version(peer_id) >= Some(ProtocolVersion(4));
+    let Some(applied) = node.state.get_applied_log_id().filter(|_| is_supported) else {
+        return Ok(false);
+    };
+    let request = PeerRequest::GetAppliedTerm {
+        max_index: applied.index,
+    };
+    match (node.peers.call(peer_id, PeerChannel::Control, request)).await? {
+        PeerResponse::AppliedTerm(Some(peer)) => {
+            let own_term = node.find_applied_term(peer.index).await?;
+            Ok(own_term.is_some_and(|term| term != peer.term))
+        }
+        PeerResponse::AppliedTerm(None) => Ok(false),
+        _ => Err(PeerError::UnexpectedResponse),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_start_together_choose_one_term_and_another_start_chooses_another() {
+        for clock_millis in [0, 1_800_000_000_000] {
+            let create_ids = |nonces: [u64; 3]| nonces.map(|id| BootId::new(1, clock_millis, id));
+            let term = choose_initial_term(7, &create_ids([100, 2000, 30_000]));
+            assert!((7..1 << 53).contains(&term));
+            assert_eq!(
+                choose_initial_term(term, &create_ids([30_000, 100, 2000])),
+                term
+            );
+            assert_ne!(choose_initial_term(7, &create_ids([1, 2, 4])), term);
+        }
+    }
+}

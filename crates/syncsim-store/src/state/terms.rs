@@ -1,0 +1,49 @@
+//! The term of every applied entry, which outlasts the purged log. Terms are
+//! unique (see
+//! `recovery::history`), so an index and a term identify a whole history.
+
+use std::ops::ControlFlow;
+
+use syncsim_farm::encoding::ProtocolVersion;
+
+use super::key;
+use super::rows::Rows;
+use crate::error::StoreError;
+use crate::raft::LogId;
+
+/// The index is inverted, so that a scan from an index finds the last row at or before it.
+fn encode_term_start(index: u64) -> Vec<u8> {
+    key::append_number(key::TERM_STARTS.to_vec(), !index)
+}
+
+impl Rows {
+    /// Makes `log_id` the last applied entry. `previous_version` was enabled before that entry.
+    pub(super) fn record_applied_entry(
+        &mut self,
+        log_id: LogId,
+        previous_version: ProtocolVersion,
+    ) {
+        let previous = self.applied.last_log_id.replace(log_id);
+        let term = log_id.leader_id.term;
+        let is_new_term = previous.is_none_or(|previous| previous.leader_id.term != term);
+        if self.enabled_version >= ProtocolVersion(4)
+            && (is_new_term || previous_version < ProtocolVersion(4))
+        {
+            self.put(encode_term_start(log_id.index), &term);
+        }
+    }
+
+    /// Returns `None` for an entry that is not applied, or that precedes protocol version 4.
+    pub fn find_applied_term(&self, index: u64) -> Result<Option<u64>, StoreError> {
+        let Some(applied) = (self.applied.last_log_id).filter(|applied| index <= applied.index)
+        else {
+            return Ok(None);
+        };
+        let mut term = (index == applied.index).then_some(applied.leader_id.term);
+        self.scan(key::TERM_STARTS, &encode_term_start(index), |row| {
+            term = Some(row.decode()?);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(term)
+    }
+}
