@@ -6,6 +6,7 @@ set -euo pipefail
 readonly released_commits=(
     1b8e4d65b73d2d76f516d59e7b911511ab0a2c20
     823fabe58f36da5a240240037c01377fb0612864
+    4280301c19ff4c2c367267b6af7ca80a38350dce
 )
 readonly build_directory="$PWD/target/release-build"
 

@@ -14,4 +14,5 @@ pub mod limits;
 pub mod message;
 pub mod record;
 pub mod registry;
+pub mod transfer_window;
 pub mod verdict;

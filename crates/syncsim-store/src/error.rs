@@ -34,6 +34,11 @@ pub enum StoreError {
         confirmed_end_index: u64,
     },
     #[error(
+        "the file `confirmed-log-end` is damaged, so the node cannot tell whether confirmed data \
+         is lost; restore a backup, or delete that file in the data directory to continue"
+    )]
+    ConfirmedEndDamaged,
+    #[error(
         "the data directory has a history that the farm has abandoned, as a disk from before a \
          restore does; empty it and start the node again, and it copies the data from its peers"
     )]

@@ -12,7 +12,7 @@ use syncsim_farm::config::{
     find_free_loopback_addresses,
 };
 
-use super::farm_authority::run_authority_command;
+use super::farm_authority::{add_team, run_authority_command};
 use super::farm_discard::discard_results;
 use super::farm_processes::{POLL_INTERVAL, stop_processes, wait_until};
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};
@@ -21,7 +21,6 @@ use crate::campaign::renew_local_farm;
 use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{LocalNode, create_farm, list_node_processes, list_worker_nodes};
-use crate::output::sync_tree;
 use crate::terminal::{print_line, print_warning, quote_path};
 
 const DEFAULT_STORE_COUNT: u64 = 3;
@@ -32,11 +31,7 @@ const STARTUP_PERIOD: Duration = Duration::from_millis(500);
 pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
     match command {
         FarmCommand::Init(arguments) => initialize_farm(arguments)?,
-        FarmCommand::AddTeam { directory, team } => {
-            let config_path = FarmDirectory::new(&directory).add_team(&team)?;
-            sync_tree(&directory.join("clients"))?;
-            print_line(config_path.display())?
-        }
+        FarmCommand::AddTeam { directory, team } => add_team(&directory, &team).await?,
         FarmCommand::Authority(command) => return run_authority_command(command).await,
         FarmCommand::Up(arguments) => start_farm(&arguments).await?,
         FarmCommand::Status {
@@ -161,7 +156,13 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
         result = wait_until_ready(directory, expected_count, client_config) => result,
     };
     if let Err(error) = result {
-        children.iter_mut().for_each(|child| _ = child.kill());
+        // The remedy for one node, or a long recovery, needs the others.
+        if (children.iter_mut()).any(|child| matches!(child.try_wait(), Ok(None))) {
+            print_warning(format_args!(
+                "the other nodes keep running; stop them with: syncsim farm down {}",
+                quote_path(directory)
+            ));
+        }
         return Err(error);
     }
     let lines = list_node_processes(directory).into_iter().map(|process| {

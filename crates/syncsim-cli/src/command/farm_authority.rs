@@ -7,8 +7,7 @@ use std::time::Duration;
 use syncsim_farm::authority::{Authority, Delivery, NodeView};
 use syncsim_farm::config::FarmDirectory;
 use syncsim_farm::id::StoreId;
-use syncsim_farm::identity::Identity;
-use syncsim_farm::message::NodeRole;
+use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::registry::FIRST_GENERATION;
 use syncsim_report::text::escape_control_characters;
 use tokio::net::TcpStream;
@@ -18,6 +17,7 @@ use super::farm_processes::stop_processes;
 use crate::arguments::AuthorityCommand;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::list_node_processes;
+use crate::output::sync_tree;
 use crate::terminal::{print_line, print_warning, quote_path};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
     let farm = FarmDirectory::new(directory);
     let mut authority = Authority::open(&farm)?;
     let nodes = authority.query_stores().await?;
+    // A farm that has never run from its directory may run from copies of it.
+    let has_run_here = has_run_from(&authority, &farm);
     let lines = match &command {
         AuthorityCommand::Renew {
             holder,
@@ -80,19 +82,44 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
         }
         AuthorityCommand::Publish { .. } => Vec::new(),
     };
-    let mut deliveries = authority.publish().await?;
-    lines.iter().try_for_each(print_line)?;
-    // A node that has just lost its key cannot confirm anything.
     let revoked_id = match &command {
         AuthorityCommand::ReplaceNode { node, .. } => Some(*node),
-        AuthorityCommand::Revoke { holder, .. } => holder.node,
+        AuthorityCommand::Revoke {
+            holder,
+            old_keys: false,
+            ..
+        } => holder.node,
         _ => None,
     };
+    let mut deliveries = authority.publish().await?;
+    lines.iter().try_for_each(print_line)?;
+    // A node that has just lost its key is no longer a part of the farm.
     deliveries.retain(|(id, _)| Some(*id) != revoked_id);
-    // A farm that has never run from its directory may run from copies of it.
+    let mut has_stopped_node = false;
+    if revoked_id.is_some() || matches!(command, AuthorityCommand::Publish { .. }) {
+        for id in authority.notify_revoked_stores().await? {
+            has_stopped_node = true;
+            print_line(format_args!(
+                "The revoked machine of store node {id} has stopped"
+            ))?;
+        }
+    }
     let is_read_at_start = is_stopped_on_loopback(&authority).await
-        && (matches!(command, AuthorityCommand::Renew { .. }) || has_run_from(&authority, &farm));
-    report_deliveries(&authority, directory, &deliveries, is_read_at_start)
+        && (matches!(command, AuthorityCommand::Renew { .. }) || has_run_here);
+    let is_enforced = is_read_at_start || (has_stopped_node && nodes.len() == 1);
+    report_deliveries(&authority, directory, &deliveries, is_enforced)
+}
+
+/// The key works without the store nodes, so those that do not answer are no error.
+pub async fn add_team(directory: &Path, team: &TeamName) -> CliResult<()> {
+    let mut authority = Authority::open(&FarmDirectory::new(directory))?;
+    let nodes = authority.query_stores().await?;
+    let config_path = authority.add_team(team)?;
+    sync_tree(&directory.join("clients"))?;
+    if nodes.iter().any(|node| node.status.is_some()) {
+        authority.publish().await?;
+    }
+    print_line(config_path.display())
 }
 
 /// Returns false for a stalled node too, which still has its port and rereads no file.
@@ -196,16 +223,12 @@ fn check_data_survives(
     replaced_id: StoreId,
 ) -> CliResult<()> {
     let may_be_empty = |node: &&NodeView| {
-        let record = authority
-            .get_registry()
-            .holders
-            .get(&Identity::Store(node.id));
-        let has_data = (node.status.as_ref()).is_some_and(|status| {
-            status.role != NodeRole::Recovering || status.last_applied.is_some()
+        let registry = authority.get_registry();
+        let has_lost_a_key = registry.is_revoked(&Identity::Store(node.id), FIRST_GENERATION);
+        let lacks_data = (node.status.as_ref()).map_or(has_lost_a_key, |status| {
+            status.may_lack_own_data(has_lost_a_key)
         });
-        node.id != replaced_id
-            && record.is_some_and(|record| record.generation > FIRST_GENERATION)
-            && !has_data
+        node.id != replaced_id && lacks_data
     };
     let empty_ids: Vec<_> = nodes
         .iter()
@@ -216,9 +239,9 @@ fn check_data_survives(
         return Ok(());
     }
     Err(CliError::InvalidInput(format!(
-        "replacing store node {replaced_id} could lose confirmed data, because the replacement of \
-         node {} has not caught up or does not answer; start the nodes that still have their data \
-         first, or pass --force to accept the loss",
+        "replacing store node {replaced_id} could lose confirmed data, because node {} was \
+         replaced or emptied, and has not caught up or does not answer; start the nodes that still \
+         have their data first, or pass --force to accept the loss",
         empty_ids.join(" and ")
     )))
 }
@@ -249,12 +272,13 @@ async fn replace_node(
     Ok(lines)
 }
 
-/// `is_read_at_start` means that the nodes are stopped, and read the registry from `directory`.
+/// `is_enforced` means that no node needs to confirm: the nodes are stopped, and their files have
+/// the registry.
 fn report_deliveries(
     authority: &Authority,
     directory: &Path,
     deliveries: &[(StoreId, Delivery)],
-    is_read_at_start: bool,
+    is_enforced: bool,
 ) -> CliResult<ExitStatus> {
     let mut confirmed_ids = Vec::new();
     let mut has_refusal = false;
@@ -281,7 +305,7 @@ fn report_deliveries(
             confirmed_ids.join(", ")
         ))?;
     }
-    let is_delivered = deliveries.is_empty() || !confirmed_ids.is_empty() || is_read_at_start;
+    let is_delivered = !confirmed_ids.is_empty() || is_enforced;
     if is_delivered && !has_refusal {
         return Ok(ExitStatus::Success);
     }

@@ -22,7 +22,7 @@ use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
     Analysis, BackgroundTasks, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
     FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory,
-    SavedResults, export_single_failure, print_summary,
+    SavedResults, export_single_failure, has_unsaved_changes, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -169,15 +169,11 @@ async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summa
             return Ok(None);
         }
     };
-    let status = match analysis.farm {
-        Some(client) => {
-            let client = client.clone().with_deadline(analysis.deadline);
-            find_saved_campaign(&client, directory, &analysis.input.spec).await?
-        }
-        None => None,
-    };
-    // A restored farm may have lost a revision that the summary has.
-    if status.is_some_and(|status| status.overview.revision > results.summary.revision) {
+    if let Some(client) = analysis.farm
+        && let client = client.clone().with_deadline(analysis.deadline)
+        && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?
+        && has_unsaved_changes(&client, &status, directory, &results.summary).await?
+    {
         return Ok(None);
     }
     let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);

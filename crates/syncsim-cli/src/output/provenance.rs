@@ -1,10 +1,14 @@
 //! Writes `machines.jsonl` and `revisions.jsonl`.
 
-use serde::Serialize;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::message::{CampaignStatus, MachineEntry, RevisionEntry, SeedRevision};
 use syncsim_farm::verdict::Verdict;
+
+use syncsim_report::summary::Summary;
 
 use super::directory::OutputDirectory;
 use super::file::{AtomicFile, remove_path};
@@ -33,7 +37,7 @@ impl From<MachineEntry> for MachineLine {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct RevisionLine {
     seed: Seed,
     verdict: Option<Verdict>,
@@ -96,4 +100,47 @@ pub async fn write_provenance(
         ));
     }
     Ok(vec![machines_file, revisions_file])
+}
+
+/// Returns whether the farm has a revision or a failure that `directory` and its `summary` lack.
+///
+/// A restored farm uses revision numbers again, so they alone cannot tell. If it has only lost
+/// revisions, the directory stays the better record.
+pub async fn has_unsaved_changes(
+    client: &FarmClient,
+    status: &CampaignStatus,
+    directory: &OutputDirectory,
+    summary: &Summary,
+) -> CliResult<bool> {
+    let overview = &status.overview;
+    if overview.revision > summary.revision
+        || overview.counts.fail_count + overview.counts.harness_error_count
+            > summary.fail_count + summary.harness_error_count
+    {
+        return Ok(true);
+    }
+    if overview.revision == 0 || !status.has_provenance {
+        return Ok(false);
+    }
+    // The first releases wrote no such file, and an export replaces a damaged one.
+    let text = std::fs::read_to_string(directory.path.join(REVISIONS_FILE_NAME));
+    let lines = text.iter().flat_map(|text| text.lines());
+    let lines = lines.flat_map(serde_json::from_str::<RevisionLine>);
+    let saved_lines = BTreeMap::from_iter(lines.map(|line| (line.seed, line)));
+    let is_saved = |entry: &RevisionEntry| {
+        saved_lines.get(&entry.seed).is_some_and(|line| {
+            let is_superseded = line.revisions.len() > entry.revisions.len();
+            line.revisions.starts_with(&entry.revisions)
+                && (is_superseded || entry.verdict.is_none() || entry.verdict == line.verdict)
+        })
+    };
+    let mut next_seed = Some(status.spec.seeds.first);
+    while let Some(first) = next_seed {
+        let page = client.list_revisions(overview.id, first).await?;
+        if !page.entries.iter().all(is_saved) {
+            return Ok(true);
+        }
+        next_seed = page.next;
+    }
+    Ok(false)
 }

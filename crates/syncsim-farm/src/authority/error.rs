@@ -12,7 +12,9 @@ pub enum AuthorityError {
     UnknownStore { id: StoreId, store_count: u64 },
     #[error("{0} has no valid certificate in the registry; issue one with {command}", command = get_issuing_command(.0))]
     NoCertificate(Identity),
-    #[error("{0} has had {MAX_GENERATION} keys, which is the limit")]
+    #[error(
+        "{0} has reached the highest generation of keys, which is {MAX_GENERATION} for a store node"
+    )]
     TooManyKeys(Identity),
     #[error("{0}")]
     InvalidAddress(InvalidSetting),

@@ -46,13 +46,9 @@ impl FarmDirectory {
         self.write_worker(farm, options.worker_port)
     }
 
-    /// Issues a client certificate for `team` and returns the path of its configuration file.
+    /// Calls [`Authority::add_team`] without asking or telling the store nodes.
     pub fn add_team(&self, team: &TeamName) -> Result<PathBuf, ConfigError> {
-        let mut authority = Authority::open(self)?;
-        authority.issue_key(&Identity::Client { team: team.clone() }, None)?;
-        authority.save()?;
-        self.write_client(&authority.get_farm_access(), team)?;
-        Ok(self.get_client_config_path(team))
+        Authority::open(self)?.add_team(team)
     }
 
     fn write_client(&self, farm: &FarmAccess, team: &TeamName) -> Result<(), ConfigError> {
@@ -85,5 +81,15 @@ impl FarmDirectory {
             farm,
         };
         config.save(&path)
+    }
+}
+
+impl Authority {
+    /// Saves a new key for `team`, and returns the path of its configuration file.
+    pub fn add_team(&mut self, team: &TeamName) -> Result<PathBuf, ConfigError> {
+        self.issue_key(&Identity::Client { team: team.clone() }, None)?;
+        self.save()?;
+        self.directory.write_client(&self.get_farm_access(), team)?;
+        Ok(self.directory.get_client_config_path(team))
     }
 }

@@ -14,7 +14,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rcgen::KeyPair;
 
@@ -45,6 +45,10 @@ pub struct Authority {
     saved_registry: Option<SignedRegistry>,
     /// Private keys that are not saved yet.
     new_keys: BTreeMap<Identity, KeyPair>,
+    /// Whether a majority of the store nodes has sent its registries.
+    has_queried_majority: bool,
+    /// Where the store nodes that this command has revoked were running.
+    revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.
     _lock: File,
 }
@@ -68,15 +72,15 @@ impl Authority {
         identity: &Identity,
         validity: Option<Duration>,
     ) -> Result<(), ConfigError> {
-        // A farm that began without a registry may have unlisted keys of the first generation.
-        let is_new_farm = !self.directory.is_generated();
-        let unlisted_generation = if is_new_farm { 0 } else { FIRST_GENERATION };
-        let generation = self
-            .edit_record(identity)?
-            .generation
-            .max(unlisted_generation)
-            + 1;
-        if generation > MAX_GENERATION {
+        let generation = match self.directory.is_generated() {
+            true => self.choose_next_generation(identity)?,
+            false => FIRST_GENERATION,
+        };
+        let max_generation = match identity {
+            Identity::Store(_) => MAX_GENERATION,
+            _ => u64::MAX - 1,
+        };
+        if generation > max_generation {
             return Err(AuthorityError::TooManyKeys(identity.clone()).into());
         }
         let key = generate_key()?;
@@ -105,12 +109,12 @@ impl Authority {
         self.reissue_certificates(identity, validity)
     }
 
-    /// Renews the certificates that expire soon, unless the renewed ones would too.
+    /// Renews the expired certificates, and those that expire soon unless the renewed ones would too.
     pub fn renew_expiring(&mut self) -> Result<(), ConfigError> {
         let is_useful = self.registry.validity > EXPIRY_WARNING_PERIOD;
         let expiries = self.registry.list_expiries();
         let expiries: Vec<_> = expiries
-            .filter(|expiry| is_useful && expiry.is_near())
+            .filter(|expiry| expiry.has_passed() || (is_useful && expiry.is_near()))
             .collect();
         for expiry in &expiries {
             self.renew(&expiry.identity, None)?;
@@ -120,30 +124,31 @@ impl Authority {
 
     /// Revokes every certificate of `identity`, also those that the registry does not list.
     pub fn revoke(&mut self, identity: &Identity) -> Result<(), ConfigError> {
+        let min_generation = self.choose_next_generation(identity)?;
         let record = self.edit_record(identity)?;
-        record.generation = record.generation.max(FIRST_GENERATION);
-        record.min_generation = record.generation + 1;
-        record.certificates.clear();
+        record.generation = min_generation - 1;
+        record.revoke_below(min_generation);
+        if let Identity::Store(id) = *identity {
+            let address = self.get_farm_access().store_addresses[id as usize - 1].clone();
+            self.revoked_addresses.push((id, address));
+        }
         Ok(())
     }
 
     /// Revokes the certificates of `identity` but those of its newest generation.
     pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
         let record = self.edit_record(identity)?;
-        record.min_generation = record.min_generation.max(record.generation);
-        let min_generation = record.min_generation;
-        (record.certificates)
-            .retain(|certificate| certificate.issuance.generation >= min_generation);
+        record.revoke_below(record.generation);
         Ok(())
     }
 
     /// Revokes store node `id`, and issues the key of its successor at `address`.
     pub fn replace_store(&mut self, id: StoreId, address: &str) -> Result<(), ConfigError> {
         let identity = Identity::Store(id);
+        self.revoke(&identity)?;
         self.edit_record(&identity)?.address = Some(address.to_owned());
         validate_access(CONFIG_VERSION, &self.get_farm_access())
             .map_err(AuthorityError::InvalidAddress)?;
-        self.revoke(&identity)?;
         self.issue_key(&identity, None)
     }
 
@@ -161,6 +166,7 @@ impl Authority {
         (self.registry.authorities).push(self.issuer.certify_successor(&successor)?);
         self.root_certificate = successor.create_root_certificate()?;
         self.issuer = successor;
+        self.registry.is_rotation_provisional = !self.has_queried_majority;
         let identities: Vec<_> = self.registry.holders.keys().cloned().collect();
         for identity in &identities {
             self.reissue_certificates(identity, self.registry.validity)?;
@@ -182,6 +188,19 @@ impl Authority {
         }
         self.edit_record(identity)?.certificates = certificates;
         Ok(())
+    }
+
+    /// Returns a generation above that of every key of `identity`. For a team or the workers it is
+    /// at least the time in milliseconds, so it is also above the keys that a lost or second copy of
+    /// the authority's directory has issued, and that no store node has reported.
+    fn choose_next_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
+        // A farm that began without a registry may have unlisted keys of the first generation.
+        let known_generation = self.edit_record(identity)?.generation.max(FIRST_GENERATION);
+        let clock_millis = match identity {
+            Identity::Store(_) => 0,
+            _ => UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        };
+        Ok(known_generation.saturating_add(1).max(clock_millis))
     }
 
     fn create_issuance(&self, generation: u64) -> Issuance {

@@ -1,5 +1,6 @@
 //! The authority's requests to the store nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::http::{Connection, ExchangeError, HttpTransport, TlsContext};
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::message::{NodeStatus, Request, Response};
+use crate::registry::{FIRST_GENERATION, SignedRegistry};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -41,7 +43,12 @@ impl Authority {
     pub async fn query_stores(&mut self) -> Result<Vec<NodeView>, ConfigError> {
         let transport = self.connect()?;
         let query = async |connection: &Connection| {
-            let registry = connection.exchange_registry().await.ok();
+            // Sending first could replace the node's revocations with a provisional rotation.
+            let registry = match connection.fetch_registry().await {
+                // A node that has no registry yet answers with an empty one.
+                Err(ExchangeError::Invalid(_)) => connection.exchange_registry().await.ok(),
+                result => result.ok(),
+            };
             let reply = connection.send_request(&Request::GetNodeStatus).await;
             match reply.map(|reply| reply.result) {
                 Ok(Ok(Response::Node(status))) => (registry, Some(status)),
@@ -53,25 +60,69 @@ impl Authority {
             join_all(connections.map(|connection| timeout(REQUEST_TIMEOUT, query(connection))))
                 .await;
         let mut views = Vec::new();
+        let mut registry_count = 0;
         for (id, answer) in (1..).zip(answers) {
             let (registry, status) = answer.unwrap_or_default();
             if let Some(registry) = registry {
                 self.merge_registry(&registry)?;
+                self.merge_earlier_revocations(&registry);
+                registry_count += 1;
             }
             views.push(NodeView { id, status });
         }
+        self.has_queried_majority = registry_count > views.len() / 2;
+        self.registry.is_rotation_provisional &= !self.has_queried_majority;
         Ok(views)
+    }
+
+    /// Completes a provisional rotation with what a store node enforces from before it.
+    fn merge_earlier_revocations(&mut self, other: &SignedRegistry) {
+        let mut authorities = self.registry.authorities.iter();
+        if self.registry.is_rotation_provisional
+            && authorities.any(|authority| authority.has_same_key(other.get_authority()))
+        {
+            self.registry.merge_revocations(&other.content);
+        }
     }
 
     /// Saves the registry and sends it to each store node.
     pub async fn publish(&mut self) -> Result<Vec<(StoreId, Delivery)>, ConfigError> {
         let transport = self.connect()?;
-        let deliver = async |connection: &Connection| match timeout(
-            REQUEST_TIMEOUT,
-            connection.exchange_registry(),
-        )
-        .await
-        {
+        let connections = transport.get_connections().iter();
+        let deliveries = join_all(connections.map(|connection| self.deliver_registry(connection)));
+        Ok((1..).zip(deliveries.await).collect())
+    }
+
+    /// Saves the registry and sends it to the machines of revoked store nodes, which then stop. In
+    /// a farm of one node, no peer would tell them. It knows where a node ran before this command
+    /// revoked it, and otherwise only the node's first and current address.
+    ///
+    /// Returns the nodes whose machine has confirmed.
+    pub async fn notify_revoked_stores(&mut self) -> Result<BTreeSet<StoreId>, ConfigError> {
+        let tls = self.create_tls_context(&Identity::Worker)?;
+        let mut addresses = BTreeSet::from_iter(self.revoked_addresses.clone());
+        if addresses.is_empty() {
+            let current = self.get_farm_access();
+            let stores = self.farm.list_stores().chain(current.list_stores());
+            let revoked = stores.filter(|&(id, _)| {
+                (self.registry).is_revoked(&Identity::Store(id), FIRST_GENERATION)
+            });
+            addresses.extend(revoked.map(|(id, address)| (id, address.to_owned())));
+        }
+        let notify = async |(id, address): (StoreId, String)| {
+            let connection = Connection::to_revoked_store(&tls, &address, id);
+            matches!(
+                self.deliver_registry(&connection).await,
+                Delivery::Confirmed
+            )
+            .then_some(id)
+        };
+        let confirmations = join_all(addresses.into_iter().map(notify)).await;
+        Ok(confirmations.into_iter().flatten().collect())
+    }
+
+    async fn deliver_registry(&self, connection: &Connection) -> Delivery {
+        match timeout(REQUEST_TIMEOUT, connection.exchange_registry()).await {
             Ok(Ok(registry)) if registry.content == self.registry => Delivery::Confirmed,
             Ok(Ok(_)) => Delivery::Refused(ExchangeError::Conflict),
             Ok(Err(ExchangeError::Transport(error))) => Delivery::Unreachable(error),
@@ -79,9 +130,7 @@ impl Authority {
             Err(_) => Delivery::Unreachable(TransportError(format!(
                 "no answer within {REQUEST_TIMEOUT:?}"
             ))),
-        };
-        let deliveries = join_all(transport.get_connections().iter().map(deliver)).await;
-        Ok((1..).zip(deliveries).collect())
+        }
     }
 
     /// Returns a client for the requests that only the operator may send.
@@ -100,9 +149,14 @@ impl Authority {
         self.connect_as(&Identity::Worker)
     }
 
-    /// Saves the registry, and connects with a key that exists only in memory. It has a generation
-    /// that no revocation reaches.
     fn connect_as(&mut self, identity: &Identity) -> Result<Arc<HttpTransport>, ConfigError> {
+        let tls = self.create_tls_context(identity)?;
+        Ok(HttpTransport::new(&self.farm, &tls))
+    }
+
+    /// Saves the registry, and creates a key that exists only in memory. It has a generation that
+    /// no revocation reaches.
+    fn create_tls_context(&mut self, identity: &Identity) -> Result<TlsContext, ConfigError> {
         self.save()?;
         let key = generate_key()?;
         let issuance = self.create_issuance(u64::MAX);
@@ -114,8 +168,6 @@ impl Authority {
             certificate,
             PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
         );
-        let tls =
-            tls.map_err(|error| ConfigError::from_message(self.directory.get_root(), error))?;
-        Ok(HttpTransport::new(&self.farm, &tls))
+        tls.map_err(|error| ConfigError::from_message(self.directory.get_root(), error))
     }
 }

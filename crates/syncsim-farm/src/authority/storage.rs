@@ -24,6 +24,8 @@ use crate::registry::{Certificate, HolderRecord, REGISTRY_FILE_NAME, Registry, S
 const KEY_FILE_NAME: &str = "ca.key";
 /// Holds the next key during a rotation, which takes effect when the registry is saved.
 const NEXT_KEY_FILE_NAME: &str = "ca.key.next";
+/// Holds a role's new key until the registry lists it, so that no listed key can be lost.
+const NEXT_PRIVATE_KEY_FILE_NAME: &str = "private.key.next";
 
 impl Authority {
     /// Returns whether `directory` has the authority's key.
@@ -52,6 +54,8 @@ impl Authority {
             root_certificate,
             saved_registry: None,
             new_keys: BTreeMap::new(),
+            has_queried_majority: false,
+            revoked_addresses: Vec::new(),
             _lock: lock_directory(&path)?,
         };
         for identity in list_identities(farm, teams) {
@@ -85,6 +89,8 @@ impl Authority {
             registry,
             saved_registry,
             new_keys: BTreeMap::new(),
+            has_queried_majority: false,
+            revoked_addresses: Vec::new(),
             _lock: lock,
         };
         authority.import_role_directories()?;
@@ -126,7 +132,7 @@ impl Authority {
         Ok(())
     }
 
-    /// Adopts the newer records of `other`, if this authority has signed it.
+    /// Adopts the keys and revocations of `other`, if this authority has signed it.
     pub(super) fn merge_registry(&mut self, other: &SignedRegistry) -> Result<(), AuthorityError> {
         if !other.is_trusted_by(self.farm.cluster_id, &self.root_certificate) {
             return Ok(());
@@ -135,9 +141,9 @@ impl Authority {
             return Err(AuthorityError::Superseded);
         }
         if other.content != self.registry && !self.registry.supersedes(&other.content) {
-            self.registry.merge(&other.content);
             self.saved_registry = None;
         }
+        self.registry.merge(&other.content);
         Ok(())
     }
 
@@ -159,6 +165,11 @@ impl Authority {
             Ok(present_text) if present_text == text => Ok(()),
             _ => replace_file(&path, text, mode, durability),
         };
+        for (identity, key) in &self.new_keys {
+            let path = self.directory.get_role_directory(identity);
+            let path = path.join(NEXT_PRIVATE_KEY_FILE_NAME);
+            write(path, &key.serialize_pem(), PRIVATE_MODE)?;
+        }
         let root_pem = self.root_certificate.to_pem();
         let path = get_authority_directory(&self.directory);
         let has_new_key = !holds_key(&path.join(KEY_FILE_NAME), &self.root_certificate);
@@ -185,8 +196,9 @@ impl Authority {
         for (identity, record) in &self.registry.holders {
             let path = self.directory.get_role_directory(identity);
             let key_path = path.join(PRIVATE_KEY_FILE_NAME);
-            if let Some(key) = self.new_keys.get(identity) {
-                write(key_path.clone(), &key.serialize_pem(), PRIVATE_MODE)?;
+            let next_key_path = path.join(NEXT_PRIVATE_KEY_FILE_NAME);
+            if (record.certificates.iter()).any(|listed| holds_key(&next_key_path, listed)) {
+                move_path(&next_key_path, &key_path, durability)?;
             }
             // A directory that was moved to its machine is not created again.
             if key_path.exists() {
@@ -241,7 +253,7 @@ impl Authority {
         let generation = self.registry.holders[&Identity::Store(id)].generation;
         let name = format!("store-{id}-data-before-generation-{generation}");
         let new_path = self.directory.get_root().join(name);
-        std::fs::rename(&data_path, &new_path).map_err(ConfigError::from_io("move", &data_path))?;
+        move_path(&data_path, &new_path, Durability::Immediate)?;
         Ok(Some(new_path))
     }
 }
@@ -269,6 +281,7 @@ fn create_registry(
         authorities: vec![root_certificate.clone()],
         validity,
         holders: BTreeMap::new(),
+        is_rotation_provisional: false,
     }
 }
 
@@ -309,4 +322,18 @@ fn complete_rotation(directory: &Path) -> Result<(), ConfigError> {
     let path = directory.join(KEY_FILE_NAME);
     std::fs::rename(directory.join(NEXT_KEY_FILE_NAME), &path)
         .map_err(ConfigError::from_io("write", &path))
+}
+
+fn move_path(source: &Path, target: &Path, durability: Durability) -> Result<(), ConfigError> {
+    let rename = || {
+        std::fs::rename(source, target)?;
+        for path in [target, source]
+            .iter()
+            .filter(|_| durability == Durability::Immediate)
+        {
+            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+        }
+        Ok(())
+    };
+    rename().map_err(ConfigError::from_io("move", source))
 }

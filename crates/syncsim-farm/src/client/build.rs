@@ -99,12 +99,17 @@ impl FarmClient {
             let content = blob.read_range(get_chunk_range(id.size_bytes, index));
             let content = content.map_err(report)?;
             let digest = Digest::from_content(&content);
+            let chunk = BuildChunk::compress(&content);
+            let chunk_bytes = chunk.0.len();
             let request = Request::PutBuildChunk {
                 build: id.digest,
                 index,
-                chunk: BuildChunk::compress(&content),
+                chunk,
             };
-            self.call_leader(&request).await.map(|_| digest)
+            let permit = self.shared.upload_window.acquire_permit(chunk_bytes).await;
+            self.call_leader(&request).await?;
+            permit.record_delivery(chunk_bytes);
+            Ok::<_, ClientError>(digest)
         };
         let puts = stream::iter(0..count_chunks(id)).map(put_chunk);
         let manifest = BuildManifest {
@@ -178,17 +183,33 @@ impl FarmClient {
             build: blob.digest,
             index,
         };
-        let start = Instant::now();
+        let max_bytes = get_chunk_range(blob.size_bytes, index).count();
+        let mut start = None;
         let mut retry_count = 0;
         loop {
+            let queued_at = Instant::now();
+            let permit = self.shared.download_window.acquire_permit(max_bytes).await;
+            let start = *start.get_or_insert_with(Instant::now);
+            // Otherwise the queued chunks would wait for a dead node one after another.
+            let last_failure = *self.shared.last_download_failure.lock().unwrap();
+            if last_failure.is_some_and(|(id, time)| id == *store && time > queued_at)
+                && retry_count == 0
+            {
+                *store = *store % self.get_store_count() + 1;
+            }
             let error = match self.call_store(*store, &request).await {
                 Ok(Response::BuildChunk(chunk)) => match chunk.decompress_part(blob, index) {
-                    Ok(content) => return Ok((chunk, content)),
+                    Ok(content) => {
+                        permit.record_delivery(chunk.0.len());
+                        return Ok((chunk, content));
+                    }
                     Err(error) => error.into(),
                 },
                 Ok(_) => create_mismatch_error(),
                 Err(error) => error,
             };
+            *self.shared.last_download_failure.lock().unwrap() = Some((*store, Instant::now()));
+            drop(permit);
             retry_count += 1;
             let has_asked_all = u64::from(retry_count) >= self.get_store_count();
             if has_asked_all && start.elapsed() >= self.get_retry_timeout(start) {

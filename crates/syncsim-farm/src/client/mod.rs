@@ -8,8 +8,8 @@ mod provenance;
 mod task;
 mod watermark;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use futures_util::future::BoxFuture;
@@ -23,6 +23,7 @@ use crate::config::{ClientConfig, ConfigError};
 use crate::http::{HttpTransport, TlsContext};
 use crate::id::{ClusterId, LogId, StoreId};
 use crate::message::{FarmError, NodeProgress, NodeRole, NodeStatus, Reply, Request, Response};
+use crate::transfer_window::TransferWindow;
 
 /// How long a call is retried by default.
 pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -89,6 +90,9 @@ struct SharedState {
     store_count: u64,
     presumed_leader: AtomicU64,
     watermark: Watermark,
+    upload_window: TransferWindow,
+    download_window: TransferWindow,
+    last_download_failure: Mutex<Option<(StoreId, Instant)>>,
 }
 
 impl FarmClient {
@@ -132,6 +136,9 @@ impl FarmClient {
             store_count,
             presumed_leader,
             watermark,
+            upload_window: TransferWindow::default(),
+            download_window: TransferWindow::default(),
+            last_download_failure: Mutex::default(),
         };
         Self {
             shared: Arc::new(shared),

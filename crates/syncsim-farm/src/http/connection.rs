@@ -16,7 +16,8 @@ use tokio_rustls::TlsConnector;
 
 use super::registry_exchange::ExchangedTags;
 use super::{
-    BoxError, POSTCARD_CONTENT_TYPE, REGISTRY_HEADER, REVOKED_HEADER, TlsContext, WINDOW_BYTES,
+    BoxError, POSTCARD_CONTENT_TYPE, REGISTRY_HEADER, REVOKED_HEADER, Rejection, TlsContext,
+    WINDOW_BYTES,
 };
 use crate::client::{Transport, TransportError};
 use crate::config::FarmAccess;
@@ -41,6 +42,8 @@ type Handshake = Shared<BoxFuture<'static, Result<Sender, TransportError>>>;
 pub struct Connection {
     configured_address: String,
     peer: Identity,
+    /// Whether the peer must have a revoked key, and stays at `configured_address`.
+    is_peer_revoked: bool,
     pub(super) tls: TlsContext,
     /// The latest handshake and its address. It runs in its own task, so a canceled request does
     /// not restart it.
@@ -55,15 +58,24 @@ impl Connection {
         Self {
             configured_address: address.to_owned(),
             peer,
+            is_peer_revoked: false,
             tls: tls.clone(),
             handshake: Mutex::new(None),
             exchanged_tags: ExchangedTags::default(),
         }
     }
 
+    /// Returns a connection that accepts only a revoked key of node `id`, to send it the registry.
+    pub(crate) fn to_revoked_store(tls: &TlsContext, address: &str, id: StoreId) -> Self {
+        Self {
+            is_peer_revoked: true,
+            ..Self::new(tls, address, Identity::Store(id))
+        }
+    }
+
     /// Returns the address at which the node is now.
     pub fn get_address(&self) -> String {
-        let address = self.tls.find_address(&self.peer);
+        let address = (self.tls.find_address(&self.peer)).filter(|_| !self.is_peer_revoked);
         address.unwrap_or_else(|| self.configured_address.clone())
     }
 
@@ -153,7 +165,12 @@ impl Connection {
                 Some(_) => {}
             }
         }
-        let handshake = open_connection(self.tls.clone(), address.clone(), self.peer.clone());
+        let handshake = open_connection(
+            self.tls.clone(),
+            address.clone(),
+            self.peer.clone(),
+            self.is_peer_revoked,
+        );
         let handshake = handshake.boxed().shared();
         tokio::spawn(handshake.clone());
         latest.insert((address, handshake)).1.clone()
@@ -164,8 +181,9 @@ async fn open_connection(
     tls: TlsContext,
     address: String,
     peer: Identity,
+    is_peer_revoked: bool,
 ) -> Result<Sender, TransportError> {
-    let result = connect(&tls, &address, peer).await;
+    let result = connect(&tls, &address, peer, is_peer_revoked).await;
     if result.is_err() {
         // If no known address answers, only a new file can tell where the farm is.
         tls.reload_registry().await;
@@ -173,13 +191,23 @@ async fn open_connection(
     result.map_err(|error| describe_error(&address, error))
 }
 
-async fn connect(tls: &TlsContext, address: &str, peer: Identity) -> Result<Sender, BoxError> {
+async fn connect(
+    tls: &TlsContext,
+    address: &str,
+    peer: Identity,
+    is_peer_revoked: bool,
+) -> Result<Sender, BoxError> {
     let stream = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(peer.to_dns_name())?;
     let tls_handshake = TlsConnector::from(tls.get_client_config()).connect(server_name, stream);
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls_handshake).await??;
-    let mut server = tls.admit_peer(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+    let admission = tls.admit_peer(stream.get_ref().1.peer_certificates().unwrap_or_default());
+    let server = match admission {
+        Err(Rejection::Revoked(_)) if is_peer_revoked => None,
+        Ok(_) if is_peer_revoked => return Err("the node has a valid key".into()),
+        admission => Some(admission?),
+    };
     let (sender, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
@@ -189,6 +217,9 @@ async fn connect(tls: &TlsContext, address: &str, peer: Identity) -> Result<Send
         .handshake(TokioIo::new(stream))
         .await?;
     tokio::spawn(async move {
+        let Some(mut server) = server else {
+            return drop(connection.await);
+        };
         tokio::select! {
             biased;
             _ = server.wait_for_rejection() => {}

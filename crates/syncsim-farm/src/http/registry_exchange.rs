@@ -53,9 +53,17 @@ pub(super) fn create_registry_router(tls: TlsContext) -> Router {
 impl Connection {
     /// Sends this process's registry, and returns the one that the node has afterwards.
     pub(crate) async fn exchange_registry(&self) -> Result<SignedRegistry, ExchangeError> {
-        let body = self.tls.get_registry_text().into();
+        self.post_registry(self.tls.get_registry_text()).await
+    }
+
+    /// Returns the node's registry, and changes nothing.
+    pub(crate) async fn fetch_registry(&self) -> Result<SignedRegistry, ExchangeError> {
+        self.post_registry(String::new()).await
+    }
+
+    async fn post_registry(&self, text: String) -> Result<SignedRegistry, ExchangeError> {
         let response = self
-            .post_once(REGISTRY_PATH, JSON_CONTENT_TYPE, body)
+            .post_once(REGISTRY_PATH, JSON_CONTENT_TYPE, text.into())
             .await?;
         let text = String::from_utf8_lossy(response.body()).into_owned();
         match response.status() {

@@ -262,7 +262,13 @@ impl TlsContext {
                 .files
                 .lock()
                 .expect("no holder of the lock panics");
-            context.enforce_registry(registry);
+            // A node that this registry revokes stops at once, and must not start again.
+            let policy = context.get_state().policy.clone();
+            if policy.is_replaced_by(context.0.cluster_id, &registry) {
+                let result = files.save(&registry);
+                context.enforce_registry(registry);
+                return result;
+            }
             let state = context.get_state();
             (state.policy.registry.as_ref()).map_or(Ok(()), |newest| files.save(newest))
         };

@@ -66,6 +66,15 @@ pub struct NodeStatus {
     pub is_rebuilding: Option<bool>,
 }
 
+impl NodeStatus {
+    /// Returns whether the node may lack data that it, or the machine that it replaces, has confirmed.
+    pub fn may_lack_own_data(&self, is_replacement: bool) -> bool {
+        self.is_rebuilding.unwrap_or(
+            self.role == NodeRole::Recovering && (is_replacement || self.last_applied.is_none()),
+        )
+    }
+}
+
 /// What a store node has on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeProgress {

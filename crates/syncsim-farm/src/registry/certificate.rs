@@ -31,7 +31,7 @@ pub struct Certificate {
 /// it as its organizational unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Issuance {
-    /// Each new key of a holder has the next generation.
+    /// Each new key of a holder has a greater generation.
     pub generation: u64,
     /// The version of the first registry that lists the certificate.
     pub registry_version: u64,

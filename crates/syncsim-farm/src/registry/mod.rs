@@ -6,7 +6,7 @@
 //! | Received registry | It replaces the known one if |
 //! | --- | --- |
 //! | From an authority that is neither the known one nor its successor | Never |
-//! | From a successor of the known authority | Always |
+//! | From a successor of the known authority | Always, unless its rotation is provisional and it lacks a revocation |
 //! | From the known authority | Its version is greater, and no holder's record is older |
 
 mod certificate;
@@ -41,6 +41,10 @@ pub struct Registry {
     #[serde(with = "humantime_serde")]
     pub validity: Duration,
     pub holders: BTreeMap<Identity, HolderRecord>,
+    /// Whether the authority was rotated without an answer from a majority of the store nodes, and
+    /// has had none since. They may have revocations that a restored `authority/` lacks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rotation_provisional: bool,
 }
 
 /// What the authority has decided about one store node, one team or the workers.
@@ -62,6 +66,30 @@ impl HolderRecord {
     /// Revocations come first, so that no other change can undo one.
     fn get_precedence(&self) -> (u64, u64, u64) {
         (self.min_generation, self.generation, self.version)
+    }
+
+    pub(crate) fn revoke_below(&mut self, generation: u64) {
+        self.min_generation = self.min_generation.max(generation);
+        (self.certificates)
+            .retain(|certificate| certificate.issuance.generation >= self.min_generation);
+    }
+
+    /// Keeps every revocation and every unrevoked key of both records.
+    fn merge(&mut self, other: &Self) {
+        if other.get_precedence() > self.get_precedence() {
+            self.address.clone_from(&other.address);
+        }
+        for certificate in &other.certificates {
+            match (self.certificates.iter_mut()).find(|own| own.has_same_key(certificate)) {
+                Some(own) if own.issuance < certificate.issuance => own.clone_from(certificate),
+                Some(_) => {}
+                None => self.certificates.push(certificate.clone()),
+            }
+        }
+        (self.certificates).sort_by_key(|certificate| certificate.issuance.generation);
+        self.generation = self.generation.max(other.generation);
+        self.version = self.version.max(other.version);
+        self.revoke_below(other.min_generation);
     }
 }
 
@@ -98,19 +126,31 @@ impl Registry {
             (self.holders.get(identity))
                 .is_some_and(|record| record.get_precedence() >= known.get_precedence())
         };
-        self.authorities.len() > known.authorities.len()
+        let has_revocations = |(identity, known): (&Identity, &HolderRecord)| {
+            (known.min_generation.checked_sub(1)).is_none_or(|last| self.is_revoked(identity, last))
+        };
+        let is_rotated = self.authorities.len() > known.authorities.len();
+        (is_rotated && (!self.is_rotation_provisional || known.holders.iter().all(has_revocations)))
             || (self.version > known.version && known.holders.iter().all(has_record))
     }
 
-    /// Adopts the newer records of `other`, so that the next version supersedes both.
+    /// Adopts the keys and revocations of `other`, so that the next version supersedes both.
     pub(crate) fn merge(&mut self, other: &Self) {
         for (identity, other_record) in &other.holders {
             let record = self.holders.entry(identity.clone()).or_default();
-            if other_record.get_precedence() > record.get_precedence() {
-                record.clone_from(other_record);
-            }
+            record.merge(other_record);
         }
         self.version = self.version.max(other.version);
+    }
+
+    /// Adopts only the revocations of `other`, whose authority may no longer certify a key.
+    pub(crate) fn merge_revocations(&mut self, other: &Self) {
+        let revoked = (other.holders.iter()).filter(|(_, record)| record.min_generation > 0);
+        for (identity, other_record) in revoked {
+            let record = self.holders.entry(identity.clone()).or_default();
+            record.revoke_below(other_record.min_generation);
+            record.generation = record.generation.max(other_record.min_generation - 1);
+        }
     }
 }
 
@@ -138,6 +178,7 @@ mod tests {
             authorities: Vec::new(),
             validity: Duration::ZERO,
             holders,
+            is_rotation_provisional: false,
         })
     }
 
@@ -162,6 +203,9 @@ mod tests {
             merged.merge(&right);
             merged.version += 1;
             prop_assert!(merged.supersedes(&left) && merged.supersedes(&right));
+            for (identity, record) in left.holders.iter().chain(&right.holders) {
+                prop_assert!(merged.holders[identity].generation >= record.generation);
+            }
             prop_assert!(!left.supersedes(&merged) && !right.supersedes(&merged));
         }
     }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use openraft::{EntryPayload, LogIdOptionExt};
+use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::StoreId;
-use syncsim_farm::message::{BuildChunk, BuildManifest};
+use syncsim_farm::message::{BuildChunk, BuildManifest, get_chunk_range};
 use syncsim_runner::BuildDigest;
 use tokio::time::{sleep, timeout};
 
@@ -39,13 +40,43 @@ enum ProbeAnswer {
 async fn read_peer_chunk(
     node: &Node,
     source: StoreId,
-    build: BuildDigest,
+    manifest: &BuildManifest,
     index: u32,
-) -> Result<(Option<BuildChunk>, bool), PeerError> {
+) -> Result<BuildChunk, PeerError> {
+    let max_bytes = get_chunk_range(manifest.size_bytes, index).count();
+    let window = node.downloads.get_window(source);
+    let permit = window.acquire_permit(max_bytes).await;
+    let build = manifest.digest;
     let request = PeerRequest::ReadBuildChunk { build, index };
     match node.peers.call(source, PeerChannel::Bulk, request).await? {
-        PeerResponse::BuildChunk { chunk, is_running } => Ok((chunk, is_running)),
+        PeerResponse::BuildChunk {
+            chunk: Some(chunk), ..
+        } if chunk.0.len() <= MAX_CHUNK_BYTES => {
+            permit.record_delivery(chunk.0.len());
+            Ok(chunk)
+        }
+        PeerResponse::BuildChunk { .. } => Err(PeerError::BuildUnavailable(build)),
         _ => Err(PeerError::UnexpectedResponse),
+    }
+}
+
+async fn probe_peer(node: &Node, source: StoreId, build: BuildDigest) -> ProbeAnswer {
+    let request = match node.peers.get_version(source) >= Some(ProtocolVersion(4)) {
+        true => PeerRequest::ProbeBlob { build },
+        false => PeerRequest::ReadBuildChunk { build, index: 0 },
+    };
+    let (is_present, is_running) = match node.peers.call(source, PeerChannel::Bulk, request).await {
+        Ok(PeerResponse::BlobProbed {
+            is_present,
+            is_running,
+        }) => (is_present, is_running),
+        Ok(PeerResponse::BuildChunk { chunk, is_running }) => (chunk.is_some(), is_running),
+        _ => return ProbeAnswer::Unknown,
+    };
+    match (is_present, is_running) {
+        (true, _) => ProbeAnswer::Present,
+        (false, true) => ProbeAnswer::Missing,
+        (false, false) => ProbeAnswer::MissingWhileRecovering,
     }
 }
 
@@ -57,24 +88,14 @@ pub(super) async fn download_build(
         return Ok(DownloadOutcome::Saved);
     }
     let peer_ids = node.peers.get_peer_ids();
-    let probe = async |source| {
-        (
-            source,
-            read_peer_chunk(node, source, manifest.digest, 0).await,
-        )
-    };
+    let probe = async |source| (source, probe_peer(node, source, manifest.digest).await);
     let mut probes: FuturesUnordered<_> = peer_ids.iter().copied().map(probe).collect();
     let mut answers = Vec::new();
     while let Some((source, answer)) = probes.next().await {
-        answers.push(match answer {
-            Ok((Some(_), _)) if copy_build(node, source, manifest).await.is_ok() => {
-                return Ok(DownloadOutcome::Saved);
-            }
-            Ok((Some(_), _)) => ProbeAnswer::Present,
-            Ok((None, true)) => ProbeAnswer::Missing,
-            Ok((None, false)) => ProbeAnswer::MissingWhileRecovering,
-            Err(_) => ProbeAnswer::Unknown,
-        });
+        if answer == ProbeAnswer::Present && copy_build(node, source, manifest).await.is_ok() {
+            return Ok(DownloadOutcome::Saved);
+        }
+        answers.push(answer);
     }
     Ok(classify_failed_download(&answers))
 }
@@ -100,9 +121,7 @@ async fn copy_build(
     node.downloads.lost_blobs.lock().unwrap().remove(&build);
     let upload = &UploadId { team: None, build };
     let copy_chunk = |index| async move {
-        let (chunk, _) = read_peer_chunk(node, source, build, index).await?;
-        let chunk = chunk.filter(|chunk| chunk.0.len() <= MAX_CHUNK_BYTES);
-        let chunk = chunk.ok_or(PeerError::BuildUnavailable(build))?;
+        let chunk = read_peer_chunk(node, source, manifest, index).await?;
         Ok::<_, PeerError>(node.builds.write_chunk(upload, index, chunk).await?)
     };
     stream::iter(0..manifest.chunk_digests.len() as u32)

@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustix::io::Errno;
 
+use super::pending_operations::PendingOperations;
 use super::{Disk, DiskFile};
 use crate::error::StoreError;
 
@@ -24,6 +25,7 @@ const OPEN_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub(crate) struct DataDirectory {
     path: PathBuf,
     handle: Arc<File>,
+    operations: Arc<PendingOperations>,
 }
 
 impl DataDirectory {
@@ -51,6 +53,7 @@ impl DataDirectory {
         Ok(Self {
             path: path.to_owned(),
             handle: Arc::new(handle),
+            operations: Arc::default(),
         })
     }
 
@@ -62,6 +65,7 @@ impl DataDirectory {
             Ok(file) => Ok(Box::new(NamedFile {
                 file,
                 path,
+                operations: self.operations.clone(),
                 _directory_lock: self.handle.clone(),
             })),
             Err(error) => Err(add_path(error, &path)),
@@ -138,7 +142,7 @@ impl Disk for DataDirectory {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.operations.run_operation(|| self.handle.sync_all())
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
@@ -148,6 +152,10 @@ impl Disk for DataDirectory {
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         tokio::task::spawn_blocking(task).map(drop).boxed()
     }
+
+    fn get_longest_operation_duration(&self) -> Duration {
+        self.operations.get_longest_duration()
+    }
 }
 
 /// A file whose errors name its path.
@@ -155,12 +163,17 @@ impl Disk for DataDirectory {
 struct NamedFile {
     file: File,
     path: PathBuf,
+    operations: Arc<PendingOperations>,
     _directory_lock: Arc<File>,
 }
 
 impl NamedFile {
     fn describe<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| add_path(error, &self.path))
+    }
+
+    fn run_operation(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.describe(self.operations.run_operation(operation))
     }
 }
 
@@ -170,19 +183,19 @@ impl DiskFile for NamedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.describe(self.file.set_len(length))
+        self.run_operation(|| self.file.set_len(length))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.describe(self.file.read_exact_at(buffer, offset))
+        self.run_operation(|| self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.describe(self.file.write_all_at(data, offset))
+        self.run_operation(|| self.file.write_all_at(data, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.describe(self.file.sync_data())
+        self.run_operation(|| self.file.sync_data())
     }
 
     #[cfg(target_os = "linux")]

@@ -4,11 +4,13 @@
 pub(crate) mod database;
 mod directory;
 pub(crate) mod identity;
+mod pending_operations;
 
 use std::fmt::Debug;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;
@@ -17,7 +19,10 @@ pub(crate) use directory::DataDirectory;
 
 use crate::error::{FatalError, StoreError};
 
-/// A directory of files. Every method except [`Disk::run_blocking`] may block.
+/// A disk has stalled while one read, write or fsync takes longer than this.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A directory of files. Every method except the last two may block.
 pub trait Disk: Debug + Send + Sync + 'static {
     /// Opens a file, or creates an empty one whose name is durable after
     /// [`Disk::sync_directory`].
@@ -32,6 +37,10 @@ pub trait Disk: Debug + Send + Sync + 'static {
     fn get_available_bytes(&self) -> io::Result<u64>;
     /// Runs `task` where blocking is allowed.
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Returns for how long the oldest unfinished operation on a file has been blocking.
+    fn get_longest_operation_duration(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// An open file. Only what was written before [`DiskFile::sync`] is sure to survive a power loss.
@@ -57,6 +66,10 @@ pub(crate) struct DiskExecutor {
 impl DiskExecutor {
     pub fn new(disk: Arc<dyn Disk>, fatal_error: Arc<FatalError>) -> Self {
         Self { disk, fatal_error }
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.disk.get_longest_operation_duration() > STALL_TIMEOUT
     }
 
     pub async fn run<T: Send + 'static>(

@@ -47,6 +47,9 @@ impl Node {
         sender: StoreId,
         request: PeerRequest,
     ) -> Result<PeerResponse, PeerError> {
+        if let Some(error) = self.get_fatal_error().get() {
+            return Err(error.into());
+        }
         let applied = self.state.get_applied_log_id();
         validate_leader_completeness(&request, applied, self.log.get_vote())
             .map_err(PeerError::InvalidMessage)?;
@@ -103,6 +106,10 @@ impl Node {
                 let term = self.find_applied_term(index).await?;
                 PeerResponse::AppliedTerm(term.map(|term| id::LogId { term, index }))
             }
+            PeerRequest::ProbeBlob { build } => PeerResponse::BlobProbed {
+                is_running: self.get_raft().is_some(),
+                is_present: self.builds.contains(build),
+            },
             PeerRequest::ReadBuildChunk { build, index } => PeerResponse::BuildChunk {
                 is_running: self.get_raft().is_some(),
                 chunk: self.builds.read_chunk(build, index).await?,

@@ -71,6 +71,10 @@ pub(crate) enum PeerRequest {
     GetAppliedTerm {
         max_index: u64,
     },
+    /// Asks whether a node has a blob. It needs protocol version 4.
+    ProbeBlob {
+        build: BuildDigest,
+    },
 }
 
 impl PeerRequest {
@@ -116,6 +120,10 @@ pub(crate) enum PeerResponse {
     Failed(String),
     /// `None` if the node has applied nothing, or no longer knows the term.
     AppliedTerm(Option<id::LogId>),
+    BlobProbed {
+        is_present: bool,
+        is_running: bool,
+    },
 }
 
 /// A node's Raft state, unflushed changes included.

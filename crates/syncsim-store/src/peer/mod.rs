@@ -68,6 +68,8 @@ pub(crate) enum PeerError {
     UnexpectedResponse,
     #[error("the node is recovering")]
     Recovering,
+    #[error("this node's disk has stalled")]
+    DiskStalled,
     #[error("a later run of node {node_id} has started")]
     Restarted { node_id: StoreId },
     #[error("the peer's log changed while it was copied")]

@@ -93,6 +93,7 @@ impl Validator {
             PeerRequest::GetStatus
             | PeerRequest::CommitBlankEntry
             | PeerRequest::GetAppliedTerm { .. }
+            | PeerRequest::ProbeBlob { .. }
             | PeerRequest::OpenSnapshot
             | PeerRequest::ReadSnapshot { .. }
             | PeerRequest::ReadBuildChunk { .. } => Ok(()),
@@ -133,6 +134,7 @@ impl Validator {
             PeerResponse::BuildSaved(_)
             | PeerResponse::BuildChunk { .. }
             | PeerResponse::AppliedTerm(_)
+            | PeerResponse::BlobProbed { .. }
             | PeerResponse::Failed(_) => Ok(()),
         }
     }

@@ -9,7 +9,10 @@ use crate::disk::{Disk, DiskFile};
 use crate::error::StoreError;
 
 const FILE_NAME: &str = "confirmed-log-end";
-const MAX_FILE_BYTES: u64 = 64;
+/// An index and its checksum.
+const COPY_BYTES: u64 = 16;
+/// The index is stored twice, in different pages, so that damage to one does not end the check.
+const SECOND_COPY_OFFSET: u64 = 4096;
 
 /// Big-endian, so that each write has the same length and overwrites the previous one in place.
 type EncodedIndex = [u8; 8];
@@ -20,11 +23,17 @@ impl ConfirmedEnd {
     /// Fails if entries were confirmed from `log_end_index` on, which is the first missing index.
     pub fn open(disk: &dyn Disk, log_end_index: u64) -> Result<Self, StoreError> {
         let file = disk.create_file(FILE_NAME)?;
-        let mut content = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
-        file.read_at(0, &mut content)?;
-        // An empty or torn file proves no loss: it is only written after the log's fsync.
-        let stored = decode_value::<EncodedIndex>(FILE_NAME.as_bytes(), &content);
-        let Ok(confirmed_end_index) = stored.map(u64::from_be_bytes) else {
+        let copies = [
+            read_copy(&*file, 0)?,
+            read_copy(&*file, SECOND_COPY_OFFSET)?,
+        ];
+        let indexes = (copies.iter())
+            .flat_map(|copy| decode_value::<EncodedIndex>(FILE_NAME.as_bytes(), copy));
+        let Some(confirmed_end_index) = indexes.map(u64::from_be_bytes).max() else {
+            // An interrupted first write proves no loss, because it precedes all confirmations.
+            if copies.iter().all(|copy| copy.iter().any(|&byte| byte != 0)) {
+                return Err(StoreError::ConfirmedEndDamaged);
+            }
             file.set_length(0)?;
             return Ok(Self(file));
         };
@@ -42,6 +51,15 @@ impl ConfirmedEnd {
         let encoded_index: EncodedIndex = end_index.to_be_bytes();
         let content = encode_value(FILE_NAME.as_bytes(), &encoded_index);
         self.0.write_at(0, &content)?;
+        self.0.write_at(SECOND_COPY_OFFSET, &content)?;
         Ok(self.0.sync()?)
     }
+}
+
+fn read_copy(file: &dyn DiskFile, offset: u64) -> Result<Vec<u8>, StoreError> {
+    let mut content = vec![0; file.get_length()?.saturating_sub(offset).min(COPY_BYTES) as usize];
+    if !content.is_empty() {
+        file.read_at(offset, &mut content)?;
+    }
+    Ok(content)
 }

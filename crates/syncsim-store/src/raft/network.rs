@@ -53,10 +53,20 @@ pub(crate) struct NetworkClient {
 }
 
 impl NetworkClient {
+    /// The followers' disks commit every entry, so a leader could keep leading without its own.
+    /// But it could save no upload or checkpoint, so it sends nothing until they elect another.
+    fn check_disk(&self) -> Result<(), PeerError> {
+        match self.node.disk.has_stalled() {
+            true => Err(PeerError::DiskStalled),
+            false => Ok(()),
+        }
+    }
+
     async fn send_entries(
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> Result<AppendResult<TypeConfig>, PeerError> {
+        self.check_disk()?;
         let own_vote = request.vote;
         let previous = request.prev_log_id;
         let last = request
@@ -84,6 +94,7 @@ impl NetworkClient {
         request: VoteRequest<TypeConfig>,
         create_request: fn(VoteRequest<TypeConfig>) -> PeerRequest,
     ) -> Result<VoteResponse<TypeConfig>, PeerError> {
+        self.check_disk()?;
         let peers = &self.node.peers;
         let own_vote = request.vote;
         let response = peers.call(self.target, PeerChannel::Control, create_request(request));

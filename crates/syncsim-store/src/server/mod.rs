@@ -3,7 +3,7 @@
 mod transport;
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -17,6 +17,7 @@ use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 use self::transport::HttpPeerTransport;
 use crate::disk::DataDirectory;
@@ -28,6 +29,8 @@ use crate::settings::Settings;
 const PEER_PATH: &str = "/v1/peer";
 const METRICS_PATH: &str = "/metrics";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// How long a revoked node, which has stopped serving, stays connected to confirm its revocation.
+const REVOCATION_REPLY_PERIOD: Duration = Duration::from_millis(500);
 
 fn get_node_identity(config: &StoreConfig) -> Result<NodeIdentity, StoreError> {
     config
@@ -94,8 +97,9 @@ pub async fn run_store_with_settings(
     });
     let node = node.await?;
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
+    let mut server = JoinSet::new();
     match open_listener(listener, &config.listen_address).await {
-        Ok(listener) => drop(node.spawn_task(serve_router(
+        Ok(listener) => drop(server.spawn(serve_router(
             listener,
             tls.clone(),
             create_router(&node, &tls),
@@ -107,11 +111,17 @@ pub async fn run_store_with_settings(
     }
     drop(node.spawn_task(tls.clone().run_expiry_warnings()));
     let fatal_error = node.get_fatal_error().clone();
+    let watched_tls = tls.clone();
     drop(node.spawn_task(async move {
-        tls.wait_until_revoked().await;
+        watched_tls.wait_until_revoked().await;
         fatal_error.report(StoreError::Replaced { node_id });
     }));
-    node.run(shutdown).await
+    let result = node.run(shutdown).await;
+    if tls.is_revoked() {
+        tokio::time::sleep(REVOCATION_REPLY_PERIOD).await;
+    }
+    server.shutdown().await;
+    result
 }
 
 fn read_wall_clock() -> u64 {

@@ -93,7 +93,15 @@ pub(super) fn diagnose_farm(
                 describe_stores(&silent_stores)
             ));
             advice.extend(silent_stores.iter().map(advise_on_store));
-            if silent_stores.len() > stores.len() / 2 {
+            let empty_stores = Vec::from_iter(stores.iter().filter(|store| store.is_rebuilding));
+            if !empty_stores.is_empty()
+                && silent_stores.len() + empty_stores.len() > stores.len() / 2
+            {
+                advice.push(format!(
+                    "  A replacement can lose confirmed data now, because the data of {} is missing too.",
+                    describe_stores(&empty_stores)
+                ));
+            } else if silent_stores.len() > stores.len() / 2 {
                 advice.push(format!(
                     "  Replacing more than {} of {} nodes at once can lose confirmed data. Check this machine's network first.",
                     stores.len() / 2,
@@ -103,6 +111,14 @@ pub(super) fn diagnose_farm(
         }
         // Any other error is about this client, and says what to do.
         Some(_) => {}
+    }
+    let has_not_caught_up = |store: &&StoreReport| store.role.is_some() && !store.has_caught_up;
+    let lagging_stores = Vec::from_iter(stores.iter().filter(has_not_caught_up));
+    if error.is_none() && !lagging_stores.is_empty() {
+        advice.push(format!(
+            "The farm tolerates fewer failures until it has copied all confirmed data to {}. If that does not end, check the disk there and the network between the nodes.",
+            describe_stores(&lagging_stores)
+        ));
     }
     diagnosis
 }

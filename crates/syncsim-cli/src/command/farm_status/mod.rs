@@ -28,6 +28,7 @@ use crate::terminal::{print_result, quote_path};
 const FARM_STATUS_VERSION: u32 = 1;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 struct FarmReport {
@@ -60,13 +61,19 @@ struct StoreReport {
     error: Option<String>,
     last_applied: Option<LogId>,
     lag_entry_count: Option<u64>,
+    /// Whether the node has started without its data, and has not copied all of it yet.
+    is_rebuilding: bool,
+    /// `None` if the node is recovering or did not answer.
+    missing_blob_count: Option<u64>,
+    /// Whether the node has recovered, and has every entry and blob that was confirmed before the
+    /// command.
+    has_caught_up: bool,
 }
 
 impl StoreReport {
-    /// Returns whether the node has recovered and the leader replicates to it.
-    fn has_caught_up(&self) -> bool {
-        matches!(self.role, Some(NodeRole::Leader | NodeRole::Follower))
-            && self.lag_entry_count.is_some()
+    /// Returns whether the node has recovered, but not caught up.
+    fn is_lagging(&self) -> bool {
+        self.role.is_some_and(|role| role != NodeRole::Recovering) && !self.has_caught_up
     }
 }
 
@@ -130,11 +137,19 @@ pub async fn print_farm_status(
     let deadline = Instant::now() + wait.unwrap_or_default();
     let is_ready = |report: &FarmReport| {
         report.leader.is_some()
-            && (wait.is_none() || report.stores.iter().all(StoreReport::has_caught_up))
+            && (wait.is_none() || report.stores.iter().all(|store| store.has_caught_up))
     };
+    let mut confirmed = None;
+    let mut leader_start = None;
     let mut report = loop {
-        let report = query_farm(&connection, &directory_argument, list_node_processes(path)).await;
-        if is_ready(&report) || Instant::now() >= deadline || connection.tls.is_revoked() {
+        let processes = list_node_processes(path);
+        let report = query_farm(&connection, &directory_argument, processes, &mut confirmed).await;
+        // Under load a healthy follower lags for a moment, which needs no advice.
+        let is_lagging = report.stores.iter().any(StoreReport::is_lagging)
+            && confirmed.is_some()
+            && leader_start.get_or_insert_with(Instant::now).elapsed() < CATCH_UP_PERIOD;
+        let is_final = is_ready(&report) || Instant::now() >= deadline;
+        if (is_final && !is_lagging) || connection.tls.is_revoked() {
             break report;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -158,6 +173,7 @@ pub async fn print_farm_status(
 }
 
 /// `directory_argument` names the farm's directory in the commands that the report suggests.
+/// `confirmed` gets the log ID of the leader's first answer, which the nodes must reach.
 async fn query_farm(
     FarmConnection {
         client,
@@ -166,6 +182,7 @@ async fn query_farm(
     }: &FarmConnection,
     directory_argument: &str,
     processes: Vec<NodeProcess>,
+    confirmed: &mut Option<LogId>,
 ) -> FarmReport {
     let find_address = |id| tls.find_address(&Identity::Store(id));
     let query_node = |(id, _)| {
@@ -177,6 +194,9 @@ async fn query_farm(
     };
     let node_queries: Vec<_> = config.farm.list_stores().map(query_node).collect();
     let result = client.get_farm_status().await;
+    if result.is_ok() {
+        confirmed.get_or_insert(client.get_confirmed_log_id());
+    }
     let mut answers = Vec::new();
     for (queried_address, query) in node_queries {
         answers.push((
@@ -198,18 +218,31 @@ async fn query_farm(
             error => error.to_string(),
         });
         let node = answer.ok();
+        let role = node.as_ref().map(|node| node.role);
+        let progress = match role {
+            None | Some(NodeRole::Recovering) => None,
+            Some(_) => client.get_node_progress(id).await.ok(),
+        };
         let replica = result
             .iter()
             .flat_map(|status| &status.replicas)
             .find(|replica| replica.id == id);
+        let lag_entry_count = replica.and_then(|replica| replica.lag_entry_count);
         stores.push(StoreReport {
             id,
             address: address.unwrap_or(configured_address.to_owned()),
             is_revoked: tls.has_revoked(&Identity::Store(id)),
             error,
-            role: node.as_ref().map(|node| node.role),
-            last_applied: node.and_then(|node| node.last_applied),
-            lag_entry_count: replica.and_then(|replica| replica.lag_entry_count),
+            role,
+            is_rebuilding: (node.as_ref()).is_some_and(|node| node.may_lack_own_data(false)),
+            last_applied: (progress.and_then(|progress| progress.last_applied))
+                .or(node.and_then(|node| node.last_applied)),
+            lag_entry_count,
+            missing_blob_count: progress.map(|progress| progress.missing_blob_count),
+            has_caught_up: role != Some(NodeRole::Candidate)
+                && lag_entry_count.is_some()
+                && (progress.zip(*confirmed))
+                    .is_some_and(|(progress, confirmed)| progress.has_caught_up(confirmed)),
         });
     }
     let expiries = tls.list_expiries();
@@ -259,8 +292,13 @@ fn format_report(report: &FarmReport) -> String {
         let error = (store.error.as_deref()).map_or(String::new(), |error| {
             format!(" ({})", escape_control_characters(error))
         });
+        let missing_data = match store.missing_blob_count {
+            _ if store.is_rebuilding => " without its data".to_owned(),
+            None | Some(0) => String::new(),
+            Some(count) => format!(", lacks {}", format_quantity(count, "blob")),
+        };
         lines.push(format!(
-            "  store node {} at {}: {role}{error}{lag}",
+            "  store node {} at {}: {role}{missing_data}{error}{lag}",
             store.id, store.address
         ));
     }
