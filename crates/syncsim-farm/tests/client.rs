@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use proptest::prelude::*;
 use syncsim_farm::client::*;
 use syncsim_farm::id::{CampaignId, ClusterId, LogId, StoreId};
@@ -195,6 +196,58 @@ async fn download_skips_nodes_with_a_corrupt_or_missing_chunk() {
         })
     });
     assert_eq!(client.download_build(build).await.unwrap(), b"build");
+}
+
+/// A link that serves all requests in flight at the same rate, as HTTP/2 does.
+struct SlowLink {
+    content: Vec<u8>,
+    /// Tokio's mutex is fair.
+    frame_lock: tokio::sync::Mutex<()>,
+}
+
+impl Transport for SlowLink {
+    fn send_request<'a>(
+        &'a self,
+        _: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>> {
+        const FRAME_BYTES: usize = 16 << 10;
+        const FRAME_DURATION: Duration = Duration::from_millis(125);
+        let (size_bytes, response) = match request {
+            Request::PutBuildChunk { chunk, .. } => (chunk.0.len(), Response::Done),
+            Request::GetBuild { .. } => (0, Response::Build(None)),
+            Request::GetBuildChunk { .. } => {
+                let chunk = BuildChunk::compress(&self.content);
+                (chunk.0.len(), Response::BuildChunk(chunk))
+            }
+            _ => (0, Response::Done),
+        };
+        Box::pin(async move {
+            for _ in 0..size_bytes.div_ceil(FRAME_BYTES) {
+                let _guard = self.frame_lock.lock().await;
+                tokio::time::sleep(FRAME_DURATION).await;
+            }
+            Ok(create_reply(Ok(response)).unwrap())
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_transfers_complete_on_a_link_of_128_kib_per_second() {
+    let mut content = vec![0; BUILD_CHUNK_BYTES];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    let build = content.repeat(4);
+    let link = SlowLink {
+        content,
+        frame_lock: Default::default(),
+    };
+    let client = FarmClient::new(Arc::new(link), CLUSTER_ID, 1);
+    try_join_all((0..8).map(|_| client.upload_build(&build)))
+        .await
+        .unwrap();
+    let blob = BuildManifest::from_content(&build).get_id();
+    let download = async |index: u32| client.download_chunk(blob, index % 4, &mut 1).await;
+    try_join_all((0..8).map(download)).await.unwrap();
 }
 
 proptest! {

@@ -113,6 +113,34 @@ impl TestFarm {
         authority.publish().await.unwrap()
     }
 
+    /// Returns a handle of a copy of the operator's directory.
+    fn copy_directory(&self) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let directory = FarmDirectory::new(root.path().join("farm"));
+        let copy = std::process::Command::new("cp")
+            .arg("-rp")
+            .args([self.directory.get_root(), directory.get_root()])
+            .status();
+        assert!(copy.unwrap().success());
+        Self {
+            root,
+            directory,
+            request_held: Arc::default(),
+        }
+    }
+
+    /// Makes a change as the commands do, after asking the store node.
+    async fn run_command(&self, change: impl FnOnce(&mut Authority) -> Result<(), ConfigError>) {
+        let mut authority = Authority::open(&self.directory).unwrap();
+        authority.query_stores().await.unwrap();
+        change(&mut authority).unwrap();
+        let deliveries = authority.publish().await.unwrap();
+        assert!(
+            matches!(deliveries[..], [(1, Delivery::Confirmed)]),
+            "{deliveries:?}"
+        );
+    }
+
     /// Gives every holder a certificate as release 0.1 did, and deletes the registry.
     fn remove_registry(&self) {
         let cluster_id = self.copy_role(&get_team()).cluster_id;
@@ -273,16 +301,7 @@ async fn rotation_keeps_the_listed_keys_and_voids_the_old_authority() {
     let (farm, listener) = TestFarm::create().await;
     farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
     let first_client = farm.copy_role(&get_team());
-    let old_farm = TestFarm {
-        root: tempfile::tempdir().unwrap(),
-        directory: FarmDirectory::new(farm.root.path().join("old")),
-        request_held: Arc::default(),
-    };
-    let copy = std::process::Command::new("cp")
-        .arg("-rp")
-        .args([farm.directory.get_root(), old_farm.directory.get_root()])
-        .status();
-    assert!(copy.unwrap().success());
+    let old_farm = farm.copy_directory();
     for _ in 0..3 {
         let deliveries = farm.publish_change(Authority::rotate).await;
         assert!(
@@ -300,6 +319,59 @@ async fn rotation_keeps_the_listed_keys_and_voids_the_old_authority() {
         .await;
     assert!(!matches!(deliveries[..], [(1, Delivery::Confirmed)]));
     assert_eq!(probe_access(&first_client).await, "ok");
+}
+
+#[tokio::test]
+async fn revocation_covers_the_keys_of_every_copy_of_the_directory() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let copies = [farm.copy_directory(), farm.copy_directory()];
+    farm.run_command(|authority| authority.revoke(&get_team()))
+        .await;
+    // No store node hears of these keys.
+    let clients = copies.each_ref().map(|copy| {
+        for _ in 0..2 {
+            copy.directory.add_team(&TeamName::default()).unwrap();
+        }
+        copy.copy_role(&get_team())
+    });
+    copies[0]
+        .run_command(|authority| authority.revoke(&get_team()))
+        .await;
+    for client in &clients {
+        wait_for_outcome(client, "has been revoked").await;
+    }
+    copies[1]
+        .run_command(|authority| authority.issue_key(&get_team(), None))
+        .await;
+    assert_eq!(probe_access(&copies[1].copy_role(&get_team())).await, "ok");
+    wait_for_outcome(&clients[1], "has been revoked").await;
+}
+
+#[tokio::test]
+async fn rotation_from_a_restored_directory_undoes_no_revocation() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    let restored = farm.copy_directory();
+    farm.run_command(|authority| authority.revoke(&get_team()))
+        .await;
+    let mut authority = Authority::open(&restored.directory).unwrap();
+    authority.rotate().unwrap();
+    authority.save().unwrap();
+    drop(authority);
+    // The worker offers the rotated registry to the node.
+    let worker = restored.copy_role(&Identity::Worker);
+    assert_eq!(probe_access(&worker).await, "ok");
+    wait_for_outcome(&client, "has been revoked").await;
+
+    // A key from the old authority neither blocks the rotation nor outlasts it.
+    farm.run_command(|authority| authority.issue_key(&get_team(), None))
+        .await;
+    restored.run_command(|_| Ok(())).await;
+    wait_for_outcome(&client, "has been revoked").await;
+    assert_ne!(probe_access(&farm.copy_role(&get_team())).await, "ok");
+    assert_eq!(probe_access(&worker).await, "ok");
 }
 
 #[tokio::test]

@@ -71,6 +71,22 @@ fn farm_on_loopback_is_renewed_when_it_starts() {
 }
 
 #[test]
+fn expired_farm_on_loopback_is_renewed_however_short_its_validity() {
+    let workspace = Workspace::new();
+    workspace.run_command(
+        "farm init farm --store-count 1 --team notes --valid-for 30d",
+        0,
+    );
+    workspace.run_command("farm renew farm --valid-for 1s", 0);
+    let has_expired = |path: &str| {
+        let status = workspace.query_json(&format!("farm status {path}"));
+        status["certificates"].to_string().contains("expired")
+    };
+    wait_until(|| has_expired("farm/clients/notes").then_some(()));
+    wait_until(|| (!has_expired("farm")).then_some(()));
+}
+
+#[test]
 fn revocation_ends_a_waiting_command_and_outlasts_a_restore_of_the_only_node() {
     let workspace = Workspace::new();
     let _guard = FarmGuard(&workspace);

@@ -62,3 +62,37 @@ fn discarded_seeds_run_again_on_two_other_machines() {
     assert_eq!(revisions.len(), 6);
     assert!(revisions.iter().all(|line| line["is_changed"] == false));
 }
+
+#[test]
+fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let run = "run --farm farm --scenario small.toml --seed-count 2 --timeout 5m \
+               --output-directory out";
+    let first_worker = start_worker(&workspace, "first");
+    workspace.run_command(run, 0);
+    drop(first_worker);
+    let restart_store = |change_data: &str| {
+        workspace.run_command("farm down farm", 0);
+        (workspace.with_program("sh".into())).run_command(&format!("-c '{change_data}'"), 0);
+        workspace.run_command("farm up farm --no-workers", 0);
+    };
+    restart_store("cp -a farm/store-1/data backup");
+    let rerun_seeds = |machine: &str| {
+        workspace.run_command("farm discard-results farm --machine first", 0);
+        let _worker = start_worker(&workspace, machine);
+        assert_eq!(workspace.run_json_command(run, 0)["revision"], 2);
+    };
+    rerun_seeds("second");
+    restart_store(
+        "rm -r farm/store-1/data farm/clients/*/state.json && mv backup farm/store-1/data",
+    );
+
+    // The directory keeps a revision that the farm has merely lost.
+    assert_eq!(workspace.run_json_command(run, 0)["revision"], 2);
+    rerun_seeds("third");
+    assert_eq!(
+        read_machines(&workspace, "out"),
+        vec![["third".into()].into(); 2]
+    );
+}

@@ -29,6 +29,8 @@ mod report;
 mod run;
 #[cfg(target_os = "linux")]
 mod saved_results;
+#[cfg(target_os = "linux")]
+mod store_faults;
 mod task_queues;
 mod trace;
 mod upgrade;

@@ -1,5 +1,6 @@
 //! The programs of an earlier release and of this one work together.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
@@ -97,7 +98,10 @@ impl LoadedFarm {
             self.campaign
         );
         program.run_command(&export, 4);
-        read_released_fields(program, "load")
+        let verdicts = read_released_fields(program, "load");
+        let seeds = BTreeSet::from_iter(verdicts.iter().map(|line| line["seed"].to_string()));
+        assert_eq!(seeds.len(), verdicts.len(), "a seed has several lines");
+        verdicts
     }
 }
 

@@ -6,8 +6,9 @@ use std::path::Path;
 use tempfile::TempDir;
 
 use super::*;
-use crate::config::FarmOptions;
 use crate::config::file::read_certificate;
+use crate::config::{ConfigFile, FarmOptions, WorkerConfig};
+use crate::http::TlsContext;
 use crate::registry::RegistryError;
 
 fn create_farm() -> (TempDir, FarmDirectory) {
@@ -146,4 +147,24 @@ fn replacement_needs_a_known_node_and_a_free_address() {
             .unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+#[test]
+fn new_key_of_an_interrupted_command_is_either_installed_or_not_listed() {
+    let (root, directory) = create_farm();
+    // A directory in place of the key makes the command fail after it has saved the registry.
+    let key_path = root.path().join("worker/private.key");
+    fs::remove_file(&key_path).unwrap();
+    fs::create_dir(&key_path).unwrap();
+    let mut authority = Authority::open(&directory).unwrap();
+    authority.issue_key(&Identity::Worker, None).unwrap();
+    authority.save().unwrap_err();
+    drop(authority);
+    fs::remove_dir(&key_path).unwrap();
+
+    change_farm(&directory, |authority| {
+        authority.revoke_old_keys(&Identity::Worker)
+    });
+    let config = WorkerConfig::load(&directory.get_worker_config_path()).unwrap();
+    assert!(!TlsContext::load(&config.farm).unwrap().is_revoked());
 }

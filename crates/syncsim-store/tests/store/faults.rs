@@ -223,6 +223,38 @@ async fn a_torn_confirmed_log_end_is_no_loss() {
 }
 
 #[tokio::test]
+async fn a_damaged_confirmed_log_end_hides_no_loss() {
+    let (mut farm, _) = create_farm_without_checkpoint().await;
+    let directory = farm.get_data_directory(1);
+    let path = directory.join("confirmed-log-end");
+    let mut content = fs::read(&path).unwrap();
+    content[3] ^= 1;
+    fs::write(&path, &content).unwrap();
+    fs::remove_file(directory.join("log.redb")).unwrap();
+    assert_loss_is_reported(&mut farm).await;
+
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&path, &content).unwrap();
+    farm.start_node(1);
+    assert_eq!(
+        farm.wait_for_error(1).await,
+        StoreError::ConfirmedEndDamaged
+    );
+}
+
+#[tokio::test]
+async fn a_blob_that_no_node_has_does_not_keep_a_node_from_catching_up() {
+    let farm = TestFarm::start(1);
+    let build = farm.client.upload_build(b"build").await.unwrap();
+    fs::remove_file(farm.get_data_directory(1).join(format!("build-{build}"))).unwrap();
+    let request = Request::GetBuildChunk { build, index: 0 };
+    farm.client.call_store(1, &request).await.unwrap_err();
+    let confirmed = farm.client.get_confirmed_log_id();
+    wait_until(async || (farm.client.get_node_progress(1).await.unwrap()).has_caught_up(confirmed))
+        .await;
+}
+
+#[tokio::test]
 async fn a_truncated_log_stops_the_node() {
     let mut farm = TestFarm::start(1);
     farm.submit_campaign("key", 0, 1).await;

@@ -13,4 +13,5 @@ mod exchange;
 mod farm;
 mod faults;
 mod metrics;
+mod restore;
 mod verdicts;
