@@ -65,6 +65,20 @@ async fn client_follows_the_leader_hint_and_remembers_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cycle_of_stale_hints_does_not_hide_the_leader() {
+    for leader in 3..=5 {
+        let client = create_client(move |store, _| {
+            create_reply(match store {
+                1 => Err(FarmError::Unavailable("no majority".to_owned())),
+                _ if store == leader => Ok(Response::Done),
+                _ => Err(FarmError::NotLeader { leader: Some(1) }),
+            })
+        });
+        client.call_leader(&REQUEST).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_leader_is_replaced_within_a_second() {
     let client = create_client(|id, request| match (id, request) {
         (1 | 2, _) => None,

@@ -108,6 +108,19 @@ class RequestProber:
         submission = self._create_submission(build=self._private_build)
         yield "roles", self._other_team, "submit_campaign", submission, ["not_found"]
         yield "roles", self._owner, "get_campaign", campaign_requests["get_campaign"], ["ok"]
+        # These seeds are outside the campaign. The next request shows that the nodes still run.
+        for seed in (str(2**40), str(2**64 - 1)):
+            entry = {"seed": seed, "key": UNKNOWN_DIGEST, "conclusion": "{}"}
+            requests: dict[str, Json] = {
+                "save_conclusions": self._campaign | {"entries": [entry]},
+                "list_verdicts": page | {"first": seed},
+                "list_failures": page | {"first": seed},
+                "list_machines": self._campaign | {"first": seed},
+                "list_revisions": self._campaign | {"first": seed},
+                "list_conclusions": self._campaign | {"first": seed},
+            }
+            for method, arguments in requests.items():
+                yield "limits", self._owner, method, arguments, ["ok", "invalid_request"]
         invalid_changes: list[Json] = [
             {"seeds": {"first": "0", "count": 0}},
             {"seeds": {"first": "0", "count": 10_000_001}},

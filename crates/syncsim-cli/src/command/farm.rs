@@ -8,15 +8,16 @@ use std::time::Duration;
 use syncsim_farm::authority::{Authority, DEFAULT_VALIDITY};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{
-    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
+    ClientConfig, ConfigError, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
     find_free_loopback_addresses,
 };
+use syncsim_farm::registry::Expiry;
 
 use super::farm_authority::{add_team, run_authority_command};
 use super::farm_discard::discard_results;
 use super::farm_processes::{POLL_INTERVAL, stop_processes, wait_until};
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};
-use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
+use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments, WorkerCountArguments};
 use crate::campaign::renew_local_farm;
 use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult, ExitStatus};
@@ -106,7 +107,7 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
     // A node whose directory was restored from a backup gets the current registry.
     if Authority::exists(&farm)
         && farm.is_generated()
-        && let Err(error) = Authority::open(&farm).and_then(|mut authority| authority.save())
+        && let Err(error) = update_registry(&farm)
     {
         print_warning(format_args!(
             "cannot update the nodes' copies of the registry: {error}"
@@ -120,9 +121,11 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
     let client_config =
         client_config.filter(|config| config.farm.store_addresses.len() == nodes.len());
     if !arguments.no_workers && farm.get_worker_config_path().exists() {
-        match is_revoked(&WorkerConfig::load(&farm.get_worker_config_path())?.farm) {
+        let config = WorkerConfig::load(&farm.get_worker_config_path())?;
+        let counts = choose_worker_counts(&config, &arguments.workers)?;
+        match is_revoked(&config.farm) {
             true => print_line("No worker is started: the workers' key is revoked")?,
-            false => nodes.extend(list_worker_nodes(directory, &arguments.workers)),
+            false => nodes.extend(list_worker_nodes(directory, &counts)),
         }
     }
     if !arguments.no_workers {
@@ -172,6 +175,37 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
         )
     });
     print_line(lines.collect::<Vec<_>>().join("\n"))
+}
+
+fn update_registry(farm: &FarmDirectory) -> Result<(), ConfigError> {
+    let mut authority = Authority::open(farm)?;
+    // `renew_local_farm` skips a farm whose certificates are always near their expiry.
+    if authority.get_farm_access().is_local() {
+        authority.renew_matching(Expiry::has_passed)?;
+    }
+    authority.save()
+}
+
+/// Only one worker can listen on a fixed port.
+fn choose_worker_counts(
+    config: &WorkerConfig,
+    arguments: &WorkerCountArguments,
+) -> CliResult<WorkerCountArguments> {
+    let fixed_address = (config.listen_address.as_ref()).filter(|address| !address.ends_with(":0"));
+    let worker_count = match (fixed_address, arguments.worker_count) {
+        (Some(address), Some(count @ 2..)) => {
+            return Err(CliError::InvalidInput(format!(
+                "--worker-count is {count}, but only one worker can listen on {address}, which is \
+                 the listen_address of worker.toml"
+            )));
+        }
+        (Some(_), _) => Some(1),
+        (None, count) => count,
+    };
+    Ok(WorkerCountArguments {
+        worker_count,
+        ..*arguments
+    })
 }
 
 /// Returns the store nodes that have a configuration in `directory` and an address of this machine.

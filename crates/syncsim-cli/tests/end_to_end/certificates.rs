@@ -78,12 +78,12 @@ fn expired_farm_on_loopback_is_renewed_however_short_its_validity() {
         0,
     );
     workspace.run_command("farm renew farm --valid-for 1s", 0);
-    let has_expired = |path: &str| {
-        let status = workspace.query_json(&format!("farm status {path}"));
-        status["certificates"].to_string().contains("expired")
-    };
-    wait_until(|| has_expired("farm/clients/notes").then_some(()));
-    wait_until(|| (!has_expired("farm")).then_some(()));
+    let _guard = FarmGuard(&workspace);
+    wait_until(|| {
+        let certificates = workspace.query_json("farm status farm")["certificates"].to_string();
+        (certificates.matches("expired").count() == 3).then_some(())
+    });
+    workspace.run_command("farm up farm --no-workers", 0);
 }
 
 #[test]

@@ -70,7 +70,8 @@ fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
     let run = "run --farm farm --scenario small.toml --seed-count 2 --timeout 5m \
                --output-directory out";
     let first_worker = start_worker(&workspace, "first");
-    workspace.run_command(run, 0);
+    let campaign = workspace.run_json_command(run, 0)["campaign_id"].clone();
+    let wait = format!("campaign wait {} --farm farm", campaign.as_str().unwrap());
     drop(first_worker);
     let restart_store = |change_data: &str| {
         workspace.run_command("farm down farm", 0);
@@ -78,21 +79,27 @@ fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
         workspace.run_command("farm up farm --no-workers", 0);
     };
     restart_store("cp -a farm/store-1/data backup");
-    let rerun_seeds = |machine: &str| {
-        workspace.run_command("farm discard-results farm --machine first", 0);
-        let _worker = start_worker(&workspace, machine);
-        assert_eq!(workspace.run_json_command(run, 0)["revision"], 2);
+    let rerun_seeds_twice = |machines: [&str; 2]| {
+        for (discarded, machine) in ["first", machines[0]].into_iter().zip(machines) {
+            workspace.run_command(
+                &format!("farm discard-results farm --machine {discarded}"),
+                0,
+            );
+            let _worker = start_worker(&workspace, machine);
+            workspace.run_command(&wait, 0);
+        }
+        assert_eq!(workspace.run_json_command(run, 0)["revision"], 4);
     };
-    rerun_seeds("second");
+    rerun_seeds_twice(["second", "third"]);
     restart_store(
         "rm -r farm/store-1/data farm/clients/*/state.json && mv backup farm/store-1/data",
     );
 
     // The directory keeps a revision that the farm has merely lost.
-    assert_eq!(workspace.run_json_command(run, 0)["revision"], 2);
-    rerun_seeds("third");
+    assert_eq!(workspace.run_json_command(run, 0)["revision"], 4);
+    rerun_seeds_twice(["fourth", "fifth"]);
     assert_eq!(
         read_machines(&workspace, "out"),
-        vec![["third".into()].into(); 2]
+        vec![["fifth".into()].into(); 2]
     );
 }

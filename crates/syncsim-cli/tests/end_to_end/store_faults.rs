@@ -12,7 +12,7 @@ use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{ClientConfig, ConfigFile};
 
 use crate::farm::FarmGuard;
-use crate::workspace::{Workspace, assert_contains, wait_until};
+use crate::workspace::{BackgroundCommand, Workspace, assert_contains, wait_until};
 
 const SUBMIT: &str = "campaign submit --farm farm --scenario small.toml --retry-timeout 5m";
 const WAIT: &str = "farm status farm --wait 5m";
@@ -258,6 +258,53 @@ fn corrupt_node_does_not_stop_the_start_of_the_others() {
 }
 
 #[test]
+fn node_that_its_peers_call_outlasts_another_run_with_a_greater_boot_id() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    workspace.run_command("farm init farm", 0);
+    copy_directory(&workspace, "farm/store-3", "copy");
+    fs::remove_dir_all(workspace.get_path("copy/data")).unwrap();
+    let setting = format!("listen_address = \"{}\"", get_address(&workspace, 3));
+    let config = workspace.read_text("copy/store.toml");
+    assert_contains(&config, &setting);
+    workspace.write_file(
+        "copy/store.toml",
+        config.replace(&setting, "listen_address = \"127.0.0.1:0\""),
+    );
+    workspace.run_command("farm up farm --no-workers", 0);
+    workspace.run_command(WAIT, 0);
+
+    let other_run = workspace.start_command("store --config copy/store.toml");
+    wait_until(|| {
+        workspace
+            .read_text("farm/store-3.log")
+            .contains("recovering again")
+            .then_some(())
+    });
+    drop(other_run);
+    workspace.run_command(SUBMIT, 0);
+    workspace.run_command(WAIT, 0);
+}
+
+#[test]
+fn fixed_port_gets_one_worker() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    let port = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .port();
+    workspace.run_command(
+        &format!("farm init farm --store-count 1 --worker-port {port}"),
+        0,
+    );
+    workspace.run_command("farm up farm --jobs 2 --worker-count 2", 2);
+    let output = workspace.run_command("farm up farm --jobs 2", 0).stdout;
+    assert_eq!(output.matches("worker").count(), 1, "{output}");
+}
+
+#[test]
 fn idle_connections_leave_descriptors_for_files() {
     const DESCRIPTOR_COUNT: u64 = 100;
     let workspace = Workspace::new();
@@ -280,19 +327,34 @@ fn idle_connections_leave_descriptors_for_files() {
     });
 }
 
-#[test]
-fn leader_with_a_stalled_disk_is_succeeded() {
-    let workspace = Workspace::new();
+/// Starts three nodes with the library `stall_fsync.c`.
+fn start_farm_with_faulty_disks(workspace: &Workspace) -> [Option<BackgroundCommand>; 3] {
     workspace.write_file("stall_fsync.c", include_str!("stall_fsync.c"));
     let compiler = workspace.with_program("cc".into());
     compiler.run_command("-shared -fPIC -o stall_fsync.so stall_fsync.c", 0);
     workspace.run_command("farm init farm", 0);
     let program = env!("CARGO_BIN_EXE_syncsim");
-    let _stores = [1, 2, 3].map(|id| {
-        workspace.with_program("env".into()).start_command(&format!(
+    [1, 2, 3].map(|id| {
+        Some(workspace.with_program("env".into()).start_command(&format!(
             "LD_PRELOAD=./stall_fsync.so STALL_FLAG=stall-{id} '{program}' store --config farm/store-{id}/store.toml"
-        ))
-    });
+        )))
+    })
+}
+
+#[test]
+fn nodes_with_slow_disks_elect_a_leader() {
+    let workspace = Workspace::new();
+    let mut stores = start_farm_with_faulty_disks(&workspace);
+    let leader = workspace.run_json_command(WAIT, 0)["leader"].as_u64();
+    workspace.write_file("slow-disks", "");
+    stores[leader.unwrap() as usize - 1] = None;
+    wait_until(|| workspace.query_json("farm status farm")["leader"].as_u64());
+}
+
+#[test]
+fn leader_with_a_stalled_disk_is_succeeded() {
+    let workspace = Workspace::new();
+    let _stores = start_farm_with_faulty_disks(&workspace);
     let leader = workspace.run_json_command(WAIT, 0)["leader"].clone();
     workspace.write_file(&format!("stall-{leader}"), "");
     workspace.run_command(SUBMIT, 0);

@@ -25,8 +25,8 @@ use crate::config::{CONFIG_VERSION, ConfigError, FarmAccess, FarmDirectory, vali
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::registry::{
-    Certificate, EXPIRY_WARNING_PERIOD, FIRST_GENERATION, HolderRecord, Issuance, MAX_GENERATION,
-    Registry, SignedRegistry,
+    Certificate, EXPIRY_WARNING_PERIOD, Expiry, FIRST_GENERATION, HolderRecord, Issuance,
+    MAX_GENERATION, Registry, SignedRegistry,
 };
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
@@ -109,13 +109,14 @@ impl Authority {
         self.reissue_certificates(identity, validity)
     }
 
-    /// Renews the expired certificates, and those that expire soon unless the renewed ones would too.
+    /// Renews the certificates that expire soon, unless the renewed ones would too.
     pub fn renew_expiring(&mut self) -> Result<(), ConfigError> {
         let is_useful = self.registry.validity > EXPIRY_WARNING_PERIOD;
-        let expiries = self.registry.list_expiries();
-        let expiries: Vec<_> = expiries
-            .filter(|expiry| expiry.has_passed() || (is_useful && expiry.is_near()))
-            .collect();
+        self.renew_matching(|expiry| is_useful && expiry.is_near())
+    }
+
+    pub fn renew_matching(&mut self, is_due: impl Fn(&Expiry) -> bool) -> Result<(), ConfigError> {
+        let expiries = Vec::from_iter(self.registry.list_expiries().filter(is_due));
         for expiry in &expiries {
             self.renew(&expiry.identity, None)?;
         }

@@ -8,6 +8,7 @@ mod provenance;
 mod task;
 mod watermark;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -89,6 +90,8 @@ struct SharedState {
     cluster_id: ClusterId,
     store_count: u64,
     presumed_leader: AtomicU64,
+    /// The nodes that have not answered as the leader. Each is tried again only after all others.
+    failed_stores: Mutex<BTreeSet<StoreId>>,
     watermark: Watermark,
     upload_window: TransferWindow,
     download_window: TransferWindow,
@@ -135,6 +138,7 @@ impl FarmClient {
             cluster_id,
             store_count,
             presumed_leader,
+            failed_stores: Mutex::default(),
             watermark,
             upload_window: TransferWindow::default(),
             download_window: TransferWindow::default(),
@@ -203,7 +207,8 @@ impl FarmClient {
     pub async fn try_call_leader(&self, request: &Request) -> Result<Response, ClientError> {
         let store = self.shared.presumed_leader.load(Ordering::Relaxed);
         let wait = request.get_wait();
-        let (result, mut leader_hint) = tokio::select! {
+        let mut leader_hint = None;
+        let (result, other_leader) = tokio::select! {
             biased;
             result = self.call_store(store, request) => (result, None),
             leader = self.find_other_leader(store, wait + PROBE_DELAY) => {
@@ -220,12 +225,25 @@ impl FarmClient {
                 leader_hint = leader.filter(|&id| id != store && self.is_store(id));
                 format!("store node {store} is not the leader")
             }
-            result => return result,
+            result => {
+                self.shared.failed_stores.lock().unwrap().clear();
+                return result;
+            }
         };
-        let next = leader_hint.unwrap_or(store % self.shared.store_count + 1);
+        let mut failed_stores = self.shared.failed_stores.lock().unwrap();
         // A concurrent call may already have found the leader.
-        let leader = &self.shared.presumed_leader;
-        _ = leader.compare_exchange(store, next, Ordering::Relaxed, Ordering::Relaxed);
+        if self.shared.presumed_leader.load(Ordering::Relaxed) == store {
+            let store_count = self.shared.store_count;
+            failed_stores.insert(store);
+            if failed_stores.len() as u64 == store_count {
+                *failed_stores = BTreeSet::from([store]);
+            }
+            // A node that is cut off keeps naming its last leader, so hints can form a cycle.
+            let successors = (store..store + store_count).map(|id| id % store_count + 1);
+            let mut candidates = leader_hint.into_iter().chain(successors);
+            let next = other_leader.or(candidates.find(|id| !failed_stores.contains(id)));
+            (self.shared.presumed_leader).store(next.unwrap_or(store), Ordering::Relaxed);
+        }
         Err(ClientError::Unreachable(message))
     }
 

@@ -58,11 +58,11 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 /// certificate expires or is revoked.
 pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
     let router = router.merge(create_registry_router(tls.clone()));
-    let max_connection_count = compute_max_connection_count();
     let mut connections = JoinSet::new();
     let mut has_warned = false;
     loop {
         while connections.try_join_next().is_some() {}
+        let max_connection_count = compute_max_connection_count();
         if connections.len() >= max_connection_count {
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(
@@ -70,7 +70,8 @@ pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router
                      limit of open files (`ulimit -n`)"
                 );
             }
-            connections.join_next().await;
+            _ = tokio::time::timeout(ACCEPT_RETRY_DELAY, connections.join_next()).await;
+            continue;
         }
         match listener.accept().await {
             Ok((stream, peer_address)) => {

@@ -209,7 +209,7 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub cluster_id: ClusterId,
-    /// The last applied entry after a write or linearizable read; `None` for any other reply.
+    /// The last applied command after a write or linearizable read; `None` for any other reply.
     /// It is never lower than that of a reply which was received before the request was sent.
     pub log_id: Option<LogId>,
     pub result: Result<Response, FarmError>,

@@ -1,20 +1,21 @@
 //! redb on a [`Disk`], and the encoding of stored values.
 //!
-//! redb verifies its page checksums only when a database is opened, so every value also carries a
-//! checksum of its own, which is verified at each read. The seed of that checksum tells the value's
-//! protocol version, so values of all versions share a file and none needs a tag.
+//! redb verifies its page checksums only when a database is opened, so [`VerifiedFile`] checks the
+//! pages afterwards. Every value also carries a checksum of its own, which is verified at each read
+//! and after a transfer. The seed of that checksum tells the value's protocol version, so values of
+//! all versions share a file and none needs a tag.
 
-use redb::{BackendError, Database, StorageBackend};
+use redb::Database;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use syncsim_farm::encoding::ProtocolVersion;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Disk, DiskFile};
+use super::Disk;
+use super::verified_file::VerifiedFile;
 use crate::error::StoreError;
 
 const CHECKSUM_BYTES: usize = 8;
-const PREFETCH_BYTES: u64 = 8 << 20;
 
 /// Opens the database `name` and verifies all its pages, or creates it. The name of a new database
 /// is durable after [`Disk::sync_directory`].
@@ -34,31 +35,14 @@ pub(crate) fn open_database(
     if file.get_length()? == 0 {
         return Err(StoreError::Corrupt(format!("{name} is empty")));
     }
-    // The previous process may have ended between a write and its fsync.
-    file.sync()?;
-    // If that fsync failed, Linux has marked the unwritten pages as clean, and no later one writes
-    // them. redb must not accept a commit that exists only in the page cache.
-    file.evict_cached_pages()?;
-    prefetch_file(&*file)?;
     Database::builder()
         .set_cache_size(cache_bytes)
         .set_check_integrity_on_open(true)
-        .create_with_backend(FileBackend(file))
+        .create_with_backend(VerifiedFile::open(name, file)?)
         .map_err(|error| match error.into() {
             StoreError::Corrupt(reason) => StoreError::Corrupt(format!("{name}: {reason}")),
             error => error,
         })
-}
-
-/// Reads a large file in order, which fills the page cache many times faster than the verification
-/// would: it reads one page at a time, in the order of the keys.
-fn prefetch_file(file: &dyn DiskFile) -> Result<(), StoreError> {
-    let mut buffer = Vec::new();
-    for index in 0..file.get_length()? / PREFETCH_BYTES {
-        buffer.resize(PREFETCH_BYTES as usize, 0);
-        file.read_at(index * PREFETCH_BYTES, &mut buffer)?;
-    }
-    Ok(())
 }
 
 /// Creates an empty database, in place of any file with that name.
@@ -68,34 +52,9 @@ pub(crate) fn create_database(
     cache_bytes: usize,
 ) -> Result<Database, StoreError> {
     disk.remove_file(name)?;
-    let backend = FileBackend(disk.create_file(name)?);
+    let backend = VerifiedFile::open(name, disk.create_file(name)?)?;
     let mut builder = Database::builder();
     Ok((builder.set_cache_size(cache_bytes)).create_with_backend(backend)?)
-}
-
-#[derive(Debug)]
-struct FileBackend(Box<dyn DiskFile>);
-
-impl StorageBackend for FileBackend {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_length()?)
-    }
-
-    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_at(offset, buffer)?)
-    }
-
-    fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_length(length)?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync()?)
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_at(offset, data)?)
-    }
 }
 
 fn compute_checksum(key: &[u8], payload: &[u8], version: ProtocolVersion) -> [u8; CHECKSUM_BYTES] {
@@ -156,6 +115,7 @@ mod tests {
     use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
     use super::*;
+    use crate::disk::DiskFile;
 
     const TABLE: TableDefinition<u64, u64> = TableDefinition::new("table");
 
@@ -214,9 +174,10 @@ mod tests {
             Ok(())
         }
 
-        fn evict_cached_pages(&self) -> io::Result<()> {
+        fn evict_cached_pages(&self, offset: u64, length: u64) -> io::Result<()> {
+            let range = offset as usize..(offset + length) as usize;
             let cache = &mut *self.0.lock().unwrap();
-            cache.cached.clone_from(&cache.stored);
+            cache.cached[range.clone()].copy_from_slice(&cache.stored[range]);
             Ok(())
         }
     }
@@ -279,12 +240,34 @@ mod tests {
             drop(database);
 
             insert_rows(&open(), 10..20).unwrap();
-            disk.evict_cached_pages().unwrap();
+            (disk.evict_cached_pages(0, disk.get_length().unwrap())).unwrap();
             let database = open();
             let table = database.begin_read().unwrap().open_table(TABLE).unwrap();
             let keys = Vec::from_iter(table.iter().unwrap().map(|row| row.unwrap().0.value()));
             assert!(keys.starts_with(&Vec::from_iter(0..20)));
         }
+    }
+
+    #[test]
+    fn key_that_is_damaged_while_the_database_is_open_is_not_taken_for_an_absent_row() {
+        const KEY: u64 = 0x0123_4567_89ab_cdef;
+        let disk = CachedFile::default();
+        let open = || open_database(&disk, "name", 0).unwrap();
+        insert_rows(&open(), KEY..KEY + 1).unwrap();
+        let database = open();
+        let mut cache = disk.0.lock().unwrap();
+        for offset in 0..cache.cached.len() {
+            if cache.cached[offset..].starts_with(&KEY.to_le_bytes()) {
+                cache.cached[offset] ^= 1;
+            }
+        }
+        drop(cache);
+        let read_row = || {
+            let table = database.begin_read()?.open_table(TABLE)?;
+            Ok(table.get(KEY)?.map(|value| value.value()))
+        };
+        let result: Result<_, StoreError> = read_row();
+        assert!(matches!(result, Err(StoreError::Corrupt(_))), "{result:?}");
     }
 
     #[test]

@@ -199,8 +199,9 @@ impl DiskFile for NamedFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn evict_cached_pages(&self) -> io::Result<()> {
-        let result = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    fn evict_cached_pages(&self, offset: u64, length: u64) -> io::Result<()> {
+        let length = std::num::NonZero::new(length);
+        let result = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::DontNeed);
         self.describe(result.map_err(io::Error::from))
     }
 }

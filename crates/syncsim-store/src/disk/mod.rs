@@ -5,6 +5,7 @@ pub(crate) mod database;
 mod directory;
 pub(crate) mod identity;
 mod pending_operations;
+mod verified_file;
 
 use std::fmt::Debug;
 use std::io;
@@ -50,8 +51,9 @@ pub trait DiskFile: Debug + Send + Sync + 'static {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Makes later reads of synced data come from the device. A file without a cache does nothing.
-    fn evict_cached_pages(&self) -> io::Result<()> {
+    /// Makes later reads of the synced pages in a range come from the device. A file without a
+    /// cache does nothing.
+    fn evict_cached_pages(&self, _offset: u64, _length: u64) -> io::Result<()> {
         Ok(())
     }
 }

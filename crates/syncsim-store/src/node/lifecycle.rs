@@ -12,6 +12,7 @@ use crate::disk::identity::{DiskPhase, write_identity_file};
 use crate::error::StoreError;
 use crate::raft;
 use crate::raft::compaction::run_compaction;
+use crate::raft::election_backoff::run_election_backoff;
 use crate::raft::network::NetworkFactory;
 use crate::raft::state_machine::{Raft, StateMachine};
 use crate::recovery::{RecoveryPath, recover};
@@ -42,6 +43,8 @@ impl Node {
 
     async fn start_services(self: Arc<Self>) -> Result<(), StoreError> {
         let path = recover(&self).await?;
+        // Whoever sees that the node has recovered may count on its disk, also after a restart.
+        self.end_disk_phase(DiskPhase::Rebuilding).await?;
         let node_id = self.config.identity.node_id;
         let index = self.log.get_last_log_id().index().unwrap_or_default();
         tracing::info!("store node {node_id} has recovered up to log index {index} ({path:?})");
@@ -65,16 +68,18 @@ impl Node {
         futures_util::try_join!(
             run_leadership(&self, &raft),
             run_compaction(&self, &raft),
+            run_election_backoff(&self, &raft),
             run_repair(&self),
             self.run_space_reclamation(),
-            self.mark_disk_complete(),
+            // From now on, a missing log must not look like a new farm.
+            self.end_disk_phase(DiskPhase::Bootstrap),
         )?;
         Ok(())
     }
 
-    /// Once the node has recovered, a missing log must not look like a new farm.
-    async fn mark_disk_complete(&self) -> Result<(), StoreError> {
-        if self.config.initial_phase == DiskPhase::Complete {
+    /// Marks the data directory as complete, if it is in `phase`.
+    async fn end_disk_phase(&self, phase: DiskPhase) -> Result<(), StoreError> {
+        if self.config.initial_phase != phase {
             return Ok(());
         }
         let identity = self.config.identity;

@@ -81,12 +81,13 @@ impl PeerRequest {
     pub(super) fn get_timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::AppendEntries(request) if request.entries.is_empty() => 1,
-            Self::Vote(_) | Self::PreVote(_) | Self::GetStatus => 2,
+            Self::PreVote(_) | Self::GetStatus => 2,
+            // The voter saves its vote first, and no other request waits for this one.
+            Self::Vote(_) => 30,
             Self::AppendEntries(request) => {
                 let entry_bytes: u64 = request.entries.iter().map(estimate_entry_bytes).sum();
                 3 + entry_bytes / MIN_BYTES_PER_SECOND
             }
-            Self::CommitBlankEntry => 3,
             // The response may be large. A dead peer is noticed sooner, by the connection.
             Self::ReadLog { .. } | Self::ReadSnapshot { .. } => 60,
             _ => 8,

@@ -2,6 +2,7 @@
 
 pub(crate) mod compaction;
 mod confirmed_end;
+pub(crate) mod election_backoff;
 pub(crate) mod log;
 pub(crate) mod log_memory;
 pub(crate) mod log_writer;

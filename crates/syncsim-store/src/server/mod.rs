@@ -17,7 +17,9 @@ use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 use self::transport::HttpPeerTransport;
 use crate::disk::DataDirectory;
@@ -31,6 +33,10 @@ const METRICS_PATH: &str = "/metrics";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// How long a revoked node, which has stopped serving, stays connected to confirm its revocation.
 const REVOCATION_REPLY_PERIOD: Duration = Duration::from_millis(500);
+/// A superseded node stops unless a peer calls it within this time. Heartbeats and elections do.
+const PEER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Two processes that the peers both reach must not supersede each other forever.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(60);
 
 fn get_node_identity(config: &StoreConfig) -> Result<NodeIdentity, StoreError> {
     config
@@ -82,6 +88,63 @@ pub async fn run_store_with_settings(
     if tls.is_revoked() {
         return Err(StoreError::Replaced { node_id });
     }
+    let mut shutdown = std::pin::pin!(shutdown);
+    let mut last_restart = None;
+    loop {
+        let result = run_node(&config, settings, &tls, listener.as_ref(), &mut shutdown).await;
+        // A node cannot tell a later run from an ended one whose clock was ahead, and which only a
+        // minority had heard of. But if the peers still call this process, no other serves them.
+        let may_restart = matches!(result, Err(StoreError::Superseded { .. }))
+            && last_restart.is_none_or(|time: Instant| time.elapsed() > MIN_RESTART_INTERVAL);
+        if !may_restart {
+            return result;
+        }
+        let request = wait_for_peer_request(&config, &tls, listener.as_ref());
+        tokio::select! {
+            () = &mut shutdown => return Ok(()),
+            request = timeout(PEER_REQUEST_TIMEOUT, request) => {
+                if !matches!(request, Ok(Ok(()))) {
+                    return result;
+                }
+            }
+        }
+        tracing::warn!("the peers know of another run of store node {node_id}; recovering again");
+        last_restart = Some(Instant::now());
+    }
+}
+
+/// Returns when another store node has sent a request on a new connection.
+async fn wait_for_peer_request(
+    config: &StoreConfig,
+    tls: &TlsContext,
+    listener: Option<&std::net::TcpListener>,
+) -> std::io::Result<()> {
+    let listener = open_listener(listener, &config.listen_address).await?;
+    let received = Arc::new(Notify::new());
+    let notifier = received.clone();
+    let router = Router::new().fallback(move |Extension(identity)| async move {
+        if matches!(identity, Identity::Store(_)) {
+            notifier.notify_one();
+        }
+        StatusCode::SERVICE_UNAVAILABLE
+    });
+    tokio::select! {
+        () = serve_router(listener, tls.clone(), router) => {}
+        () = received.notified() => {}
+    }
+    Ok(())
+}
+
+/// One run of the node, under one boot ID.
+async fn run_node(
+    config: &StoreConfig,
+    settings: Settings,
+    tls: &TlsContext,
+    listener: Option<&std::net::TcpListener>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), StoreError> {
+    let identity = get_node_identity(config)?;
+    let node_id = identity.node_id;
     let path = config.data_directory.clone();
     let directory = tokio::task::spawn_blocking(move || DataDirectory::open(&path)).await;
     let node = Node::open(NodeOptions {
@@ -91,7 +154,7 @@ pub async fn run_store_with_settings(
         scheduler: config.scheduler,
         settings,
         disk: Arc::new(directory.map_err(|_| StoreError::Stopped)??),
-        transport: Arc::new(HttpPeerTransport::new(&config.farm, &tls)),
+        transport: Arc::new(HttpPeerTransport::new(&config.farm, tls)),
         wall_clock: Arc::new(read_wall_clock),
         random_seed: generate_random_u64(),
     });
@@ -102,10 +165,10 @@ pub async fn run_store_with_settings(
         Ok(listener) => drop(server.spawn(serve_router(
             listener,
             tls.clone(),
-            create_router(&node, &tls),
+            create_router(&node, tls),
         ))),
         Err(error) => node.get_fatal_error().report(StoreError::Listen {
-            address: config.listen_address,
+            address: config.listen_address.clone(),
             reason: error.to_string(),
         }),
     }
@@ -130,14 +193,14 @@ fn read_wall_clock() -> u64 {
 }
 
 async fn open_listener(
-    listener: Option<std::net::TcpListener>,
+    listener: Option<&std::net::TcpListener>,
     address: &str,
 ) -> std::io::Result<TcpListener> {
     let Some(listener) = listener else {
         return bind_listener(address).await;
     };
     listener.set_nonblocking(true)?;
-    TcpListener::from_std(listener)
+    TcpListener::from_std(listener.try_clone()?)
 }
 
 fn create_router(node: &Arc<Node>, tls: &TlsContext) -> Router {

@@ -116,7 +116,7 @@ struct RequestContext<'a> {
     node: &'a Arc<Node>,
     leadership: &'a Leadership,
     identity: &'a Identity,
-    /// The last applied entry after the request's latest write or linearizable read.
+    /// The last applied command after the request's latest write or linearizable read.
     confirmed_log_id: &'a Mutex<Option<LogId>>,
 }
 
@@ -193,7 +193,11 @@ impl RequestContext<'_> {
                 (self.read_campaign(campaign, list).await).map(Response::Conclusions)
             }
             Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
-            Request::GetFarmStatus => self.get_farm_status().await,
+            Request::GetFarmStatus => {
+                // A backup that follows the answer must not lack the entry that enables a version.
+                Box::pin(version::enable_common_version(self.node, self.leadership)).await;
+                self.get_farm_status().await
+            }
             Request::Exchange(_)
             | Request::GetBuildChunk { .. }
             | Request::GetNodeStatus
@@ -264,12 +268,12 @@ impl RequestContext<'_> {
         if !is_current && !self.node.config.settings.has_defect(Defect::LocalRead) {
             self.leadership.wait_until_current().await?;
         }
-        let (applied, result) = self
+        let (_, (last_command, result)) = self
             .node
             .state
-            .read(|rows| separate_errors(query(rows)))
+            .read(|rows| Ok((rows.find_last_command()?, separate_errors(query(rows))?)))
             .await?;
-        *self.confirmed_log_id.lock().unwrap() = applied;
+        *self.confirmed_log_id.lock().unwrap() = last_command;
         result
     }
 }

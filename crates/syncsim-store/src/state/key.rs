@@ -34,6 +34,8 @@ const QUEUE_MACHINES: &[u8] = &[28];
 const DELETED_CAMPAIGNS: &[u8] = &[29];
 /// For the first log index of each term, that term.
 pub const TERM_STARTS: &[u8] = &[40];
+/// The index of the last blank entry, and the log ID of the last command before it.
+pub const LAST_BLANK_ENTRY: &[u8] = &[41];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]

@@ -191,6 +191,7 @@ impl State {
         };
         let mut replies = Vec::with_capacity(entries.len());
         for Entry { log_id, payload } in entries {
+            let is_blank = matches!(payload, EntryPayload::Blank);
             let previous_version = transaction.rows.enabled_version;
             replies.push(match payload {
                 EntryPayload::Normal(command) => {
@@ -203,7 +204,7 @@ impl State {
                 }
                 EntryPayload::Blank => Ok(None),
             });
-            (transaction.rows).record_applied_entry(log_id, previous_version);
+            (transaction.rows).record_applied_entry(log_id, is_blank, previous_version)?;
         }
         self.shared.result_counter.inc_by(transaction.result_count);
         let observer = self.shared.observer.lock().unwrap().clone();

@@ -4,6 +4,7 @@
 
 use std::ops::ControlFlow;
 
+use openraft::LogIdOptionExt;
 use syncsim_farm::encoding::ProtocolVersion;
 
 use super::key;
@@ -21,16 +22,37 @@ impl Rows {
     pub(super) fn record_applied_entry(
         &mut self,
         log_id: LogId,
+        is_blank: bool,
         previous_version: ProtocolVersion,
-    ) {
-        let previous = self.applied.last_log_id.replace(log_id);
-        let term = log_id.leader_id.term;
-        let is_new_term = previous.is_none_or(|previous| previous.leader_id.term != term);
-        if self.enabled_version >= ProtocolVersion(4)
-            && (is_new_term || previous_version < ProtocolVersion(4))
-        {
-            self.put(encode_term_start(log_id.index), &term);
+    ) -> Result<(), StoreError> {
+        if self.enabled_version >= ProtocolVersion(4) {
+            let term = log_id.leader_id.term;
+            let previous_term = (self.applied.last_log_id).map(|id| id.leader_id.term);
+            if previous_term != Some(term) || previous_version < ProtocolVersion(4) {
+                self.put(encode_term_start(log_id.index), &term);
+            }
+            if is_blank {
+                let last_command = self.find_last_command()?;
+                self.put(
+                    key::LAST_BLANK_ENTRY.to_vec(),
+                    &(log_id.index, last_command),
+                );
+            }
         }
+        self.applied.last_log_id = Some(log_id);
+        Ok(())
+    }
+
+    /// Returns the last applied entry that is not blank, or before protocol version 4 the last of
+    /// all. Each start of a node adds a blank entry, and a restore that drops it loses nothing.
+    pub fn find_last_command(&self) -> Result<Option<LogId>, StoreError> {
+        let applied = self.applied.last_log_id;
+        Ok(
+            match self.get::<(u64, Option<LogId>)>(key::LAST_BLANK_ENTRY)? {
+                Some((index, last_command)) if Some(index) == applied.index() => last_command,
+                _ => applied,
+            },
+        )
     }
 
     /// Returns `None` for an entry that is not applied, or that precedes protocol version 4.

@@ -5,11 +5,12 @@ use std::fs;
 use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
+use syncsim_farm::client::ClientError;
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
 use syncsim_farm::message::{BuildChunk, BuildManifest, CampaignState, Request};
 use syncsim_store::{StoreError, initialize_store};
 
-use crate::farm::{TestFarm, create_pass, create_spec, wait_until};
+use crate::farm::{TestFarm, create_client, create_pass, create_spec, wait_until};
 
 fn create_build_content() -> Vec<u8> {
     let mut content = vec![0; 2 * BUILD_CHUNK_BYTES + 1];
@@ -188,7 +189,13 @@ async fn a_damaged_last_commit_stops_a_single_node_until_the_loss_is_accepted() 
     }
     fs::remove_file(directory.join("confirmed-log-end")).unwrap();
     farm.start_node(1);
-    assert_eq!(farm.client.list_campaigns().await.unwrap().len(), 1);
+    let result = farm.client.list_campaigns().await;
+    assert!(
+        matches!(result, Err(ClientError::LogRegression { .. })),
+        "{result:?}"
+    );
+    let new_client = create_client(&farm.get_team_access("first"));
+    assert_eq!(new_client.list_campaigns().await.unwrap().len(), 1);
 }
 
 #[tokio::test]

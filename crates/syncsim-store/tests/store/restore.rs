@@ -100,10 +100,10 @@ async fn a_disk_from_before_a_restore_stops_its_node() {
 async fn a_client_reports_its_lost_entry_after_the_restored_log_has_passed_it() {
     for store_count in [1, 3] {
         let mut farm = TestFarm::start(store_count);
-        farm.submit_campaign("first campaign", 0, 1).await;
+        let backup = create_backup(&mut farm, 1, "restored campaign").await;
+        // Only the blank entry of a node's start lies between the backup and this read.
         let unaffected_client = create_client(&farm.get_team_access("first"));
         unaffected_client.list_campaigns().await.unwrap();
-        let backup = create_backup(&mut farm, 1, "restored campaign").await;
         farm.submit_campaign("lost campaign", 0, 1).await;
         let old_client = restore_backup(&mut farm, backup).await;
         // Each start of all nodes raises the term.
@@ -112,7 +112,8 @@ async fn a_client_reports_its_lost_entry_after_the_restored_log_has_passed_it() 
                 farm.stop_node(id).await;
             }
             (1..=store_count).for_each(|id| farm.start_node(id));
-            farm.client.list_campaigns().await.unwrap();
+            let key = farm.client.get_confirmed_log_id().to_string();
+            farm.submit_campaign(&key, 0, 1).await;
         }
         while farm.client.get_confirmed_log_id().index <= old_client.get_confirmed_log_id().index {
             let key = farm.client.get_confirmed_log_id().to_string();

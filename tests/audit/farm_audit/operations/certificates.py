@@ -58,11 +58,16 @@ class CertificateProcedures:
         self._team_numbers = itertools.count(1)
 
     def list_procedures(self, is_full_run: bool) -> list[Callable[[], None]]:
-        slow_procedures = [self.publish_revocation, self.renew_expired_farm]
+        slow_procedures = [
+            self.publish_revocation,
+            self.renew_expired_farm,
+            self.rotate_restored_authority,
+        ]
         return [
             self.revoke_team,
             self.revoke_without_majority,
             self.restore_old_authority,
+            self.revoke_key_of_another_operator,
             self.renew_expired_certificate,
             self.change_worker_key,
             self.rotate_authority,
@@ -161,6 +166,36 @@ class CertificateProcedures:
         backup.rename(self._farm.operator_directory / "authority")
         for _ in range(2):
             self._farm.change_registry("renew")
+
+    def revoke_key_of_another_operator(self) -> None:
+        """A copy of the operator's directory from before a revocation gives the team a new key."""
+        team, identity, client = self.add_team()
+        client.close_connections()
+        other_operator = self._farm.copy_directory(self._farm.operator_directory)
+        self._revoked.add_revocation(identity, self._farm.change_registry("revoke", "--team", team))
+        run_syncsim("farm", "add-team", other_operator, team)
+        identity = self._farm.copy_directory(other_operator / "clients" / team)
+        self._revoked.connect_to_all_nodes(identity).close_connections()
+        self._revoked.add_revocation(identity, self._farm.change_registry("revoke", "--team", team))
+
+    def rotate_restored_authority(self) -> None:
+        """While no node runs, the operator's directory goes back and the authority is rotated."""
+        farm = self._farm
+        team, identity, client = self.add_team()
+        client.close_connections()
+        backup = farm.copy_directory(farm.operator_directory)
+        self._revoked.add_revocation(identity, farm.change_registry("revoke", "--team", team))
+        for name in farm.stores:
+            farm.kill_node(name)
+        shutil.rmtree(farm.operator_directory)
+        backup.rename(farm.operator_directory)
+        command = ("farm", "rotate-authority", farm.operator_directory)
+        self._probes.append(probe_status(TOPIC, "a rotation without a node", [4], *command))
+        farm.update_json_authorities()
+        for name in farm.stores:
+            farm.start_node(name)
+        farm.wait_for_catch_up()
+        farm.change_registry("publish")
 
     def renew_expired_certificate(self) -> None:
         """The holder gets no new file, neither for the expiry nor for the renewal."""

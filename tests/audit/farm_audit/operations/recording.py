@@ -14,7 +14,8 @@ from ..checks.outputs import INCOMPLETE_STATUS
 from ..client import Client
 from ..evidence import Evidence
 from ..faults import FaultInjector
-from ..program import AuditError, probe_status
+from ..history import Probe
+from ..program import ALL_STATUSES, AuditError, probe_status, run_syncsim
 from ..teams import ORDINARY_TEAMS, submit_seed
 from ..thread_group import ThreadGroup
 from ..workloads import (
@@ -33,7 +34,7 @@ from .replacement import ReplacementProcedures
 from .restore import Backup
 from .revoked_certificates import RevokedCertificates
 from .single_node_probes import TEAM as LOST_TEAM
-from .single_node_probes import probe_new_farm, probe_reused_ids
+from .single_node_probes import probe_new_farm, probe_only_node, probe_reused_ids
 from .upgrade import run_old_client, upgrade_stores, upgrade_workers
 
 # The faults that need no proxy.
@@ -110,7 +111,7 @@ class OperationsRecorder(ThreadGroup):
 
     def record_history(self, released_program: Path | None) -> None:
         farm, evidence = self._farm, self._evidence
-        self._start_probes(self._workloads, probe_new_farm, probe_discard)
+        self._start_probes(self._workloads, probe_new_farm, probe_only_node, probe_discard)
         for name in farm.stores + farm.workers:
             farm.start_node(name)
         load = self._upgrade_farm(released_program) if released_program else self._start_load()
@@ -223,6 +224,7 @@ class OperationsRecorder(ThreadGroup):
         lost.submit_unfinished_campaign()
         self._report_step("restore_backup")
         waiter = self._start_waiting_client(config_file, lost.ids[-1])
+        old_config_file = farm.copy_directory(config_file.parent) / config_file.name
         backup.restore_stores()
         # Without workers, a lost verdict is not computed again before it is read.
         for item in (load, late_load):
@@ -235,6 +237,7 @@ class OperationsRecorder(ThreadGroup):
         new_load = self._start_load()
         lost.probe_ids(client, successors)
         lost.resume_runs(may_refuse=False)
+        backup.roll_back_across_restore()
         self._run_fault()
         self.join_threads([waiter])
         for team in load.teams:
@@ -243,6 +246,15 @@ class OperationsRecorder(ThreadGroup):
         new_load.read_all_campaigns()
         new_load.command_team.export_retained_campaigns()
         self._revoked.probe_all_nodes()
+        self._probe_old_client(old_config_file)
+
+    def _probe_old_client(self, config_file: Path) -> None:
+        """It has its `state.json` from before the restore, and has been idle since."""
+        command = ("campaign", "list", "--farm", config_file, "--retry-timeout", "5m")
+        output = run_syncsim(*command, expected_statuses=ALL_STATUSES).stderr
+        description = "a client with old state reports the loss"
+        is_reported = "lost confirmed data" in output
+        self._evidence.probes.append(Probe(TOPIC, description, [True], is_reported, output))
 
     def _start_waiting_client(self, config_file: Path, campaign: int) -> threading.Thread:
         """It runs throughout the restore, and keeps its `state.json`."""

@@ -37,6 +37,7 @@ class ReplacementProcedures:
         procedures: list[Callable[[], None]] = [
             partial(self.replace_node, state) for state in ("running", "paused", "killed")
         ]
+        procedures.append(self.refuse_replacement_beside_emptied_nodes)
         return procedures + [self.revive_stalled_farm] * is_full_run
 
     def revive_stalled_farm(self) -> None:
@@ -63,6 +64,23 @@ class ReplacementProcedures:
         for name in dead_nodes:
             farm.start_node(name)
         farm.update_json_addresses()
+
+    def refuse_replacement_beside_emptied_nodes(self) -> None:
+        """The largest minority is emptied, and cannot recover while one more node is down."""
+        farm = self._farm
+        intact_node, *emptied_nodes = self._random.sample(farm.stores, len(farm.stores) // 2 + 1)
+        for name in (intact_node, *emptied_nodes):
+            farm.kill_node(name)
+        for name in emptied_nodes:
+            farm.get_disk(name).wipe_files()
+            farm.start_node(name)
+            self._wait_for_answer(name)
+        node = farm.stores.index(intact_node) + 1
+        command = ("farm", "replace-node", farm.operator_directory, "--node", node)
+        address = farm.assign_address(intact_node, is_new=False)
+        description = "a replacement beside emptied nodes"
+        self._probes.append(probe_status(TOPIC, description, [2], *command, "--address", address))
+        farm.start_node(intact_node)
 
     def replace_node(self, old_state: str) -> None:
         """The audit's clients keep the old address for as long as the old machine runs."""

@@ -1,6 +1,9 @@
-"""Loses campaigns on farms of one store node, which have no load."""
+"""Probes farms of one store node, which have no load."""
 
+import contextlib
+import resource
 import shutil
+import socket
 import threading
 from dataclasses import replace
 from pathlib import Path
@@ -8,7 +11,7 @@ from pathlib import Path
 from ..checks.outputs import INCOMPLETE_STATUS
 from ..client import Client
 from ..evidence import Evidence
-from ..history import Json
+from ..history import Json, Probe
 from ..local_farm import STORE_PORT
 from ..program import probe_status, run_syncsim
 from ..teams import upload_build
@@ -17,6 +20,8 @@ from .farm import OperatedFarm
 from .lost_campaigns import INVALID_INPUT_STATUS, TOPIC, LostCampaigns
 
 TEAM = "audit-lost"
+ONLY_NODE_PORT = STORE_PORT + 5
+DESCRIPTOR_COUNT = 128
 
 
 class SingleNodeFarm(OperatedFarm):
@@ -73,6 +78,33 @@ def probe_new_farm(evidence: Evidence, workloads: dict[str, Workload]) -> None:
         evidence.probes.append(
             probe_status(TOPIC, description, expected, *command, "--retry-timeout", "1s")
         )
+    finally:
+        farm.kill_all_nodes()
+
+
+def probe_only_node(evidence: Evidence, workloads: dict[str, Workload]) -> None:
+    """The node gets more connections than it has file descriptors, and is then replaced."""
+    farm = SingleNodeFarm(evidence.directory / "only-node", ONLY_NODE_PORT)
+    [name] = farm.stores
+    try:
+        farm.start_nodes()
+        chunk = {"build": farm.upload_build(evidence, workloads["correct"])["build"], "index": 0}
+        client = farm.create_client(evidence)
+        client.call_node(1, "get_node_status", None)
+        process = farm.get_process(name)
+        process.set_limit(resource.RLIMIT_NOFILE, DESCRIPTOR_COUNT)
+        with contextlib.ExitStack() as connections:
+            address = (farm.list_addresses()[0].partition(":")[0], ONLY_NODE_PORT)
+            for _ in range(2 * DESCRIPTOR_COUNT):
+                connections.enter_context(socket.create_connection(address))
+            status, _ = client.call_node(1, "get_build_chunk", chunk)
+        evidence.probes.append(Probe("stops", "a chunk beside idle connections", ["ok"], status))
+        farm.wait_for_catch_up()
+        process.may_exit = True
+        new_address = farm.assign_address(name, is_new=True)
+        farm.run_operation("replace-node", "--node", 1, "--address", new_address)
+        has_stopped = bool(process.wait_for_exit())
+        evidence.probes.append(Probe("stops", "the replaced only node stops", [True], has_stopped))
     finally:
         farm.kill_all_nodes()
 
