@@ -40,7 +40,7 @@ The sequence number starts from the wall clock. Safety does not depend on that: 
 greater ID while it recovers takes a still greater one and starts over. The clock only makes it unlikely
 that a recovered node later hears of a dead run with a greater ID, which stops it until it is restarted.
 Restarting Raft inside the process was considered for that case and dropped: tasks of the old Raft
-instance would have sent messages under the new ID.
+instance would have sent messages under the new ID. The process now [opens a whole new node](bug-recovered-node-superseded.md) instead.
 
 ## The second snapshot
 

@@ -122,10 +122,9 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
         client_config.filter(|config| config.farm.store_addresses.len() == nodes.len());
     if !arguments.no_workers && farm.get_worker_config_path().exists() {
         let config = WorkerConfig::load(&farm.get_worker_config_path())?;
-        let counts = choose_worker_counts(&config, &arguments.workers)?;
         match is_revoked(&config.farm) {
             true => print_line("No worker is started: the workers' key is revoked")?,
-            false => nodes.extend(list_worker_nodes(directory, &counts)),
+            false => nodes.extend(list_workers(directory, &config, &arguments.workers)),
         }
     }
     if !arguments.no_workers {
@@ -186,26 +185,20 @@ fn update_registry(farm: &FarmDirectory) -> Result<(), ConfigError> {
     authority.save()
 }
 
-/// Only one worker can listen on a fixed port.
-fn choose_worker_counts(
+/// Only the first worker can listen on a fixed port. The others get any free one.
+fn list_workers(
+    directory: &Path,
     config: &WorkerConfig,
-    arguments: &WorkerCountArguments,
-) -> CliResult<WorkerCountArguments> {
-    let fixed_address = (config.listen_address.as_ref()).filter(|address| !address.ends_with(":0"));
-    let worker_count = match (fixed_address, arguments.worker_count) {
-        (Some(address), Some(count @ 2..)) => {
-            return Err(CliError::InvalidInput(format!(
-                "--worker-count is {count}, but only one worker can listen on {address}, which is \
-                 the listen_address of worker.toml"
-            )));
+    counts: &WorkerCountArguments,
+) -> Vec<LocalNode> {
+    let mut workers = list_worker_nodes(directory, counts);
+    if let Some((host, _)) = (config.listen_address.as_ref()).and_then(|text| text.rsplit_once(':'))
+    {
+        for worker in workers.iter_mut().skip(1) {
+            worker.add_option("--listen-address", format!("{host}:0"));
         }
-        (Some(_), _) => Some(1),
-        (None, count) => count,
-    };
-    Ok(WorkerCountArguments {
-        worker_count,
-        ..*arguments
-    })
+    }
+    workers
 }
 
 /// Returns the store nodes that have a configuration in `directory` and an address of this machine.

@@ -110,15 +110,12 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
     report_deliveries(&authority, directory, &deliveries, is_enforced)
 }
 
-/// The key works without the store nodes, so those that do not answer are no error.
+/// The team's first connection gives the registry to the store nodes, so none needs to answer.
 pub async fn add_team(directory: &Path, team: &TeamName) -> CliResult<()> {
     let mut authority = Authority::open(&FarmDirectory::new(directory))?;
-    let nodes = authority.query_stores().await?;
+    authority.query_stores().await?;
     let config_path = authority.add_team(team)?;
     sync_tree(&directory.join("clients"))?;
-    if nodes.iter().any(|node| node.status.is_some()) {
-        authority.publish().await?;
-    }
     print_line(config_path.display())
 }
 

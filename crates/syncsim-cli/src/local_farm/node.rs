@@ -36,6 +36,10 @@ impl LocalNode {
         }
     }
 
+    pub fn add_option(&mut self, name: &str, value: String) {
+        self.arguments.extend([name.into(), value.into()]);
+    }
+
     /// The node gets its own process group, so that Ctrl-C in the terminal does not reach it.
     pub fn create_command(&self) -> CliResult<Command> {
         let log_path = self.get_file_path("log");

@@ -287,7 +287,7 @@ fn node_that_its_peers_call_outlasts_another_run_with_a_greater_boot_id() {
 }
 
 #[test]
-fn fixed_port_gets_one_worker() {
+fn two_workers_start_with_a_fixed_port() {
     let workspace = Workspace::new();
     let _guard = FarmGuard(&workspace);
     let port = TcpListener::bind("127.0.0.1:0")
@@ -299,9 +299,10 @@ fn fixed_port_gets_one_worker() {
         &format!("farm init farm --store-count 1 --worker-port {port}"),
         0,
     );
-    workspace.run_command("farm up farm --jobs 2 --worker-count 2", 2);
-    let output = workspace.run_command("farm up farm --jobs 2", 0).stdout;
-    assert_eq!(output.matches("worker").count(), 1, "{output}");
+    workspace.run_command("farm up farm --jobs 2", 0);
+    let count_workers =
+        || workspace.query_json("farm status farm")["fleet"]["worker_count"].as_u64();
+    wait_until(|| count_workers().filter(|&count| count == 2));
 }
 
 #[test]

@@ -135,7 +135,8 @@ def _pin_build(workload: Workload, directory: Path) -> Workload:
     arguments = ("run", *workload.options, "--seed-count", 1, "--max-shrink-count", 0, "--jobs", 1)
     run_syncsim(
         *(*arguments, "--output-directory", directory),
-        expected_statuses=(0, 1),
+        # Since the third release, a campaign in which no edit is judged exits with 3.
+        expected_statuses=(0, 1, 3),
         program=workload.program,
     )
     [build_file] = directory.glob("builds/*")

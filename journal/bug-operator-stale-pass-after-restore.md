@@ -1,0 +1,14 @@
+# `run --farm` printed a saved pass for a revised campaign
+
+**Found:** by an independent test of the operator's procedures, with a discard, a restore and a conflicting result.
+
+**Cause:** The command exported again only if the farm's `revision` was greater, and a restore sets that counter back.
+
+**Fix:** It also exports if the farm has more failing seeds, or lists a revision that `revisions.jsonl` lacks. A farm that has only lost
+revisions changes nothing.
+
+**Cost:** A repeated `run` of a revised campaign lists its revisions.
+
+**Test:** `run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost` in `syncsim-cli/tests/end_to_end/discard.rs`.
+
+**Tried:** Exporting whenever the numbers differ was rejected: a restore would turn a saved `nondeterminism` into a pass.
