@@ -39,6 +39,11 @@ pub enum StoreError {
     )]
     ConfirmedEndDamaged,
     #[error(
+        "log.redb was deleted or replaced while the node was running; stop a node before changing \
+         its data directory"
+    )]
+    LogUnlinked,
+    #[error(
         "the data directory has a history that the farm has abandoned, as a disk from before a \
          restore does; empty it and start the node again, and it copies the data from its peers"
     )]

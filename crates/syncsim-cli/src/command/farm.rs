@@ -1,5 +1,6 @@
 //! `syncsim farm`.
 
+use std::fs::{File, TryLockError};
 use std::net::{ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::process::Child;
@@ -11,6 +12,7 @@ use syncsim_farm::config::{
     ClientConfig, ConfigError, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
     find_free_loopback_addresses,
 };
+use syncsim_farm::id::StoreId;
 use syncsim_farm::registry::Expiry;
 
 use super::farm_authority::{add_team, run_authority_command};
@@ -143,6 +145,17 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
             .iter()
             .all(|process| process.name != node.name)
     });
+    for store in 1..=MAX_STORE_COUNT {
+        let name = LocalNode::for_store(directory, store).name;
+        if nodes.iter().any(|node| node.name == name)
+            && !wait_until(|| !is_data_directory_locked(directory, store)).await
+        {
+            return Err(CliError::Incomplete(format!(
+                "store node {store} is already running, but `farm up` did not start it; restart \
+                 it with its service manager"
+            )));
+        }
+    }
     let spawn_node = |node: &LocalNode| {
         node.create_command()?
             .spawn()
@@ -256,12 +269,28 @@ async fn wait_until_ready(
     Ok(())
 }
 
+/// A running store node locks its data directory, whoever has started it.
+fn is_data_directory_locked(directory: &Path, store: StoreId) -> bool {
+    let config = StoreConfig::load(&FarmDirectory::new(directory).get_store_config_path(store));
+    let handle = (config.ok()).and_then(|config| File::open(config.data_directory).ok());
+    handle.is_some_and(|handle| matches!(handle.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 async fn stop_farm(directory: &Path) -> CliResult<()> {
     directory
         .read_dir()
         .map_err(CliError::from_io("read", directory))?;
     let processes = list_node_processes(directory);
     stop_processes(directory, &processes).await?;
+    // The recipes change or copy the data next.
+    for store in 1..=MAX_STORE_COUNT {
+        if !wait_until(|| !is_data_directory_locked(directory, store)).await {
+            return Err(CliError::Incomplete(format!(
+                "store node {store} is still running, because `farm up` did not start it; stop it \
+                 with its service manager"
+            )));
+        }
+    }
     let names: Vec<&str> = processes
         .iter()
         .map(|process| process.name.as_str())

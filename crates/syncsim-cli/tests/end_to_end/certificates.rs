@@ -87,6 +87,23 @@ fn expired_farm_on_loopback_is_renewed_however_short_its_validity() {
 }
 
 #[test]
+fn status_of_a_directory_uses_a_team_that_has_not_expired() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    workspace.run_command(
+        "farm init farm --store-count 1 --team archive,notes --valid-for 30d",
+        0,
+    );
+    workspace.run_command("farm up farm --no-workers", 0);
+    workspace.run_command("farm renew farm --team archive --valid-for 1s", 0);
+    wait_until(|| {
+        let certificates = workspace.query_json("farm status farm")["certificates"].to_string();
+        certificates.contains("expired").then_some(())
+    });
+    workspace.run_command("farm status farm --wait 1m", 0);
+}
+
+#[test]
 fn revocation_ends_a_waiting_command_and_outlasts_a_restore_of_the_only_node() {
     let workspace = Workspace::new();
     let _guard = FarmGuard(&workspace);

@@ -287,6 +287,22 @@ fn node_that_its_peers_call_outlasts_another_run_with_a_greater_boot_id() {
 }
 
 #[test]
+fn node_of_a_service_manager_is_not_reported_as_stopped_and_confirms_nothing_in_deleted_files() {
+    let workspace = Workspace::new();
+    workspace.run_command("farm init farm --store-count 1", 0);
+    let mut store = workspace.start_command("store --config farm/store-1/store.toml");
+    workspace.run_command(SUBMIT, 0);
+    for command in ["farm down farm", "farm up farm --no-workers"] {
+        assert_contains(&workspace.run_command(command, 4).stderr, "service manager");
+    }
+    fs::remove_file(workspace.get_path("farm/store-1/data/log.redb")).unwrap();
+    workspace.run_command(&SUBMIT.replace("5m", "1s"), 4);
+    // On a loaded machine, that command may have ended before its request arrived.
+    let _submission = workspace.start_command(SUBMIT);
+    assert_contains(&store.wait_for_exit(Some(4)), "deleted or replaced");
+}
+
+#[test]
 fn two_workers_start_with_a_fixed_port() {
     let workspace = Workspace::new();
     let _guard = FarmGuard(&workspace);

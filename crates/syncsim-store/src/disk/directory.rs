@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -196,6 +196,12 @@ impl DiskFile for NamedFile {
 
     fn sync(&self) -> io::Result<()> {
         self.run_operation(|| self.file.sync_data())
+    }
+
+    fn is_unlinked(&self) -> io::Result<bool> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let linked = self.describe(ignore_not_found(fs::metadata(&self.path)))?;
+        Ok(linked.map(get_identity) != Some(get_identity(self.describe(self.file.metadata())?)))
     }
 
     #[cfg(target_os = "linux")]

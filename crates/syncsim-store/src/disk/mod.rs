@@ -51,6 +51,10 @@ pub trait DiskFile: Debug + Send + Sync + 'static {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Returns whether the file has been deleted, moved or replaced since it was opened.
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Makes later reads of the synced pages in a range come from the device. A file without a
     /// cache does nothing.
     fn evict_cached_pages(&self, _offset: u64, _length: u64) -> io::Result<()> {

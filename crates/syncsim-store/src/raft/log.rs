@@ -15,7 +15,7 @@ use super::confirmed_end::ConfirmedEnd;
 use super::log_memory::{LogMemory, estimate_entry_bytes};
 use super::log_writer::{self, Change, Completion, LogWriter, Write};
 use super::{Entry, LogId, TypeConfig, Vote};
-use crate::disk::DiskExecutor;
+use crate::disk::{Disk, DiskExecutor};
 use crate::error::StoreError;
 use crate::peer::boot::BootVector;
 
@@ -34,7 +34,13 @@ impl Log {
         cache_bytes: u64,
         has_peers: bool,
     ) -> Result<(Self, BootVector, LogWriter), StoreError> {
-        let (database, stored) = disk.run(log_writer::load_log).await?;
+        let load = |disk: &dyn Disk| {
+            Ok((
+                log_writer::load_log(disk)?,
+                log_writer::open_log_file(disk)?,
+            ))
+        };
+        let ((database, stored), file) = disk.run(load).await?;
         let end_index = stored.last.next_index();
         let confirmed_end = match has_peers {
             true => None,
@@ -60,6 +66,7 @@ impl Log {
         let writer = LogWriter {
             memory: log.memory.clone(),
             database: log.database.clone(),
+            file,
             disk: disk.clone(),
             confirmed_end: confirmed_end.map(Arc::new),
             receiver,

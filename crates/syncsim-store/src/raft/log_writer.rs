@@ -17,7 +17,7 @@ use super::confirmed_end::ConfirmedEnd;
 use super::log_memory::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
 use super::{Entry, LogId, TypeConfig, Vote};
 use crate::disk::database::{decode_value, encode_value, open_database};
-use crate::disk::{Disk, DiskExecutor};
+use crate::disk::{Disk, DiskExecutor, DiskFile};
 use crate::error::StoreError;
 use crate::peer::boot::BootVector;
 
@@ -57,6 +57,7 @@ pub(super) struct Write {
 pub(crate) struct LogWriter {
     pub(super) memory: Arc<Mutex<LogMemory>>,
     pub(super) database: Arc<Database>,
+    pub(super) file: Arc<dyn DiskFile>,
     pub(super) disk: DiskExecutor,
     pub(super) confirmed_end: Option<Arc<ConfirmedEnd>>,
     pub(super) receiver: mpsc::UnboundedReceiver<Write>,
@@ -89,8 +90,13 @@ impl LogWriter {
             if changes.is_empty() || !changes.iter().all(|change| matches!(change, Change::Flush)) {
                 let database = self.database.clone();
                 let confirmed_end = self.confirmed_end.clone();
+                let file = self.file.clone();
                 let commit = move |_: &_| {
                     let has_purged_entries = commit_changes(&database, changes)?;
+                    // The next start would not find this commit.
+                    if file.is_unlinked()? {
+                        return Err(StoreError::LogUnlinked);
+                    }
                     if let Some((confirmed_end, end_index)) = confirmed_end.zip(flushed_end) {
                         confirmed_end.save(end_index)?;
                     }
@@ -187,6 +193,11 @@ pub(super) struct StoredLog {
     pub purged: Option<LogId>,
     pub last: Option<LogId>,
     pub boot_vector: BootVector,
+}
+
+/// Returns a second handle of the file that [`load_log`] has opened.
+pub(super) fn open_log_file(disk: &dyn Disk) -> Result<Arc<dyn DiskFile>, StoreError> {
+    Ok((disk.open_file(FILE_NAME)?.ok_or(StoreError::LogUnlinked)?).into())
 }
 
 pub(super) fn load_log(disk: &dyn Disk) -> Result<(Database, StoredLog), StoreError> {

@@ -22,9 +22,9 @@ mod shrink_budget;
 mod slot;
 pub(crate) mod staging;
 pub(crate) mod submission;
+mod terms;
 #[cfg(test)]
 mod tests;
-mod terms;
 pub(crate) mod transaction;
 
 use std::collections::BTreeSet;

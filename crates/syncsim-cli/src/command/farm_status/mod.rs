@@ -101,13 +101,19 @@ pub(super) fn is_revoked(farm: &FarmAccess) -> bool {
     TlsContext::load(farm).is_ok_and(|tls| tls.is_revoked())
 }
 
-/// Returns the configuration of a team that is not revoked. Every team sees the same store nodes and workers.
+/// Returns the configuration of a team that is not revoked, and if possible not expired. Every team
+/// sees the same store nodes and workers.
 pub(super) fn find_status_config(farm: &FarmDirectory) -> Option<PathBuf> {
-    let mut paths = farm
-        .list_teams()
-        .into_iter()
-        .map(|team| farm.get_client_config_path(&team));
-    paths.find(|path| !ClientConfig::load(path).is_ok_and(|config| is_revoked(&config.farm)))
+    let mut expired_path = None;
+    for team in farm.list_teams() {
+        let path = farm.get_client_config_path(&team);
+        match ClientConfig::load(&path).and_then(|config| TlsContext::load(&config.farm)) {
+            Ok(tls) if tls.is_revoked() => {}
+            Ok(tls) if tls.get_own_expiry().has_passed() => _ = expired_path.get_or_insert(path),
+            _ => return Some(path),
+        }
+    }
+    expired_path
 }
 
 /// The exit status is 4 if the farm has no leader, or if not every node has caught up after `wait`.
