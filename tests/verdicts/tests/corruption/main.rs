@@ -122,17 +122,22 @@ fn choose_corruption(
 /// The counts of one row of the printed table.
 type Counts = BTreeMap<Classification, u64>;
 
+/// `saved_plans` are the JSON of plans whose corruptions once passed.
 fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
     engine: E,
     seeds: impl Iterator<Item = u64>,
+    saved_plans: &[&str],
     may_update_win: fn(&Edit) -> bool,
 ) {
     let scenario = Scenario::get_preset("quick").unwrap();
     let engine = Rc::new(engine);
     let mut rows = BTreeMap::<String, Counts>::new();
     let mut holes = Vec::new();
-    for seed in seeds.map(Seed) {
-        let plan = prepare_plan(generate_plan(&scenario, &engine.get_contract(), seed).unwrap());
+    let plans = seeds
+        .map(|seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
+        .chain((saved_plans.iter()).map(|json| serde_json::from_str(json).unwrap()));
+    for plan in plans.map(prepare_plan) {
+        let seed = plan.seed;
         let (baseline, baseline_recording) = execute_with_corruption(&engine, &plan, None);
         assert_eq!(baseline.outcome, Outcome::Pass, "seed {}", seed.0);
         for kind in CorruptionKind::ALL {
@@ -217,7 +222,13 @@ fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
 
 #[test]
 fn forbidden_corruptions_of_notes_are_reported() {
-    assert_no_holes(ReferenceEngine::default(), get_seeds(300), |_| false);
+    let saved_plans = [include_str!("plans/own-text-deletion-after-restart.json")];
+    assert_no_holes(
+        ReferenceEngine::default(),
+        get_seeds(300),
+        &saved_plans,
+        |_| false,
+    );
 }
 
 #[test]
@@ -226,6 +237,7 @@ fn forbidden_corruptions_of_rows_are_reported() {
     assert_no_holes(
         CorrectEngine::<RowModel>::configure(&options).unwrap(),
         get_seeds(100),
+        &[],
         |_| false,
     );
 }
@@ -242,7 +254,8 @@ fn forbidden_corruptions_of_a_schema_are_reported() {
     let seeds = get_seeds(300)
         .chain(hidden_edit_seeds)
         .chain(lost_move_seeds);
-    assert_no_holes(engine.unwrap(), seeds, |deletion| {
+    let saved_plans = [include_str!("plans/own-deletion-before-recreation.json")];
+    assert_no_holes(engine.unwrap(), seeds, &saved_plans, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });
 }

@@ -61,10 +61,11 @@ impl ReadContext<'_> {
         let is_settled = |other: &Write| {
             other.origin.index <= write.origin.index && self.find_loss(other.origin).is_none()
         };
-        if !own_writes.clone().all(is_settled)
-            || (own_writes.clone().next_back()).is_some_and(|last| last.value == Value::ABSENT)
-        {
+        if !own_writes.clone().all(is_settled) {
             return false;
+        }
+        if (own_writes.clone().next_back()).is_some_and(|last| last.value == Value::ABSENT) {
+            return !policy.keeps_whole_versions() && self.follows_last_creation(write);
         }
         let is_isolated =
             (self.evidence).is_isolated(&self.reader, self.get_record(write).time, DISPLAY_TIMEOUT);
@@ -77,7 +78,7 @@ impl ReadContext<'_> {
             || self.follows_last_creation(write)
     }
 
-    /// Returns true if the reading process made `write` after reading a creation which happens after
+    /// Returns true if the reading process made `write` after reading a creation which has won over
     /// every other creation and deletion of the item, none of which a fault may have lost or reordered.
     fn follows_last_creation(&self, write: &Write) -> bool {
         let presence = &self.item.cells[PRESENCE_CELL];
@@ -107,10 +108,24 @@ impl ReadContext<'_> {
                         && shown.edit_count <= write.origin.index
                 })
         };
+        // The reader still showed the item when it had to reflect its own, confirmed deletion.
+        let has_lost_to_creation = |other: &Write| {
+            let [record, later] = [other, write].map(|write| self.get_record(write));
+            other.value == Value::ABSENT
+                && write.origin.index > creation.index
+                && later.has_replica_of(record)
+                && (record.acknowledged_backend_at).is_some_and(|time| time < later.time)
+                && self.evidence.ledger.is_due_before(record.id, later.id)
+        };
+        let has_won = || {
+            (presence.list_ancestors(1, last_index).into_iter())
+                .zip(&writes[1..last_index])
+                .all(|(is_ancestor, other)| is_ancestor || has_lost_to_creation(other))
+        };
         let mut cells = self.item.cells.iter();
         writes[last_index].value == Value::PRESENT
             && writes.iter().all(is_intact)
-            && (!presence.list_ancestors(1, last_index).contains(&false)
+            && (has_won()
                 // Only that deletion explains why the creation's author lacked the item.
                 || (matches!(writes, [_, _deletion, _]) && self.was_item_due(creation)))
             && (cells.clone().zip(self.shown_cells).any(was_creation_shown)

@@ -113,11 +113,19 @@ impl ReadContext<'_> {
             };
             self.item.cells.iter().any(is_tombstone)
         };
+        let expected_value = cell.writes[expectation.get_write_index()].value;
         (self.item.list_dependencies(index)).find_map(|(index, origin)| {
+            let is_shown = self.values.get(index) == Some(&Value::PRESENT);
+            // A deletion has no position, so it needs only what it deletes.
+            let may_block_recovery = || match cell.kind {
+                CellKind::TextDeletion => !is_shown && cell.dependencies.contains(&index),
+                CellKind::Element => expected_value != Value::ABSENT,
+                _ => true,
+            };
             let may_be_missing = || {
-                (is_recovered || self.may_be_uploaded_again(origin))
+                ((is_recovered && may_block_recovery()) || self.may_be_uploaded_again(origin))
                     && !self.is_expected(self.id, index)
-                    && (self.values.get(index) != Some(&Value::PRESENT) || may_refer_to_tombstone())
+                    && (!is_shown || may_refer_to_tombstone())
             };
             (self.find_loss(origin))
                 .or_else(|| may_be_missing().then_some(ExcuseReason::MissingDependency))

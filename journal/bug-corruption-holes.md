@@ -1,0 +1,16 @@
+# Two hidden own edits passed `view`
+
+**Found.** A review of the journal and the history. The corruption test failed on the seeds 33,327 and 33,466, which CI left out.
+
+**Cause.** In 33,466, a restarted client showed text that it had deleted. The excuse `missing_dependency` applied, because the deletion
+depended on the neighbors of that text, also indirectly. In 33,327, a client deleted an item, read another client's re-creation and edited
+it. The excuse `deletion` never ended if the reader's own last write of the item's presence was a deletion.
+
+**Fix.** After a restart, a deletion needs only what it deletes. And a confirmed own deletion has lost if its author later reads and edits
+the re-created item. The specification is unchanged.
+
+**Cost.** None measured.
+
+**Test.** The two plans in tests/verdicts/tests/corruption/plans.
+
+**Other options and limits.** The first attempt at 33,327 extended only `follows_last_creation`, which an earlier return never reached.
