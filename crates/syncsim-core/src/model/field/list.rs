@@ -260,7 +260,8 @@ impl ListHistory {
         self.update_may_win
             && element.updates.iter().any(|&update| {
                 !report.is_rejected(update)
-                    && (self.policy.uses_wall_clock()
+                    && ((self.policy)
+                        .may_reverse_order(|| report.has_later_wall_clock(deletion, update))
                         || !report.precedes_in_program_order(update, deletion))
             })
     }

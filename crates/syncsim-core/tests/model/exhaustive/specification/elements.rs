@@ -69,8 +69,9 @@ impl<'a> ItemRules<'a> {
         let Some(element) = history.events[edit].removed.first() else {
             return false;
         };
-        let is_concurrent =
-            |update| history.uses_wall_clock() || !history.precedes_in_program_order(update, edit);
+        let is_concurrent = |update| {
+            !history.is_order_kept(update, edit) || !history.precedes_in_program_order(update, edit)
+        };
         (history.field.field_type != FieldType::Text
             && list_edits(self.select_insertions(element))
                 .any(|insertion| !history.is_order_kept(insertion, edit)))
