@@ -2,7 +2,7 @@
 
 use super::reactor::{ConnectionState, Reactor, poll_reactor};
 use crate::ambient::{
-    apply_effect, get_node_local, try_get_node_local, try_with_context, with_context,
+    apply_effect, get_node_local, is_crashing, try_get_node_local, try_with_context, with_context,
 };
 use crate::{CloseReason, ConnectionId, ErrorStatus, NodeId};
 
@@ -58,7 +58,11 @@ impl Drop for Connection {
     fn drop(&mut self) {
         if let Some(reactor) = try_get_node_local::<Reactor>() {
             reactor.connections.borrow_mut().remove(&self.id);
-            try_with_context(|context| context.close(self.id));
+            let id = self.id;
+            // Inside `with_context`, the context is in use.
+            if try_with_context(|context| context.close(id)).is_none() && !is_crashing() {
+                super::spawn(async move { with_context(|context| context.close(id)) });
+            }
         }
     }
 }

@@ -302,3 +302,18 @@ fn destructors_have_no_effect_in_a_crash() {
     let log = run_script(vec![(1_000, create_crash(CLIENT))], client, do_nothing).unwrap();
     assert_log(log, &[(0, "started"), (2_000, "started")]);
 }
+
+#[test]
+fn connection_that_is_dropped_inside_with_context_closes() {
+    let client = async || {
+        let connection = runtime::connect(NodeId::Backend).await.unwrap();
+        runtime::with_context(|_| drop(connection));
+        Ok(())
+    };
+    let backend = async || {
+        record_line(runtime::accept().await.receive().await.is_err());
+        Ok(())
+    };
+    let log = run_script(Vec::new(), client, backend).unwrap();
+    assert_eq!(list_lines(log), ["true"]);
+}
