@@ -16,7 +16,7 @@ use crate::engine::{BackendConfig, ClientConfig, Engine, EngineResult};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::{IndexedVec, ProcessIndex};
 use crate::model::view::ViewLog;
-use crate::plan::{Action, Plan};
+use crate::plan::{Action, EditIntent, Plan};
 use crate::result::{HarnessError, HarnessErrorReason, Violation};
 use crate::stage::PassedProbes;
 use crate::time::VirtualTime;
@@ -75,6 +75,11 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) idle: IdleState,
     /// One process of each device that wrote during quiescence, if this seed looks for a storage leak.
     pub(super) idle_writers: Vec<ProcessIndex>,
+    /// The process with the most outgoing connections after settlement, if it may leak them.
+    pub(super) connection_suspect: Option<ProcessIndex>,
+    /// The edit that the search for that leak repeats.
+    pub(super) repeated_edit: Option<&'a EditIntent>,
+    pub(super) repeated_edit_count: u32,
     pub(super) next_backlog_check_bytes: u64,
     pub(super) next_idle_check_event_count: u64,
     pub(super) max_causal_depth: u32,
@@ -122,6 +127,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             event_limit: plan.event_limit,
             idle: IdleState::default(),
             idle_writers: Vec::new(),
+            connection_suspect: None,
+            repeated_edit: None,
+            repeated_edit_count: 0,
             next_idle_check_event_count: 0,
             next_backlog_check_bytes: FIRST_BACKLOG_CHECK_BYTES,
             max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),

@@ -164,6 +164,7 @@ impl<E: Engine> Progress<'_, E> {
             Stage::Plan => simulation.run_plan(&self.invariants)?,
             Stage::Settlement => self.settled = simulation.settle()?,
             Stage::FinalState => {
+                simulation.record_connection_suspect();
                 simulation.check_final_state(&self.settled, &self.invariants)?;
                 self.wrong_status = (simulation.checkers)
                     .check_sync_statuses(&self.settled, simulation.world.now)
@@ -186,6 +187,7 @@ impl<E: Engine> Progress<'_, E> {
                 simulation.checkers.meters.check_stale_sends()?;
                 simulation.check_storage_growth()?;
                 simulation.check_fault_leaks()?;
+                simulation.check_edit_leaks()?;
                 simulation.check_leaked_state()?;
                 simulation.check_not_vacuous()?;
             }

@@ -269,3 +269,39 @@ fn storage_that_grows_while_idle_fails_unless_it_is_compacted() {
         );
     }
 }
+
+#[test]
+fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
+    let mut update = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut update {
+        intent.kind = syncsim_core::contract::EditKind::SetTitle;
+    }
+    for (pool_size, expected) in [
+        (200, &["pass"][..]),
+        (usize::MAX, &["pass", CONNECTION_LEAK]),
+    ] {
+        let execute_seed = |seed| {
+            let mut plan = create_plan((1..=20).map(|index| (index * 1_000, update.clone())));
+            plan.seed = Seed(seed);
+            let pool = RefCell::new(BTreeSet::new());
+            let execution = execute_unrecorded(&plan, move |state, context, call| {
+                let mut pool = pool.borrow_mut();
+                match call {
+                    Call::Start if context.get_node_id() == AUTHOR_NODE => pool.clear(),
+                    Call::Edit(_) if pool.len() < pool_size => {
+                        pool.insert(context.connect(NodeId::Backend));
+                    }
+                    Call::Event(
+                        Event::ConnectionOpened { connection, .. }
+                        | Event::ConnectionClosed { connection, .. },
+                    ) if pool.contains(&connection) => return,
+                    _ => {}
+                }
+                run_correct_engine(state, context, call)
+            });
+            execution.describe_outcome()
+        };
+        let outcomes = BTreeSet::from_iter((0..32).map(execute_seed));
+        assert_eq!(Vec::from_iter(outcomes), expected, "{pool_size}");
+    }
+}

@@ -18,7 +18,7 @@ use crate::id::{EditId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::view::Reader;
 use crate::model::{Model, NotebookState, StateReader};
-use crate::plan::{Action, EditIntent, Step};
+use crate::plan::EditIntent;
 use crate::trace::{Handler, TraceEvent};
 use crate::world::scheduler::pending::Cause;
 
@@ -73,14 +73,32 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
     }
 }
 
-fn get_intent(step: &Step) -> &EditIntent {
-    match &step.action {
-        Action::Edit(intent) => intent,
-        _ => unreachable!("an edit input refers to an edit step"),
+impl<'a, E: Engine> Simulation<'a, E> {
+    /// Returns the edit of an `Input::Edit`. A `step_index` beyond the plan stands for a repetition of
+    /// `repeated_edit`, under a new ID.
+    fn get_edit(&self, step_index: u32) -> (EditId, &'a EditIntent) {
+        let steps = &self.plan.steps;
+        let edit = match steps.get(step_index as usize) {
+            Some(step) => (step.action.get_edit()).map(|intent| (EditId(step.id.0), intent)),
+            None => self.repeated_edit.map(|intent| {
+                let last_id = steps.iter().map(|step| step.id.0).max().unwrap_or(0);
+                (
+                    EditId(last_id + 1 + step_index - steps.len() as u32),
+                    intent,
+                )
+            }),
+        };
+        edit.expect("an edit input refers to an edit")
     }
-}
 
-impl<E: Engine> Simulation<'_, E> {
+    fn is_planned_edit(&self, step_index: u32) -> bool {
+        (step_index as usize) < self.plan.steps.len()
+    }
+
+    fn count_executed_edit(&mut self, step_index: u32) {
+        self.executed_edit_count += u32::from(self.is_planned_edit(step_index));
+    }
+
     /// Prepares the edit of a step against `snapshot`, or against reads of the client, and hands it over.
     pub(in crate::execution) fn apply_edit(
         &mut self,
@@ -89,17 +107,15 @@ impl<E: Engine> Simulation<'_, E> {
         cause: Cause,
         snapshot: Option<&NotebookState<E::Model>>,
     ) -> Result<(), Abort> {
-        let step = &self.plan.steps[step_index as usize];
-        let planned_intent = get_intent(step);
+        let (id, planned_intent) = self.get_edit(step_index);
         let substitute = self.find_substitute_intent(process, planned_intent);
         let intent = substitute.as_ref().unwrap_or(planned_intent);
-        let id = EditId(step.id.0);
         let notebook = intent.notebook;
         // No user can edit a notebook that the app does not show, or shows read-only.
         if !self.access.is_accessible(process, notebook)
             || (self.world.read_only_members).contains(&(intent.client, notebook))
         {
-            self.executed_edit_count += 1;
+            self.count_executed_edit(step_index);
             return Ok(());
         }
         self.world.tracer.observer.enter_model();
@@ -118,13 +134,14 @@ impl<E: Engine> Simulation<'_, E> {
             self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
             return Ok(());
         };
-        self.executed_edit_count += 1;
+        self.count_executed_edit(step_index);
         let Some(edit) = prepared else {
             return Ok(());
         };
 
         let is_substitute = substitute.is_some() || self.model.is_last_edit_substitute();
-        let kind = (!is_substitute).then_some(&planned_intent.kind);
+        let kind =
+            (!is_substitute && self.is_planned_edit(step_index)).then_some(&planned_intent.kind);
         self.edit_kinds.push(kind);
         let world = &mut self.world;
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
@@ -173,7 +190,7 @@ impl<E: Engine> Simulation<'_, E> {
         step_index: u32,
         cause: Cause,
     ) -> Result<(), Abort> {
-        let notebook = get_intent(&self.plan.steps[step_index as usize]).notebook;
+        let notebook = self.get_edit(step_index).1.notebook;
         match self.try_read_current_state(process, notebook)? {
             CurrentState::Read(state) => {
                 self.apply_edit(process, step_index, cause, Some(&state))?
@@ -182,7 +199,7 @@ impl<E: Engine> Simulation<'_, E> {
                 self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
             }
             CurrentState::Abandoned => {
-                self.executed_edit_count += 1;
+                self.count_executed_edit(step_index);
                 self.checkers.abandoned_edit_count += 1;
             }
         }

@@ -42,6 +42,14 @@ impl<E: Engine> Simulation<'_, E> {
             .collect()
     }
 
+    /// Call it after settlement, before the recovery stage restarts any process.
+    pub(in crate::execution) fn record_connection_suspect(&mut self) {
+        let counts = self.count_outgoing_connections();
+        self.connection_suspect = (counts.list_indexes())
+            .filter(|&process| counts[process] >= MIN_SUSPECT_CONNECTION_COUNT)
+            .max_by_key(|&process| counts[process]);
+    }
+
     /// Runs while a process has more connections than in `initial_counts` and keeps adding to them.
     pub(in crate::execution) fn check_connection_growth(
         &mut self,

@@ -1,21 +1,24 @@
-//! Finding connections and timers that each reconnection leaves behind.
+//! Finding connections and timers that each reconnection or edit leaves behind.
 //!
-//! Such a leak stops growing during quiescence. So one client gets the same faults again and again,
+//! Such a leak stops growing during quiescence. So one client gets the same faults or edits repeatedly,
 //! on a system that is otherwise idle.
 
 use super::fresh_start::EmptyDisks;
-use crate::contract::{Check, FaultKind};
+use crate::contract::{Check, FaultKind, ItemEffect};
 use crate::engine::Engine;
 use crate::execution::checkers::oracle::settlement;
 use crate::execution::simulation::{Abort, Simulation};
+use crate::id::NodeId;
 use crate::index::{IndexedVec, ProcessIndex};
 use crate::time::VirtualDuration;
 use crate::world::scheduler::pending::{Cause, Input, PendingKind};
 
 /// One in this many seeds looks for a leak. Such a defect hardly depends on the plan.
 const CHECK_INTERVAL: u64 = 32;
+/// The same for a leak for each edit, which only a seed with a suspect looks for.
+const EDIT_CHECK_INTERVAL: u64 = 8;
 const MAX_CLIENT_COUNT: usize = 8;
-/// A round of resets has this many, each between one and two intervals after the previous one.
+/// A round of resets or edits has this many, each between one and two intervals after the previous one.
 const RESET_COUNT: u64 = 16;
 const RESET_INTERVAL: VirtualDuration = VirtualDuration::from_secs(10);
 /// A stall delays all messages of the client's connections by more than a heartbeat timeout.
@@ -38,6 +41,7 @@ const SAMPLE_COUNT: u64 = 8;
 enum Fault {
     Resets,
     Stall,
+    Edits,
 }
 
 type Counts = IndexedVec<ProcessIndex, usize>;
@@ -76,6 +80,34 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
+    /// Repeats one update, because a correct engine may need a connection for each item.
+    pub(in crate::execution) fn check_edit_leaks(&mut self) -> Result<(), Abort> {
+        let key = self.world.seed_key.derive_named("edit leak check");
+        let Some(suspect) = self.connection_suspect.filter(|_| {
+            key.draw_below(EDIT_CHECK_INTERVAL) == 0
+                && self.plan.clients.len() <= MAX_CLIENT_COUNT
+                && self.contract.is_check_enabled(Check::EndlessActivity)
+        }) else {
+            return Ok(());
+        };
+        let node = self.world.get_node_id(suspect);
+        let mut intents = (self.plan.steps.iter()).filter_map(|step| step.action.get_edit());
+        self.repeated_edit = intents.rfind(|intent| {
+            intent.kind.get_properties().effect == ItemEffect::Update
+                && [NodeId::Backend, intent.client.into()].contains(&node)
+        });
+        let Some(intent) = self.repeated_edit else {
+            return Ok(());
+        };
+        let author = self.world.table.get_main_process(intent.client.into());
+        let author = self.world.find_open_process(author);
+        self.begin_leak_check();
+        self.run_until(self.world.now + RECONNECTION_TIME)?;
+        let connection_counts = self.count_connections();
+        self.run_fault_round(author, Fault::Edits)?;
+        self.check_abandoned_connections(author, Fault::Edits, &connection_counts)
+    }
+
     /// Applies `fault` to the device of `process`, and lets it reconnect.
     fn run_fault_round(&mut self, process: ProcessIndex, fault: Fault) -> Result<(), Abort> {
         match fault {
@@ -91,6 +123,18 @@ impl<E: Engine> Simulation<'_, E> {
             Fault::Stall => {
                 self.world.stall_connections(process, STALL_DURATION);
                 self.run_until(self.world.now + STALL_DURATION)?;
+            }
+            Fault::Edits => {
+                for _ in 0..RESET_COUNT {
+                    let step_index = self.plan.steps.len() as u32 + self.repeated_edit_count;
+                    self.repeated_edit_count += 1;
+                    let key = self.world.seed_key.derive_named("repeated edit");
+                    let cause = Cause::from_edit(key.derive(step_index.into()));
+                    let now = self.world.now;
+                    (self.world).schedule_input(now, process, cause, Input::Edit(step_index));
+                    self.begin_idle_period(now);
+                    self.run_until(now + RESET_INTERVAL)?;
+                }
             }
         }
         self.run_until(self.world.now + RECONNECTION_TIME)
@@ -129,10 +173,11 @@ impl<E: Engine> Simulation<'_, E> {
             }
         }
         let node = self.world.get_node_id(process);
-        Err(
-            settlement::report_abandoned_connections(node, round_count, initial_count..count)
-                .into(),
-        )
+        let report_leak = match fault {
+            Fault::Resets | Fault::Stall => settlement::report_abandoned_connections,
+            Fault::Edits => settlement::report_edit_connections,
+        };
+        Err(report_leak(node, round_count, initial_count..count).into())
     }
 
     /// Fails if a round leaves a process with more periodic timers than it has after a restart.

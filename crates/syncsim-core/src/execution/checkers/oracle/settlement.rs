@@ -220,6 +220,19 @@ pub(crate) fn report_abandoned_connections(
     create_node_violation(node, CONNECTION_LEAK, message)
 }
 
+pub(crate) fn report_edit_connections(
+    node: NodeId,
+    round_count: u32,
+    connection_counts: Range<usize>,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} does not close the connections that edits cause: it had {}, and {} after \
+         {round_count} rounds of updates on one client, and kept them for a day",
+        connection_counts.start, connection_counts.end
+    );
+    create_node_violation(node, CONNECTION_LEAK, message)
+}
+
 pub(crate) fn report_stale_sends(
     node: NodeId,
     peer: NodeId,

@@ -1,0 +1,17 @@
+# A connection that leaked for each edit passed
+
+**Found.** The mutation tests, and an independent test of the known issues. A client that opened a socket for each of 200 edits passed 64 of
+64 seeds.
+
+**Cause.** The probes repeated idle time and faults, but no edits.
+
+**Fix.** A process that has opened 16 of its connections after settlement is a suspect. In 1 seed of 8, its last update is then repeated
+under new IDs, in rounds of 16, with the criteria of a fault round. Creations are not repeated, because a correct engine may have a
+connection for each item.
+
+**Cost.** 16 more edits in 1 seed of 8 with a suspect, and up to 256 more connections for a leak.
+
+**Test.** `leaks::connection_for_each_edit_fails_unless_a_pool_bounds_them` in the simulator tests of the core.
+
+**Other options and limits.** A limit on the count after settlement would fail pools. Timers and storage that leak for each edit are not
+probed.
