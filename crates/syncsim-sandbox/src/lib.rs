@@ -74,3 +74,12 @@ macro_rules! define_runner {
         }
     };
 }
+
+/// Formats a line of the engine's log. Only a trace does that, so the engine's code must neither draw
+/// entropy nor change the order of a later `HashMap`.
+pub fn format_log_message(message: std::fmt::Arguments<'_>) -> String {
+    let format_message = || message.to_string();
+    #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+    let format_message = || native::preserve_hash_keys(format_message);
+    get_progress().preserve_counters(format_message)
+}

@@ -58,6 +58,7 @@ pub fn perform_action(action: &str) -> String {
             assert_ne!(*FIRST_KEY, Some(1));
             String::new()
         }
+        "read_hash_order" => format!("{:?}", HashSet::<u8>::from_iter(0..20)),
         "read_clocks" => format!("{:?} {:?}", SystemTime::now(), Instant::now()),
         "count_cores" => format!("{:?}", std::thread::available_parallelism()),
         "read_urandom" => {

@@ -78,6 +78,7 @@ impl Engine for MisbehavingEngine {
             }
             // Only a trace formats this, which must not change what the action observes.
             let allocating_text = std::fmt::from_fn(|formatter| {
+                std::hint::black_box(std::hash::RandomState::new());
                 formatter.write_str(format!("about to {action}").leak())
             });
             context.log(format_args!("{allocating_text}"));

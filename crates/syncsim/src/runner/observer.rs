@@ -9,7 +9,8 @@ use syncsim_core::trace::progress::Progress;
 use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_sandbox::{
-    enter_handler, get_progress, run_on_observer_heap, stop_in_debugger, write_message,
+    enter_handler, format_log_message, get_progress, run_on_observer_heap, stop_in_debugger,
+    write_message,
 };
 
 /// A longer message is cut, so that no reader of the trace has to hold it.
@@ -105,8 +106,7 @@ impl Observer for TaskObserver {
         message: fmt::Arguments<'_>,
     ) {
         run_on_observer_heap(&mut || {
-            // Formatting runs engine code, which must not draw entropy that a plain run would not.
-            let mut message = self.progress.preserve_counters(|| message.to_string());
+            let mut message = format_log_message(message);
             message.truncate(message.floor_char_boundary(MAX_LOG_MESSAGE_BYTES));
             let message = message.into();
             write_message(&TaskMessage::Trace(TraceRecord {

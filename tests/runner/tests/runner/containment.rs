@@ -23,6 +23,7 @@ fn self_test_proves_full_containment() {
 fn observations_are_equal_only_when_contained() {
     for action in [
         "read_clocks",
+        "read_hash_order",
         "read_urandom",
         "read_environment",
         "read_addresses",
