@@ -116,6 +116,10 @@ macro_rules! with_declared_calls {
                 fn get_monotonic_time(&self) -> Duration;
                 /// The part of the monotonic clock for which the device was suspended.
                 fn get_suspended_time(&self) -> Duration;
+                /// Returns the monotonic clock and the suspended time at the device's latest boot. Both are 0 until a
+                /// power loss or a replacement of the disk. The first call after that counts as the next boot.
+                #[doc(hidden)]
+                fn get_boot_times(&mut self) -> (Duration, Duration);
                 /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
                 fn get_wall_clock(&self) -> Duration;
                 /// Returns a value that depends only on the seed and the execution.
@@ -183,7 +187,7 @@ macro_rules! with_declared_calls {
                 /// Closes the stream with a reset, like `close` with an `SO_LINGER` of 0.
                 fn reset_stream(&mut self, stream: StreamId) -> StreamResult<()>;
                 /// Makes this end fail `timeout` after the stream has broken silently. By default only an end that
-                /// writes learns of that.
+                /// writes learns of that, and a `timeout` of `Duration::MAX` restores that default.
                 fn set_stream_keepalive(&mut self, stream: StreamId, timeout: Duration) -> StreamResult<()>;
                 /// Like `TCP_USER_TIMEOUT`: makes this end fail `timeout` after its first write on a silently broken
                 /// stream, instead of 60 s. From that write on, the keepalive does not apply.
@@ -191,6 +195,9 @@ macro_rules! with_declared_calls {
                 /// By default the end of a process resets its streams. Without `should_reset`, it closes `stream`
                 /// as [`Context::close_stream`] does, and as Linux does. A power loss still resets it.
                 fn set_stream_reset_on_exit(&mut self, stream: StreamId, should_reset: bool) -> StreamResult<()>;
+                /// Returns the index in [`Context::list_service_names`] of the peer of `stream`, if that is a service.
+                #[doc(hidden)]
+                fn find_stream_service(&mut self, stream: StreamId) -> Option<u32>;
                 /// Opens the file, and creates it if it does not exist.
                 fn open_file(&mut self, name: &str) -> FileId;
                 /// Returns the file `name`, if it exists.
@@ -247,6 +254,9 @@ macro_rules! with_declared_calls {
                 /// become unsynced writes, which no storage error fails and no crash trigger counts. The file does not grow.
                 /// Returns true if a page differed.
                 fn store_mapped_pages(&mut self, handle: FileHandle, offset: u64, content: &[u8]) -> StorageResult<bool>;
+                /// Returns the whole file as the page cache holds it for shared mappings. No storage error fails it.
+                #[doc(hidden)]
+                fn read_mapped_pages(&self, handle: FileHandle) -> StorageResult<&[u8]>;
                 /// Like `ftruncate`.
                 fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()>;
                 /// Starts a sync of the file's writes so far and of its creation, or of the entries of a directory.

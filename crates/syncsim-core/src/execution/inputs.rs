@@ -54,7 +54,7 @@ impl<E: Engine> Simulation<'_, E> {
                 return self.handle_peer_close(process, connection, cause);
             }
             Input::Closed(connection, CloseReason::TimedOut)
-                if world.is_retransmitting(process, connection) =>
+                if world.is_timeout_obsolete(process, connection) =>
             {
                 return Ok(());
             }

@@ -183,6 +183,10 @@ impl WorldContext<'_> {
         Ok(has_changed)
     }
 
+    pub fn read_mapped_pages(&self, handle: FileHandle) -> StorageResult<&[u8]> {
+        Ok(self.get_disk().read_file(self.get_open_file(handle)?.file))
+    }
+
     pub fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()> {
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Read {

@@ -54,6 +54,12 @@ impl WorldContext<'_> {
         Duration::from_micros(self.get_device().suspension_clock.get_total_micros())
     }
 
+    pub fn get_boot_times(&mut self) -> (Duration, Duration) {
+        let times = (self.get_monotonic_time(), self.get_suspended_time());
+        let device = self.world.get_device_mut(self.world.handler.process);
+        *device.boot_times.get_or_insert(times)
+    }
+
     #[inline]
     pub fn get_wall_clock(&self) -> Duration {
         Duration::from_micros(self.get_device().clock.get_micros(self.world.now))

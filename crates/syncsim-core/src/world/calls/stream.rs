@@ -46,6 +46,14 @@ impl WorldContext<'_> {
         services.map(|&service| table.rows[service].plan.name.as_str())
     }
 
+    pub fn find_stream_service(&mut self, stream: StreamId) -> Option<u32> {
+        let process = self.world.handler.process;
+        let connection = self.world.connections.find_mut(stream.0)?;
+        let peer = connection.get_ends(process).1.process;
+        let mut services = self.world.table.list_node_processes(NodeId::Backend).iter();
+        Some(services.position(|&service| service == peer)? as u32)
+    }
+
     pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {
         let state = self.find_stream_end(stream)?.get_stream_mut();
         if state.received.is_empty() && !state.has_peer_shut_down {
@@ -105,9 +113,16 @@ impl WorldContext<'_> {
         stream: StreamId,
         timeout: Duration,
     ) -> StreamResult<()> {
-        self.find_stream_end(stream)?.get_stream_mut().keepalive = Some(timeout.into());
+        let is_enabled = timeout != Duration::MAX;
+        let state = self.find_stream_end(stream)?.get_stream_mut();
+        let was_enabled = state.keepalive.is_some();
+        state.keepalive = is_enabled.then(|| timeout.into());
+        if is_enabled != was_enabled {
+            // Without `send_timeout`, nothing tells the timeout of a lost segment from a keepalive's.
+            state.is_keepalive_canceled = was_enabled && state.send_timeout.is_some();
+        }
         let world = &mut *self.world;
-        if world.connections[stream.0].is_broken {
+        if is_enabled && world.connections[stream.0].is_broken {
             let cause = world.derive_choice(Choice::Timer);
             let timed_out = Input::Closed(stream.0, CloseReason::TimedOut);
             world.schedule_timeout(timeout.into(), world.handler.process, cause, timed_out);

@@ -10,6 +10,7 @@ mod suspension;
 mod versions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use self::clock::{SuspensionClock, WallClock};
 use super::scheduler::pending::Cause;
@@ -56,6 +57,8 @@ pub(crate) struct Device {
     /// See `DeviceSession::number`.
     pub(super) session_number: u32,
     pub(super) suspension_clock: SuspensionClock,
+    /// See `Context::get_boot_times`. It is `None` from a power loss until the next such call.
+    pub(super) boot_times: Option<(Duration, Duration)>,
 }
 
 impl Device {
@@ -77,6 +80,7 @@ impl Device {
             eviction_count: 0,
             session_number: 0,
             suspension_clock: SuspensionClock::default(),
+            boot_times: Some((Duration::ZERO, Duration::ZERO)),
         }
     }
 
@@ -123,6 +127,7 @@ impl Device {
             "the processes stop before their disk is replaced"
         );
         self.disk = disk;
+        self.boot_times = None;
         self.pending_eviction = None;
         self.session_number += 1;
         self.disk_replacement_count += 1;

@@ -79,8 +79,9 @@ impl World {
         self.schedule_timeout(timeout, sender, cause, timed_out);
     }
 
-    /// Returns true while `process` retransmits on a broken stream. TCP sends no keepalive meanwhile.
-    pub(crate) fn is_retransmitting(
+    /// Returns true if a timeout that is due for `process` is that of a keepalive which no longer applies.
+    /// It has been disabled, or the end retransmits, during which TCP sends no keepalive.
+    pub(crate) fn is_timeout_obsolete(
         &self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -89,7 +90,10 @@ impl World {
         let stream = ends
             .find(|end| end.process == process)
             .and_then(|end| end.stream.as_ref());
-        stream.is_some_and(|stream| stream.retransmission_end > Some(self.now))
+        stream.is_some_and(|stream| match stream.retransmission_end {
+            Some(end_time) => end_time > self.now,
+            None => stream.is_keepalive_canceled && stream.send_capacity > 0,
+        })
     }
 
     /// Lets the peer of `process` write `byte_count` more bytes, unless the stream is broken.

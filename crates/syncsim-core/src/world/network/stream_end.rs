@@ -20,6 +20,8 @@ pub(crate) struct StreamEnd {
     /// The bytes that were read and not yet reported to the peer.
     unreported_byte_count: u32,
     pub(in crate::world) keepalive: Option<VirtualDuration>,
+    /// Whether the keepalive has been disabled, which cancels its pending timeout.
+    pub(in crate::world) is_keepalive_canceled: bool,
     /// Replaces `SEND_TIMEOUT`.
     pub(in crate::world) send_timeout: Option<VirtualDuration>,
     /// When `send_timeout` expires for the first segment that was lost.
@@ -43,6 +45,7 @@ impl StreamEnd {
             send_capacity: WINDOW_BYTES,
             unreported_byte_count: 0,
             keepalive: None,
+            is_keepalive_canceled: false,
             send_timeout: None,
             retransmission_end: None,
             resets_on_exit: true,

@@ -107,6 +107,7 @@ impl World {
             "a process stops before its crash reaches the disk"
         );
         if crash.unsynced_writes != UnsyncedWrites::Keep {
+            self.get_device_mut(process).boot_times = None;
             self.visit_device_processes(process, |world, other| {
                 if world.processes[other].is_running() {
                     world.record_trace(other, || TraceEvent::Crashed);
