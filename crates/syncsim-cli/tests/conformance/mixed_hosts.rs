@@ -54,6 +54,14 @@ fn devices_are_upgraded_across_three_hosts() {
 }
 
 #[test]
+fn rust_engine_beside_another_host_has_a_constant_program_name() {
+    let options = [("defect", "program_name")];
+    let mut executor = start_executor(&combine_three_versions(), &options).unwrap();
+    let (_, violation) = find_failure(&mut executor, &read_fault_scenario(), 8);
+    assert_eq!(violation.kind, "syncsim-runner");
+}
+
+#[test]
 fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
     let options = [("previous:defect", "error")];
     let mut executor = start_executor(&combine_three_versions(), &options).unwrap();

@@ -1,7 +1,7 @@
 //! A remote engine that is a child process: its pipes, and what happens when it ends or hangs.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -33,7 +33,8 @@ impl ChildRunner {
     pub fn spawn(part_index: usize) -> io::Result<Self> {
         syncsim_stdio::pin_to_current_core();
         let mut command = Command::new(std::path::absolute(get_part_runner_path(part_index))?);
-        command.arg(REMOTE_ARGUMENT);
+        // The path differs between commands, and the engine can read `argv[0]`.
+        command.arg0("syncsim-runner").arg(REMOTE_ARGUMENT);
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = spawn_child_process(&mut command)?;
         let (Some(stdin), Some(stdout)) = (child.stdin.take(), child.stdout.take()) else {

@@ -248,6 +248,10 @@ impl Engine for Conformance {
     }
 
     fn start_client(&self, context: &mut Context<'_>, _: &ClientConfig) -> EngineResult<Device> {
+        if self.defect == "program_name" {
+            let name = std::env::args().next().unwrap_or_default();
+            return Err(EngineError::with_kind(name, "the kind is `argv[0]`"));
+        }
         let mut device = Device {
             defect: self.defect.clone(),
             ..Device::default()
