@@ -1,7 +1,11 @@
 //! What crashes and broken connections do to the files and sockets of a guest of the process host.
 
 use syncsim_core::id::{ClientId, NodeId, Seed, StepId};
-use syncsim_core::plan::{Action, Step, UnsyncedWrites, action};
+use syncsim_core::index::{DeviceIndex, ProcessIndex};
+use syncsim_core::plan::{
+    Action, CrashTrigger, EffectKind, Plan, ProcessPlan, Step, StorageCondition, StorageFailure,
+    Topology, UnsyncedWrites, action,
+};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualDuration;
@@ -28,12 +32,25 @@ fn create_crash(unsynced_writes: UnsyncedWrites) -> Action {
     })
 }
 
-/// Returns what the probe reports. The times of `faults` are in milliseconds.
-fn observe_faults(
+/// After `skip_count` calls, one call fails within 20 s.
+fn create_storage_error(failure: StorageFailure, skip_count: u32) -> Action {
+    Action::from(action::StorageError {
+        node: NodeId::Backend,
+        condition: StorageCondition {
+            failure,
+            skip_count,
+            is_transient: true,
+        },
+        duration: VirtualDuration::from_secs(20),
+    })
+}
+
+/// The times of `faults` are in milliseconds.
+fn create_plan(
     executor: &mut Executor,
     seed: u64,
     faults: impl IntoIterator<Item = (u64, Action)>,
-) -> String {
+) -> Plan {
     let scenario = Scenario::parse("client_count = 1\nedit_count = 1\nduration = '1h'").unwrap();
     let mut plan = executor.generate_plan(&scenario, Seed(seed)).unwrap();
     plan.steps = Vec::from_iter((0..).zip(faults).map(|(id, (millis, action))| Step {
@@ -42,9 +59,119 @@ fn observe_faults(
         action,
         process: None,
     }));
-    match execute_source(executor, PlanSource::Plan(&plan)).outcome {
+    plan
+}
+
+/// Returns what the probe reports.
+fn observe_plan(executor: &mut Executor, plan: &Plan) -> String {
+    match execute_source(executor, PlanSource::Plan(plan)).outcome {
         Outcome::Fail(violation) => violation.kind,
         outcome => panic!("{outcome:?}"),
+    }
+}
+
+fn observe_faults(
+    executor: &mut Executor,
+    seed: u64,
+    faults: impl IntoIterator<Item = (u64, Action)>,
+) -> String {
+    let plan = create_plan(executor, seed, faults);
+    observe_plan(executor, &plan)
+}
+
+/// Runs the services `first` and `second` on one device. `faults` apply to the second.
+fn observe_services(probe: &str, faults: Option<(u64, Action)>) -> String {
+    let mut executor = start_probe(probe, "");
+    let mut plan = create_plan(&mut executor, 0, faults);
+    let mut topology = Topology::create_default([ClientId(0)]);
+    topology.processes[0].name = "first".into();
+    topology.processes.push(ProcessPlan {
+        device: DeviceIndex(0),
+        name: "second".into(),
+        starts_closed: false,
+    });
+    plan.topology = Some(topology);
+    for step in &mut plan.steps {
+        step.process = Some(ProcessIndex(2));
+    }
+    observe_plan(&mut executor, &plan)
+}
+
+#[test]
+fn unlock_of_a_mutex_in_a_mapped_file_wakes_another_node_of_the_device() {
+    assert_eq!(observe_services("mutex", None), "locked at 5 s with 1");
+}
+
+#[test]
+fn crash_inside_a_handler_undoes_the_later_stores_and_releases_a_robust_mutex() {
+    let crash = Action::Crash(action::Crash {
+        node: NodeId::Backend,
+        trigger: Some(CrashTrigger {
+            after_effect: EffectKind::Write,
+            count: 1,
+        }),
+        unsynced_writes: UnsyncedWrites::Keep,
+        downtime: VirtualDuration::from_secs(10),
+    });
+    assert_eq!(
+        observe_services("mutex", Some((3_000, crash))),
+        "EOWNERDEAD at 5 s with 0"
+    );
+}
+
+#[test]
+fn connection_from_a_service_has_that_services_address() {
+    assert_eq!(observe_services("peer_name", None), "second");
+}
+
+#[test]
+fn repeated_msync_lacks_only_the_stores_that_a_failure_has_dropped() {
+    let mut executor = start_probe("failed_sync", "");
+    for (failure, expected) in [
+        (StorageFailure::Sync, "EIO s"),
+        (StorageFailure::SyncWithDataLoss, "EIO -"),
+    ] {
+        let faults = [(1_000, create_storage_error(failure, 0))];
+        assert_eq!(observe_faults(&mut executor, 0, faults), expected);
+    }
+}
+
+#[test]
+fn monotonic_clock_differs_between_devices_and_restarts_only_with_a_boot() {
+    let uptimes = ["backend_uptime", "client_uptime"]
+        .map(|probe| observe_faults(&mut start_probe(probe, ""), 0, []));
+    assert_eq!(uptimes, ["100000 s", "110007 s"]);
+    let mut executor = start_probe("boot", "");
+    for (unsynced_writes, expected) in [
+        (UnsyncedWrites::Keep, "100010 s, same boot"),
+        (UnsyncedWrites::Lose, "60 s, new boot"),
+    ] {
+        let faults = [(10_000, create_crash(unsynced_writes))];
+        assert_eq!(observe_faults(&mut executor, 0, faults), expected);
+    }
+}
+
+#[test]
+fn storage_error_in_the_copy_of_initial_files_repeats_the_start() {
+    let project = Project::new(
+        "tests/conformance/process/initial-files",
+        BuildTarget::Native,
+    );
+    let mut executor = project.start_executor(&[]).unwrap();
+    for failure in [
+        StorageFailure::DiskFull,
+        StorageFailure::Write,
+        StorageFailure::Sync,
+        StorageFailure::SyncWithDataLoss,
+    ] {
+        for skip_count in 0..8 {
+            let faults = [(0, create_storage_error(failure, skip_count))];
+            assert_eq!(
+                observe_faults(&mut executor, 0, faults),
+                "installed /data/settings",
+                "{failure:?} after {skip_count} calls"
+            );
+        }
     }
 }
 
@@ -102,6 +229,14 @@ fn connection_ends_as_on_linux() {
         ("late write", half_open(), "ETIMEDOUT at 958 s"),
         ("late write, keepalive", half_open(), "ETIMEDOUT at 958 s"),
         ("late write, user_timeout", half_open(), "ETIMEDOUT at 25 s"),
+        ("keepalive", half_open(), "ETIMEDOUT at 715 s"),
+        ("keepalive, disabled", half_open(), "open"),
+        ("keepalive, late, disabled", half_open(), "open"),
+        (
+            "keepalive, disabled, late write",
+            half_open(),
+            "ETIMEDOUT at 958 s",
+        ),
         ("keepalive, user_timeout", half_open(), "ETIMEDOUT at 115 s"),
     ] {
         let mut executor = start_probe("connection", options);

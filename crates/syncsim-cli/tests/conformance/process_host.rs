@@ -166,8 +166,8 @@ fn children_signals_and_shared_memory_work_in_every_order() {
 #[test]
 fn no_state_of_a_process_or_thread_reaches_another() {
     for (action, expected) in [
-        // The last child reads an address that only the earlier ones have mapped.
-        ("repeated_fork", "[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11]"),
+        // The last child reads an address that only the earlier ones have mapped, and exits with 11.
+        ("repeated_fork", "[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2816]"),
         ("repeated_execution", "identities=6 code=Some(127)"),
         ("regrown_heap", "0"),
         ("registers", "0"),
@@ -185,12 +185,41 @@ fn crash_names_its_source_line() {
     for (action, expected_cause, expected_line) in [
         ("panic", "died of signal 6", find_line("\"panic\"")),
         ("segfault", "died of signal 11", find_line("\"segfault\"")),
+        (
+            "child_fault",
+            "a child process died of signal 11",
+            find_line("\"child_fault\""),
+        ),
+        (
+            "child_abort",
+            "a child process died of signal 6",
+            find_line("\"child_abort\""),
+        ),
         ("exit", "exited with status 3", String::new()),
     ] {
         let kind = observe_seed(&mut start_action(action), 0);
         assert_contains(&kind, expected_cause);
         assert!(kind.ends_with(&expected_line), "{kind}");
     }
+}
+
+#[test]
+fn child_that_exits_or_is_killed_has_not_crashed() {
+    for (action, expected_status) in [("child_exit", "768"), ("killed_child", "6")] {
+        assert_eq!(observe_seed(&mut start_action(action), 0), expected_status);
+    }
+}
+
+#[test]
+fn panic_that_the_program_catches_is_an_engine_error() {
+    let project = Project::new(
+        "tests/conformance/process/caught-panic",
+        BuildTarget::Native,
+    );
+    assert_eq!(
+        observe_seed(&mut project.start_executor(&[]).unwrap(), 0),
+        "a thread panicked at program.rs:4"
+    );
 }
 
 #[test]
@@ -257,7 +286,7 @@ fn hang_is_located_and_a_spin_that_counts_is_unsupported() {
         handler_timeout_millis: 2_000,
         ..ExecutionLimits::default()
     };
-    for action in ["hang", "hang_in_thread"] {
+    for action in ["hang", "hang_in_thread", "busy_loop"] {
         assert_contains(
             &describe_attempt(action, limits),
             &find_line(&format!("{action:?}")),
@@ -275,7 +304,15 @@ fn memory_limit_applies_to_guests() {
         memory_limit_bytes: 128 << 20,
         ..ExecutionLimits::default()
     };
-    assert_contains(&describe_attempt("allocate", limits), "memory");
+    for action in ["allocate", "private_peak", "shared_peak"] {
+        assert_contains(&describe_attempt(action, limits), "memory");
+    }
+    let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+    let attempt = start_action("small_peaks").execute(source, limits).unwrap();
+    assert!(
+        matches!(&attempt, Attempt::Completed(report) if matches!(report.result.outcome, Outcome::Fail(_))),
+        "{attempt:?}"
+    );
 }
 
 #[test]

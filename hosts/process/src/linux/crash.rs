@@ -1,4 +1,5 @@
-//! The failure of a node whose main process has ended, with the source line that caused it.
+//! The failure of a node whose main process has ended, whose child has crashed or whose thread has panicked,
+//! with the source line that caused it.
 
 use syncsim_core::engine::EngineError;
 
@@ -7,15 +8,25 @@ use syncsim_runner::source_path::{join_location, shorten_path, split_location};
 use crate::linux::kernel::state::Ending;
 use crate::manifest::PROJECT_DIRECTORY;
 
-/// `output_tail` is the end of what the process has written.
-pub fn describe_ending(ending: &Ending, output_tail: &str) -> EngineError {
+/// `report` is the output from the first line of a panic's report on.
+pub fn describe_panic(report: &str) -> EngineError {
+    let first_line = report.lines().next().unwrap_or_default();
+    let mut kind = String::from("a thread panicked");
+    if let Some(location) =
+        find_printed_location(first_line).or_else(|| find_printed_location(report))
+    {
+        kind += &format!(" at {location}");
+    }
+    let message = format!("{kind}\nIts output is:\n{}", report.trim_end());
+    EngineError::with_kind(kind, message)
+}
+
+/// `subject` names the process, and `output_tail` is the end of what its node has written.
+pub fn describe_ending(subject: &str, ending: &Ending, output_tail: &str) -> EngineError {
     let mut kind = match libc::WIFSIGNALED(ending.status) {
-        true => format!(
-            "the process died of signal {}",
-            libc::WTERMSIG(ending.status)
-        ),
+        true => format!("{subject} died of signal {}", libc::WTERMSIG(ending.status)),
         false => format!(
-            "the process exited with status {}",
+            "{subject} exited with status {}",
             libc::WEXITSTATUS(ending.status)
         ),
     };
@@ -45,8 +56,12 @@ fn find_printed_location(output: &str) -> Option<String> {
         let path = find_project_path(line.strip_prefix("File ")?)?;
         take_location(&path.replacen("\", line ", ":", 1))
     };
-    let parse_rust =
-        |line: &&str| take_location(&shorten_path(line.split_once(" panicked at ")?.1));
+    let parse_rust = |line: &&str| {
+        let text = line.split_once("panicked at ")?.1;
+        // Before Rust 1.73, the quoted message precedes the location.
+        let location = text.rsplit_once("', ").map_or(text, |parts| parts.1);
+        take_location(&shorten_path(location))
+    };
     let parse_node = |line: &&str| take_location(&find_project_path(line.strip_prefix("at ")?)?);
     let parse_go = |pair: &[&str]| {
         take_location(&shorten_path(

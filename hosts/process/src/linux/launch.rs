@@ -65,13 +65,16 @@ fn remove_entries(context: &mut Context<'_>, directory: &str) -> CallResult<()> 
 
 impl Kernel {
     /// Empties the directories that Linux keeps in memory, unless another node of the device is running.
-    pub fn clear_volatile_directories(&self, context: &mut Context<'_>) {
+    pub fn clear_volatile_directories(&self, context: &mut Context<'_>) -> CallResult<()> {
         if Rc::strong_count(&self.settings.device_token) == 1 {
             for directory in VOLATILE_DIRECTORIES {
                 // A disk lacks each of them until a program creates an entry there.
-                let _ = remove_entries(context, directory);
+                if (context.get_path_metadata(directory)).is_ok_and(|entry| entry.is_directory) {
+                    remove_entries(context, directory)?;
+                }
             }
         }
+        Ok(())
     }
 
     /// Returns the socket that the process has as descriptor 3.
@@ -138,9 +141,14 @@ impl Kernel {
     ) -> CallResult<()> {
         for (target, source) in &program.initial_files {
             let target = normalize_path(PROJECT_DIRECTORY, target);
+            // It exists until the rename is durable, so the next start completes an interrupted copy.
+            let staging_directory = format!("{target}.initial");
             if context.get_path_metadata(&target).is_err() {
-                let staging_path = format!("{target}.initial");
+                let staging_path = format!("{staging_directory}/copy");
                 create_durable_directory(context, get_parent(&target))?;
+                if context.get_path_metadata(&staging_directory).is_err() {
+                    context.create_directory(&staging_directory)?;
+                }
                 self.copy_tree(
                     context,
                     &normalize_path(PROJECT_DIRECTORY, source),
@@ -148,7 +156,10 @@ impl Kernel {
                 )?;
                 context.try_sync_blocking(SyncScope::All)?;
                 context.rename_path(&staging_path, &target)?;
+            }
+            if context.get_path_metadata(&staging_directory).is_ok() {
                 context.try_sync_blocking(SyncScope::All)?;
+                context.remove_directory(&staging_directory)?;
             }
         }
         Ok(())

@@ -14,11 +14,13 @@ use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 use syncsim_stdio::{parse_item, parse_notebook};
 
-use crate::linux::crash::describe_ending;
+use crate::linux::crash::{describe_ending, describe_panic};
 use crate::linux::driver::{
     Notification, RequestLine, apply_messages, parse_json, report_unrequested_result,
 };
+use crate::linux::kernel::clock::Boot;
 use crate::linux::kernel::description::DescriptionId;
+use crate::linux::kernel::error::CallError;
 use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
 use crate::linux::kernel::thread::WaitKey;
@@ -33,7 +35,8 @@ const MAIN_PROCESS_IDS: std::ops::Range<u64> = 1_000..30_000;
 /// A client or a service of the backend that runs in the process host.
 pub struct ProcessNode {
     kernel: Box<Kernel>,
-    driver_socket: DescriptionId,
+    /// `None` if the start has failed, and is to be repeated.
+    driver_socket: Option<DescriptionId>,
     /// The request that the driver did not answer within its handler.
     deferred_request: Option<ClientRequest>,
     /// The late answer to a read, which the simulator may ask for again.
@@ -52,18 +55,25 @@ impl ProcessNode {
     ) -> EngineResult<Self> {
         let id_count = MAIN_PROCESS_IDS.end - MAIN_PROCESS_IDS.start;
         let process_id = MAIN_PROCESS_IDS.start + context.generate_random_u64() % id_count;
-        let mut kernel = Box::new(Kernel::new(settings, process_id as u32));
+        let boot = Boot::read_latest(context, settings.device);
+        let mut kernel = Box::new(Kernel::new(settings, process_id as u32, boot));
         kernel.begin_handler(context);
-        kernel.clear_volatile_directories(context);
-        let result = kernel.install_initial_files(context, program);
-        let driver_socket = (result
-            .and_then(|()| kernel.launch_program(context, program, variables)))
-        .unwrap_or_else(|error| {
-            report_unsupported_call(&format!(
+        let result = (kernel.clear_volatile_directories(context))
+            .and_then(|()| kernel.install_initial_files(context, program))
+            .and_then(|()| kernel.launch_program(context, program, variables));
+        let driver_socket = match result {
+            Ok(socket) => Some(socket),
+            // The program has not run, so it cannot handle this storage error.
+            Err(error @ CallError::Errno(libc::EIO | libc::ENOSPC)) => {
+                context.log(format_args!("the start is repeated after: {error}"));
+                context.restart_process();
+                None
+            }
+            Err(error) => report_unsupported_call(&format!(
                 "the process host cannot start {}: {error}",
                 program.command[0]
-            ))
-        });
+            )),
+        };
         let mut node = Self {
             kernel,
             driver_socket,
@@ -86,8 +96,10 @@ impl ProcessNode {
         let kernel = &mut *self.kernel;
         kernel.begin_handler(context);
         change(kernel, context);
+        kernel.reload_mapped_files(context);
         run_threads(kernel, context);
         kernel.flush_mapped_files(context);
+        kernel.announce_woken_futexes(context);
         kernel.end_handler(context);
         end_handler();
         if has_other_hosts() {
@@ -95,13 +107,21 @@ impl ProcessNode {
             report_refusals();
         }
         let result = apply_messages(context, &mut kernel.driver_output)?;
-        match &kernel.ending {
-            Some(_) if context.may_exit_process() => {
+        let child_crash = kernel.child_crash.take();
+        let panic_report = kernel.output.panic_report.take();
+        let describe =
+            |subject, ending| describe_ending(subject, ending, &kernel.output.get_tail());
+        match (&kernel.ending, &child_crash, panic_report) {
+            (None, None, None) => Ok(result),
+            // After a storage error, the program may also give up only a child or a thread.
+            (None, ..) if context.may_exit_process() => Ok(result),
+            (Some(_), ..) if context.may_exit_process() => {
                 context.exit_process();
                 Ok(None)
             }
-            Some(ending) => Err(describe_ending(ending, &kernel.output.get_tail())),
-            None => Ok(result),
+            (_, Some(crash), _) => Err(describe("a child process", crash)),
+            (Some(ending), ..) => Err(describe("the process", ending)),
+            (None, None, Some(report)) => Err(describe_panic(&report)),
         }
     }
 
@@ -132,7 +152,7 @@ impl ProcessNode {
         line.push(b'\n');
         move |kernel, _| {
             // A server may have closed the descriptor that it knows nothing of.
-            if kernel.descriptions.contains_key(&socket) {
+            if let Some(socket) = socket.filter(|id| kernel.descriptions.contains_key(id)) {
                 kernel.get_channel(socket).received.extend(line);
                 kernel.notify_watchers(socket, READABLE);
             }
@@ -193,6 +213,13 @@ impl ProcessNode {
     }
 }
 
+impl Drop for ProcessNode {
+    /// A crash inside a handler undoes the later changes on the disk, which other nodes' mappings still show.
+    fn drop(&mut self) {
+        self.kernel.invalidate_mapped_files();
+    }
+}
+
 impl Node for ProcessNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
@@ -226,12 +253,17 @@ impl Node for ProcessNode {
     ) -> EngineResult<()> {
         self.handle_change(context, |kernel, _| match event {
             DeviceEvent::SyncFailed { sync, error } => {
+                kernel.invalidate_mapped_files();
                 kernel.wake_waiters(
                     WaitKey::Sync(sync),
                     Some(-i64::from(error.get_linux_errno())),
                 );
             }
-            DeviceEvent::LockReleased => kernel.wake_waiters(WaitKey::Lock, None),
+            DeviceEvent::LockReleased => {
+                kernel.wake_waiters(WaitKey::Lock, None);
+                kernel.wake_waiters(WaitKey::NodeStop, None);
+            }
+            DeviceEvent::Notification { payload } => kernel.wake_announced_futexes(payload),
             _ => {}
         })
     }

@@ -1,6 +1,6 @@
 //! Runs a node's threads, in an order that the seed chooses, until all of them wait.
 
-use syncsim::runner::{is_stack_requested, report_child_memory_limit, report_child_stack};
+use syncsim::runner::{is_stack_requested, report_child_stack};
 use syncsim_core::engine::Context;
 use syscalls::Sysno;
 
@@ -12,10 +12,9 @@ use crate::linux::kernel::error::{CallError, CallResult};
 use crate::linux::kernel::loading::Loading;
 use crate::linux::kernel::state::{Kernel, TimerOwner};
 use crate::linux::kernel::thread::{PendingCall, Signal};
-use crate::linux::kernel::timer::get_simulator_time;
 use crate::linux::machine::call_site::CALL_BYTES;
 use crate::linux::machine::cpu::Exit;
-use crate::linux::machine::monitor::has_exceeded_memory_limit;
+use crate::linux::machine::monitor::{enforce_memory_limit, has_exceeded_memory_limit};
 use crate::linux::refusal::{record_refusal, report_refusals};
 
 /// The virtual time that each system call takes. It ends loops that poll a clock.
@@ -26,6 +25,8 @@ const YIELD_NANOS: u64 = 2_000;
 const SLOW_CLOCK_READS: std::ops::Range<u32> = 16..31;
 /// A node whose clock leads the simulator's by this much pauses, so that the others can run.
 const MAX_LEAD_NANOS: u64 = 10_000_000;
+/// A node that has made this many calls without waiting no longer pauses, so the handler timeout applies to it.
+const MAX_BUSY_CALL_COUNT: u64 = 2_000_000;
 /// A thread that spins for this long no longer lets the others run, and is reported as a hang.
 const MAX_SPIN_NANOS: u64 = 10_000_000_000;
 /// After a call, another thread may run with a probability of one in one of these.
@@ -33,7 +34,7 @@ const PREEMPTION_DIVISORS: [u64; 4] = [2, 8, 32, 128];
 
 /// Runs the node until no thread can, or its main process has ended.
 pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
-    let pause_time = get_simulator_time(context) + MAX_LEAD_NANOS;
+    let pause_time = kernel.boot.get_simulator_time(context) + MAX_LEAD_NANOS;
     let divisor_index = kernel
         .draw_random_key()
         .draw_below(PREEMPTION_DIVISORS.len() as u64);
@@ -43,8 +44,9 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         kernel.expire_timers();
         let thread_count = kernel.runnable_threads.len() as u64;
         if thread_count == 0 || kernel.ending.is_some() {
+            kernel.busy_call_count = 0;
             return;
-        } else if kernel.now > pause_time {
+        } else if kernel.now > pause_time && kernel.busy_call_count < MAX_BUSY_CALL_COUNT {
             let deadline = kernel.create_deadline(Clock::Monotonic, 0, false);
             return kernel.set_timer(TimerOwner::Pause, "computation", deadline);
         }
@@ -181,6 +183,7 @@ impl Call<'_, '_> {
 
     #[inline]
     fn begin_call(&mut self) {
+        self.kernel.busy_call_count += 1;
         let thread = self.get_thread();
         thread.call = Some(PendingCall::default());
         let number = thread.state.registers.rax as i32;
@@ -211,6 +214,7 @@ impl Call<'_, '_> {
         {
             self.kernel.cancel_timer(TimerOwner::Thread(self.thread_id));
         }
+        (self.kernel).release_held_descriptions(self.context, self.thread_id);
     }
 
     /// Ends a blocking call for a signal. If that turns out to be ignored, the call goes on.
@@ -249,11 +253,8 @@ impl Call<'_, '_> {
             return;
         }
         report_refusals();
-        if has_exceeded_memory_limit() {
-            report_child_memory_limit(
-                "the engine's processes together use more memory than the limit",
-            );
-        } else if is_spinning && self.kernel.runnable_threads.len() > 1 {
+        enforce_memory_limit();
+        if is_spinning && self.kernel.runnable_threads.len() > 1 {
             self.record_refusal(
                 "a loop that makes no system call while another thread is ready to run",
             );

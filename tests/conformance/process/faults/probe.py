@@ -4,6 +4,7 @@ import errno
 import json
 import mmap
 import os
+import select
 import signal
 import socket
 import struct
@@ -12,10 +13,12 @@ import time
 from pathlib import Path
 
 import database
+import services
 
 DRIVER_DESCRIPTOR = 3
 PORT = 7000
 PAGE_COUNT = 5
+CONNECTION_TIMEOUT_SECONDS = 1_000
 
 
 def observe_files(_: str) -> str | None:
@@ -50,6 +53,39 @@ def observe_directories(_: str) -> str | None:
     return None
 
 
+def observe_failed_sync(_: str) -> str:
+    """Returns the error of an `msync` at 2 s, and the stored byte after a second `msync`."""
+    descriptor = os.open("/data/page", os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, b"-" * mmap.PAGESIZE)
+    os.sync()
+    mapping = mmap.mmap(descriptor, 0)
+    time.sleep(2)
+    mapping[0] = ord("s")
+    result = "synced"
+    try:
+        mapping.flush()
+    except OSError as error:
+        result = errno.errorcode[error.errno or 0]
+        mapping.flush()
+    return f"{result} {os.pread(descriptor, 1, 0).decode()}"
+
+
+def observe_uptime(_: str) -> str:
+    return f"{time.monotonic():.0f} s"
+
+
+def observe_boot(_: str) -> str | None:
+    """The second start returns its uptime, and whether the ID of the boot has changed."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+    path = Path("/data/boot_id")
+    if path.exists():
+        return f"{observe_uptime('')}, {'same' if path.read_text() == boot_id else 'new'} boot"
+    path.write_text(boot_id)
+    os.sync()
+    signal.pause()
+    return None
+
+
 def observe_routes(_: str) -> str:
     """Returns the error of a netlink request for all routes, which etcd makes at its start."""
     request = struct.pack("IHHIII", 20, 26, 0x301, 1, 0, 0)
@@ -76,8 +112,12 @@ def observe_connection(options: str) -> str:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5_000)
     if "late" in options:
         time.sleep(19)
+    if "disabled" in options:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
     if "write" in options:
         connection.send(b"x")
+    if not select.select([connection], [], [], CONNECTION_TIMEOUT_SECONDS)[0]:
+        return "open"
     try:
         result = connection.recv(1).decode() or "end of data"
     except OSError as error:
@@ -88,6 +128,12 @@ def observe_connection(options: str) -> str:
 FUNCTIONS = {
     ("backend", "files"): observe_files,
     ("backend", "directories"): observe_directories,
+    ("backend", "failed_sync"): observe_failed_sync,
+    ("backend", "boot"): observe_boot,
+    ("backend", "backend_uptime"): observe_uptime,
+    ("client", "client_uptime"): observe_uptime,
+    ("backend", "mutex"): services.observe_mutex,
+    ("backend", "peer_name"): services.observe_peer_name,
     ("backend", "routes"): observe_routes,
     ("backend", "connection"): hold_connection,
     ("client", "connection"): observe_connection,

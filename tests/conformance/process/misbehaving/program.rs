@@ -29,9 +29,13 @@ unsafe extern "C" {
     ) -> *mut u8;
 }
 
+const SYS_MUNMAP: i64 = 11;
+const SYS_GETPID: i64 = 39;
+const SYS_KILL: i64 = 62;
 const SYS_CHROOT: i64 = 161;
 const SYS_FUTEX: i64 = 202;
 const SYS_EVENTFD2: i64 = 290;
+const SIGABRT: i32 = 6;
 const SIGALRM: i32 = 14;
 const READ_WRITE: i32 = 3;
 const SHARED_ANONYMOUS: i32 = 0x21;
@@ -224,6 +228,32 @@ fn read_vsyscall_clock() -> String {
     format!("{times:?}")
 }
 
+/// Runs `action` in a child, and returns its wait status. The parent sends `signal_number` unless it is 0.
+fn run_child(signal_number: i32, action: fn()) -> String {
+    let mut status = 0;
+    unsafe {
+        let child_id = fork();
+        if child_id == 0 {
+            action();
+            std::process::exit(0);
+        }
+        syscall(SYS_KILL, child_id, signal_number);
+        wait(&mut status);
+    }
+    // An error of the driver would precede the host's.
+    std::thread::sleep(Duration::from_secs(1));
+    status.to_string()
+}
+
+/// Fills `length` bytes of a new mapping, and releases it at once.
+fn use_memory_briefly(length: usize, flags: i32) {
+    unsafe {
+        let start = mmap(0, length, READ_WRITE, flags, -1, 0);
+        black_box(start).write_bytes(1, length);
+        syscall(SYS_MUNMAP, start, length);
+    }
+}
+
 fn main() {
     let mut observation = String::new();
     match std::env::args().nth(1).unwrap().as_str() {
@@ -251,6 +281,17 @@ fn main() {
         }
         "panic" => panic!("on request"),
         "segfault" => unsafe { black_box(8 as *mut u8).write(1) },
+        "child_fault" => observation = run_child(0, || unsafe { black_box(8 as *mut u8).write(1) }),
+        "child_abort" => observation = run_child(0, || std::process::abort()),
+        "child_exit" => observation = run_child(0, || std::process::exit(3)),
+        "killed_child" => observation = run_child(SIGABRT, || _ = unsafe { pause() }),
+        "busy_loop" => while unsafe { syscall(SYS_GETPID) } > 0 {},
+        "private_peak" => use_memory_briefly(160 << 20, PRIVATE_ANONYMOUS),
+        "shared_peak" => use_memory_briefly(160 << 20, SHARED_ANONYMOUS),
+        "small_peaks" => [PRIVATE_ANONYMOUS, SHARED_ANONYMOUS]
+            .repeat(4)
+            .into_iter()
+            .for_each(|flags| use_memory_briefly(48 << 20, flags)),
         "exit" => std::process::exit(3),
         "unknown_call" => _ = unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) },
         "unknown_flag" => _ = unsafe { syscall(SYS_EVENTFD2, 0, 0x40) },

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::process::{Command, exit};
 
-use super::{PRIVATE_ANONYMOUS, READ_WRITE, fork, mmap, syscall, wait};
+use super::{PRIVATE_ANONYMOUS, READ_WRITE, fork, mmap, signal, syscall, wait};
 
 unsafe extern "C" {
     fn mprotect(address: *mut u8, length: usize, access: i32) -> i32;
@@ -22,6 +22,7 @@ const PAGE_BYTES: usize = 4096;
 const PAGE_COUNT: usize = 32;
 const LENGTH: usize = PAGE_COUNT * PAGE_BYTES;
 const READ_ONLY: i32 = 1;
+const SIGSEGV: i32 = 11;
 const AT_RANDOM: u64 = 25;
 const SYS_SCHED_YIELD: i64 = 24;
 const SYS_MADVISE: i64 = 28;
@@ -42,6 +43,10 @@ unsafe fn write_page(start: *mut u8, is_protected: bool, page_index: usize, valu
             mprotect(start, LENGTH, READ_ONLY);
         }
     }
+}
+
+extern "C" fn exit_with_signal(number: i32) {
+    exit(number);
 }
 
 /// Each child compares its memory with the parent's record, and then overwrites it. Returns their wait statuses.
@@ -87,6 +92,8 @@ pub fn fork_repeatedly() -> String {
             if round % 4 == 1 {
                 munmap(areas[3].0, PAGE_BYTES);
             }
+            // The host would report the death of the child as a crash.
+            signal(SIGSEGV, exit_with_signal);
             exit((CHILD_ADDRESS as *mut u8).replace(2).into());
         }
     }

@@ -418,3 +418,66 @@ def probe_getifaddrs() -> object:
         if ctypes.string_at(name) == b"lo" and ctypes.string_at(address, 1)[0] == socket.AF_INET:
             results += [flags & 0xFFFF, ctypes.string_at(address, 8), ctypes.string_at(mask, 8)]
     return results
+
+
+def probe_fsync_of_path_descriptor() -> object:
+    return capture_outcome(partial(os.fsync, os.open(".", os.O_PATH)))
+
+
+def probe_offset_of_reopened_descriptor() -> object:
+    descriptor = create_file("reopened")
+    os.write(descriptor, b"abc")
+    return os.read(os.open(f"/dev/fd/{descriptor}", os.O_RDONLY), 9)
+
+
+def probe_process_directories() -> object:
+    if (child_id := os.fork()) == 0:
+        os._exit(0)
+    os.waitpid(child_id, 0)
+    paths = [f"/proc/{os.getppid()}", f"/proc/{os.getppid()}/stat", f"/proc/{child_id}"]
+    return [os.path.exists(path) for path in paths]
+
+
+def probe_parent_death_signal() -> object:
+    set_death_signal = 1
+    reader, writer = os.pipe()
+
+    def start_orphan() -> None:
+        ready_reader, ready_writer = os.pipe()
+
+        def wait_for_signal() -> None:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+            libc.prctl(set_death_signal, signal.SIGUSR1)
+            os.write(ready_writer, b"x")
+            os.write(writer, b"%d" % signal.sigwait([signal.SIGUSR1]))
+
+        start_child(wait_for_signal)
+        os.read(ready_reader, 1)
+
+    run_in_child(start_orphan)
+    return os.read(reader, 9)
+
+
+def probe_cycle_of_epoll_instances() -> object:
+    first, second, third = [select.epoll() for _ in range(3)]
+    first.register(second)
+    second.register(third)
+    return [
+        capture_outcome(partial(outer.register, inner))
+        for outer, inner in [(third, first), (first, third)]
+    ]
+
+
+def probe_write_from_beyond_a_mapped_file() -> object:
+    descriptor = create_file("mapped")
+    os.ftruncate(descriptor, 2 * mmap.PAGESIZE)
+    views = [
+        memoryview(mmap.mmap(descriptor, 0, flags)) for flags in [mmap.MAP_SHARED, mmap.MAP_PRIVATE]
+    ]
+    os.ftruncate(descriptor, 1)
+    writer = os.pipe()[1]
+    return [
+        capture_outcome(partial(os.write, writer, view[offset : offset + 1]))
+        for view in views
+        for offset in [mmap.PAGESIZE - 1, mmap.PAGESIZE]
+    ]

@@ -77,6 +77,12 @@ impl<'a, 'b> Call<'a, 'b> {
 
     #[inline]
     pub fn find_description_id(&mut self, number: i32) -> CallResult<DescriptionId> {
+        if let Some(call) = &self.get_thread().call
+            && let Some((_, id)) = call.descriptor.filter(|entry| entry.0 == number)
+            && self.kernel.descriptions.contains_key(&id)
+        {
+            return Ok(id);
+        }
         let descriptor = self.get_process().find_descriptor(number);
         (descriptor.map(|descriptor| descriptor.description)).ok_or(CallError::Errno(EBADF))
     }
@@ -185,8 +191,17 @@ impl<'a, 'b> Call<'a, 'b> {
             may_wait && !self.kernel.get_description(id).is_nonblocking(),
             libc::EAGAIN,
         )?;
+        self.pin_descriptor(id);
         let error = self.block([WaitKey::Description(id)], true);
         map_timeout(error, Err(CallError::Errno(libc::EAGAIN)))
+    }
+
+    /// Makes the call's first argument keep referring to `id`, on which it is about to block, if it does now.
+    pub fn pin_descriptor(&mut self, id: DescriptionId) {
+        let number = self.get_thread().state.registers.rdi as i32;
+        if self.find_description_id(number) == Ok(id) {
+            self.get_pending_call().descriptor = Some((number, id));
+        }
     }
 
     fn suspend_thread(&mut self, keys: impl IntoIterator<Item = WaitKey>) -> CallError {
@@ -197,6 +212,15 @@ impl<'a, 'b> Call<'a, 'b> {
         self.get_pending_call().wait_sequence = self.kernel.allocate_sequence();
         self.get_thread().is_blocked = true;
         self.kernel.set_wait_keys(thread_id, keys);
+        for index in 0..self.get_thread().wait_keys.len() {
+            let thread = self.get_thread();
+            if let WaitKey::Description(id) = thread.wait_keys[index]
+                && let Err(held_index) = thread.held_descriptions.binary_search(&id)
+            {
+                thread.held_descriptions.insert(held_index, id);
+                self.kernel.add_references(&[id]);
+            }
+        }
         CallError::Blocked
     }
 }

@@ -121,7 +121,9 @@ impl Call<'_, '_> {
 
     /// `fsync` and `fdatasync`. Only the calling thread waits.
     pub fn sync_descriptor(&mut self, number: i32) -> CallResult {
-        match self.find_description(number)?.object {
+        let description = self.find_description(number)?;
+        require(description.status_flags & libc::O_PATH == 0, EBADF)?;
+        match description.object {
             Object::DiskFile(opened) => self.wait_for_sync(opened.handle, WHOLE_FILE, 0),
             Object::Directory(ref directory) if is_on_disk(&directory.path) => {
                 let path = directory.path.clone();

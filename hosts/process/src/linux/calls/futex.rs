@@ -6,7 +6,7 @@ use super::call::Call;
 use crate::linux::kernel::clock::{Clock, Deadline};
 use crate::linux::kernel::error::{CallResult, reject_value, require};
 use crate::linux::kernel::futex::ALL_BITS;
-use crate::linux::kernel::thread::WaitKey;
+use crate::linux::kernel::thread::{FutexKey, WaitKey};
 
 impl Call<'_, '_> {
     /// `argument` is the address of a timeout, or the number of waiters to requeue.
@@ -67,7 +67,13 @@ impl Call<'_, '_> {
         require(mask != 0, EINVAL)?;
         require(self.memory.read_value::<u32>(address)? == expected, EAGAIN)?;
         self.get_pending_call().futex_mask = mask;
-        Err(self.block([self.find_futex_key(address)?], true))
+        let key = self.find_futex_key(address)?;
+        if !matches!(key, WaitKey::Futex(FutexKey::File { .. })) {
+            return Err(self.block([key], true));
+        }
+        // The stop of another node may change the value without a wake-up.
+        self.context.watch_locks();
+        Err(self.block([key, WaitKey::NodeStop], true))
     }
 
     fn find_futex_key(&self, address: u64) -> CallResult<WaitKey> {

@@ -122,7 +122,7 @@ impl Call<'_, '_> {
             .kernel
             .load_program(self.context, process_id, invocation)?;
         self.kernel
-            .remove_other_threads(process_id, Some(self.thread_id));
+            .remove_other_threads(self.context, process_id, Some(self.thread_id));
         (self.kernel).close_descriptors(self.context, process_id, |_, descriptor| {
             descriptor.closes_on_exec
         });

@@ -111,10 +111,16 @@ impl Call<'_, '_> {
         let is_creation = flags & O_CREAT != 0;
         let is_exclusive = is_creation && flags & libc::O_EXCL != 0;
         let follows_link = !is_exclusive && flags & libc::O_NOFOLLOW == 0;
-        let path = self.walk_path(directory, &self.memory.read_string(address)?, follows_link)?;
+        let mut path =
+            self.walk_path(directory, &self.memory.read_string(address)?, follows_link)?;
         require(!is_creation || !path.needs_directory, EISDIR)?;
         if let Some(number) = parse_descriptor_path(&path.text) {
-            return self.duplicate_descriptor(number, 0, flags & libc::O_CLOEXEC != 0);
+            let id = self.find_description_id(number)?;
+            // A file is opened anew, with its own offset.
+            let Some(file_path) = self.kernel.find_description_path(id) else {
+                return self.duplicate_descriptor(number, 0, flags & libc::O_CLOEXEC != 0);
+            };
+            path.text = file_path;
         }
         let is_write = flags & (libc::O_WRONLY | libc::O_RDWR | O_TRUNC) != 0;
         let mut event = libc::IN_OPEN;

@@ -110,6 +110,8 @@ impl Call<'_, '_> {
         require(!self.kernel.get_description(id).object.is_seekable(), EPERM)?;
         let epoll_id = self.find_epoll(epoll_number)?;
         require(id != epoll_id, EINVAL)?;
+        let is_cycle = operation == libc::EPOLL_CTL_ADD && self.is_watched_by(epoll_id, id);
+        require(!is_cycle, libc::ELOOP)?;
         let key = (id, number);
         let previous = self.kernel.get_epoll(epoll_id).interests.get(&key);
         let is_queued = previous.is_some_and(|interest| interest.is_queued);
@@ -169,6 +171,7 @@ impl Call<'_, '_> {
                 ready_count += 1;
             }
         }
+        self.pin_descriptor(epoll_id);
         self.finish_poll(ready_count, [WaitKey::Description(epoll_id)], timeout)
     }
 
@@ -186,6 +189,12 @@ impl Call<'_, '_> {
             interest.events = 0;
         }
         (events != 0).then_some((events, interest.data))
+    }
+
+    /// Returns true if `epoll_id` watches `id`, directly or through other epoll instances.
+    fn is_watched_by(&self, id: DescriptionId, epoll_id: DescriptionId) -> bool {
+        let mut watchers = self.kernel.descriptions[&id].watchers.iter();
+        watchers.any(|&(watcher, _)| watcher == epoll_id || self.is_watched_by(watcher, epoll_id))
     }
 
     fn find_epoll(&mut self, number: i32) -> CallResult<DescriptionId> {

@@ -179,17 +179,17 @@ impl Call<'_, '_> {
     pub fn deliver_signal(&mut self, signal: Signal) -> CallResult<()> {
         let action = self.get_process().get_signal_action(signal.number);
         let is_blocked = self.get_thread().signal_mask & get_signal_bit(signal.number) != 0;
-        let status = match action[0] {
+        let fatal_signal = match action[0] {
             DEFAULT_HANDLER if STOP_SIGNALS.contains(&signal.number) => {
                 return Err(CallError::Unsupported("that stops a process".into()));
             }
-            DEFAULT_HANDLER | IGNORING_HANDLER => signal.number,
-            _ if is_blocked => signal.number,
+            DEFAULT_HANDLER | IGNORING_HANDLER => signal,
+            _ if is_blocked => signal,
             _ if self.enter_handler(signal, action).is_ok() => return Ok(()),
-            _ => SIGSEGV,
+            _ => Signal::from_kernel(SIGSEGV),
         };
         self.kernel
-            .end_process(self.context, self.thread_id, status);
+            .kill_process(self.context, self.thread_id, fatal_signal);
         Err(CallError::NoReturn)
     }
 

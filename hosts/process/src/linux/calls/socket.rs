@@ -6,13 +6,17 @@ use libc::{
     AF_INET, AF_INET6, AF_UNIX, EADDRINUSE, ECONNREFUSED, EINVAL, ENOTCONN, O_CLOEXEC, O_NONBLOCK,
     SOCK_DGRAM, SOCK_SEQPACKET, SOCK_STREAM,
 };
+use syncsim_core::engine::FileId;
+use syncsim_core::engine::stream::StreamError;
 
 use super::call::Call;
+use super::path::GuestPath;
 use crate::linux::kernel::address::{SocketAddress, get_service_address};
 use crate::linux::kernel::description::{DescriptionId, Object, Peer, Socket, SocketState};
 use crate::linux::kernel::error::{
     CallError, CallResult, check_flags, fail_with, reject_value, require,
 };
+use crate::linux::kernel::file_tree::Entry;
 use crate::linux::kernel::readiness::ALL_EVENTS;
 
 const CREATION_FLAGS: i32 = O_CLOEXEC | O_NONBLOCK;
@@ -53,10 +57,9 @@ impl Call<'_, '_> {
             return reject_value("type", kind);
         }
         let ends = [(); 2].map(|()| {
-            (
-                Object::Socket(Socket::create_paired(kind, Peer::None)),
-                libc::O_RDWR,
-            )
+            let mut socket = Socket::create_paired(kind, Peer::None);
+            socket.peer_process_id = self.process_id;
+            (Object::Socket(socket), libc::O_RDWR)
         });
         self.open_pair(ends, kind_and_flags, output)
     }
@@ -98,6 +101,7 @@ impl Call<'_, '_> {
             self.bind_address(id, address)?;
         }
         self.kernel.get_socket(id).state = SocketState::Listening;
+        self.kernel.get_socket(id).peer_process_id = self.process_id;
         if let Some(SocketAddress::Internet(address)) = self.kernel.get_socket(id).local_address {
             let public_address = self.kernel.get_public_address(address.port());
             if self.kernel.get_socket(id).is_bound_to(&public_address) {
@@ -122,10 +126,7 @@ impl Call<'_, '_> {
         check_flags(flags, CREATION_FLAGS)?;
         let listener = self.find_socket(number)?;
         let socket = self.kernel.get_socket(listener);
-        require(
-            socket.state == SocketState::Listening && !socket.channel.has_input_ended,
-            EINVAL,
-        )?;
+        require(socket.is_accepting(), EINVAL)?;
         let Some(id) = socket.backlog.pop_front() else {
             self.apply_socket_timeout(listener, libc::SO_RCVTIMEO);
             return self.block_on_description(listener, true);
@@ -140,7 +141,6 @@ impl Call<'_, '_> {
 
     pub fn connect_socket(&mut self, number: i32, address: u64, length: u32) -> CallResult {
         let id = self.find_socket(number)?;
-        let is_first_execution = self.get_pending_call().wait_sequence == 0;
         let is_nonblocking = self.kernel.get_description(id).is_nonblocking();
         let socket = self.kernel.get_socket(id);
         match socket.state {
@@ -154,24 +154,30 @@ impl Call<'_, '_> {
                 let target = self.read_socket_address(id, address, length)?;
                 self.begin_connection(id, target)?;
                 let socket = self.kernel.get_socket(id);
-                require(
-                    !is_nonblocking || socket.family == AF_UNIX || socket.kind == SOCK_DGRAM,
-                    libc::EINPROGRESS,
-                )?;
+                if socket.family == AF_UNIX || socket.kind == SOCK_DGRAM {
+                    return Ok(0);
+                }
+                socket.is_connect_pending = true;
+                require(!is_nonblocking, libc::EINPROGRESS)?;
             }
             SocketState::Connecting if is_nonblocking => return fail_with(libc::EALREADY),
-            SocketState::Connecting => {}
-            _ if is_first_execution && socket.channel.errno == 0 => {
-                return fail_with(libc::EISCONN);
-            }
-            _ => {}
+            _ => require(socket.is_connect_pending, libc::EISCONN)?,
         }
         let socket = self.kernel.get_socket(id);
-        match (socket.state, std::mem::take(&mut socket.channel.errno)) {
-            (SocketState::Connecting, _) => self.block_on_description(id, true),
-            (_, 0) => Ok(0),
-            (_, errno) => fail_with(errno),
+        if socket.state == SocketState::Connecting {
+            return self.block_on_description(id, true);
         }
+        socket.is_connect_pending = false;
+        let errno = match socket.channel.errno {
+            0 if !socket.channel.has_input_ended || !socket.channel.has_output_ended => {
+                return Ok(0);
+            }
+            // Another call has taken the error.
+            0 => libc::ECONNABORTED,
+            errno => errno,
+        };
+        self.kernel.disconnect_socket(self.context, id);
+        fail_with(errno)
     }
 
     pub fn shut_down_socket(&mut self, number: i32, direction: i32) -> CallResult {
@@ -180,8 +186,10 @@ impl Call<'_, '_> {
             (libc::SHUT_RD..=libc::SHUT_RDWR).contains(&direction),
             EINVAL,
         )?;
+        let channel = self.kernel.get_channel(id);
+        let has_ended =
+            channel.has_input_ended && channel.has_output_ended && !self.is_peer_open(id);
         let socket = self.kernel.get_socket(id);
-        let has_ended = socket.channel.has_input_ended && socket.channel.has_output_ended;
         let is_open = matches!(
             socket.state,
             SocketState::Connected | SocketState::Listening
@@ -192,6 +200,9 @@ impl Call<'_, '_> {
             if let (AF_UNIX, Peer::Local(peer)) = (socket.family, socket.channel.peer) {
                 self.kernel.get_channel(peer).has_output_ended = true;
                 self.kernel.notify_watchers(peer, ALL_EVENTS);
+            } else if socket.state == SocketState::Listening {
+                let address = socket.local_address.clone();
+                self.kernel.close_unused_port(self.context, address);
             }
         }
         if direction != libc::SHUT_RD {
@@ -245,6 +256,25 @@ impl Call<'_, '_> {
         }
     }
 
+    /// Returns true if the peer of a socket has neither closed it nor shut down its output.
+    fn is_peer_open(&mut self, id: DescriptionId) -> bool {
+        match self.kernel.get_channel(id).peer {
+            Peer::Local(peer) => !self.kernel.get_channel(peer).has_output_ended,
+            Peer::Remote(stream) => {
+                self.context.read_stream(stream, &mut []) == Err(StreamError::WouldBlock)
+            }
+            Peer::None | Peer::Output | Peer::Driver => false,
+        }
+    }
+
+    /// Returns the file of the disk that `path` names.
+    fn find_socket_file(&self, path: &GuestPath) -> CallResult<Option<FileId>> {
+        Ok(match self.find_entry(path)? {
+            Entry::DiskFile(metadata) => Some(metadata.file),
+            _ => None,
+        })
+    }
+
     fn bind_address(&mut self, id: DescriptionId, mut address: SocketAddress) -> CallResult {
         if let SocketAddress::Internet(address) = &mut address {
             let is_free =
@@ -253,8 +283,13 @@ impl Call<'_, '_> {
                 is_free || self.is_own_address(address.ip()),
                 libc::EADDRNOTAVAIL,
             )?;
-            if address.port() == 0 {
-                address.set_port(self.kernel.allocate_port());
+            while address.port() == 0 {
+                let port = self.kernel.allocate_port();
+                if !self.kernel.time_waits.iter().any(|(other, (deadline, _))| {
+                    other.port() == port && self.kernel.get_time_until(*deadline) > 0
+                }) {
+                    address.set_port(port);
+                }
             }
         }
         if let SocketAddress::Unix(name) = &address
@@ -263,6 +298,7 @@ impl Call<'_, '_> {
             let path = self.walk_path(libc::AT_FDCWD, name, false)?;
             require(self.find_entry(&path).is_err(), EADDRINUSE)?;
             self.create_entry(&path, libc::S_IFSOCK | 0o777, None)?;
+            self.kernel.get_socket(id).bound_file = self.find_socket_file(&path)?;
             address = SocketAddress::Unix(path.text.into_bytes());
         }
         self.kernel.get_socket(id).local_address = Some(address.clone());
@@ -278,6 +314,9 @@ impl Call<'_, '_> {
         let Object::Socket(socket) = &self.kernel.descriptions[&id].object else {
             return false;
         };
+        if self.kernel.has_time_wait_conflict(socket) {
+            return true;
+        }
         self.kernel.list_bound_sockets().any(|(_, other)| {
             let have_both = |name| {
                 [&**socket, other]
@@ -291,24 +330,29 @@ impl Call<'_, '_> {
                     .local_address
                     .iter()
                     .any(|address| socket.is_bound_to(address));
-            other.kind == socket.kind && is_overlap && !is_shared
+            other.kind == socket.kind && is_overlap && !is_shared && socket.bound_file.is_none()
         })
     }
 
     fn begin_connection(&mut self, id: DescriptionId, target: SocketAddress) -> CallResult<()> {
         let mut target = match target {
             SocketAddress::Internet(target) => target,
-            SocketAddress::Unix(mut name) => {
-                if name[0] != 0 {
-                    let path = self.walk_path(libc::AT_FDCWD, &name, true)?;
-                    self.find_entry(&path)?;
-                    name = path.text.into_bytes();
-                }
-                return require(
-                    self.connect_locally(id, SocketAddress::Unix(name)),
-                    ECONNREFUSED,
-                );
+            SocketAddress::Unix(name) if name[0] != 0 => {
+                let path = self.walk_path(libc::AT_FDCWD, &name, true)?;
+                let file = self.find_socket_file(&path)?;
+                let listener = self
+                    .kernel
+                    .list_bound_sockets()
+                    .find_map(|(listener, socket)| {
+                        let is_match =
+                            file.is_some() && socket.bound_file == file && socket.is_accepting();
+                        is_match.then(|| Some((listener, socket.local_address.clone()?)))?
+                    });
+                let (listener, address) = listener.ok_or(CallError::Errno(ECONNREFUSED))?;
+                self.connect_to_listener(id, listener, address);
+                return Ok(());
             }
+            target => return require(self.connect_locally(id, target), ECONNREFUSED),
         };
         if target.ip().is_unspecified() {
             target.set_ip(Ipv4Addr::LOCALHOST.into());
@@ -350,20 +394,31 @@ impl Call<'_, '_> {
 
     /// Returns false if no socket of this node listens at `target`.
     fn connect_locally(&mut self, id: DescriptionId, target: SocketAddress) -> bool {
-        let Some(listener) = self.kernel.choose_listener(&target) else {
-            return false;
-        };
+        let listener = self.kernel.choose_listener(&target);
+        listener
+            .map(|listener| self.connect_to_listener(id, listener, target))
+            .is_some()
+    }
+
+    fn connect_to_listener(
+        &mut self,
+        id: DescriptionId,
+        listener: DescriptionId,
+        target: SocketAddress,
+    ) {
         let own_address = self.kernel.get_socket(id).local_address.clone();
         let own_address = own_address.unwrap_or(SocketAddress::Unix(Vec::new()));
         let peer =
             self.kernel
                 .queue_connection(listener, Peer::Local(id), target.clone(), own_address);
+        self.kernel.get_socket(peer).peer_process_id = self.process_id;
+        let listening_process_id = self.kernel.get_socket(listener).peer_process_id;
         let socket = self.kernel.get_socket(id);
+        socket.peer_process_id = listening_process_id;
         socket.state = SocketState::Connected;
         socket.peer_address = Some(target);
         socket.channel.peer = Peer::Local(peer);
         self.kernel.notify_watchers(id, ALL_EVENTS);
-        true
     }
 
     fn is_own_address(&self, ip: IpAddr) -> bool {

@@ -12,6 +12,10 @@ use crate::linux::kernel::process::USER_ID;
 const MAX_NAME_BYTES: u32 = 16;
 /// The size of `tcp_info` in Linux 6.1, in words of 32 bits.
 const TCP_INFO_WORD_COUNT: usize = 58;
+/// Linux's `MAX_TCP_KEEPIDLE` and `MAX_TCP_KEEPINTVL`.
+const MAX_KEEPALIVE_SECONDS: i64 = 32_767;
+/// Linux's `MAX_TCP_KEEPCNT`.
+const MAX_KEEPALIVE_COUNT: i64 = 127;
 
 fn reject_option(level: i32, name: i32) -> CallResult {
     let text = format!("with the option {name} of the level {level}");
@@ -109,10 +113,13 @@ impl Call<'_, '_> {
             Layout::Time if length >= 16 => self.memory.read_value(input)?,
             _ => return fail_with(EINVAL),
         };
-        require(
-            level != IPPROTO_TCP || name == libc::TCP_LINGER2 || value[0] >= 0,
-            EINVAL,
-        )?;
+        let valid_values = match (level, name) {
+            (IPPROTO_TCP, libc::TCP_KEEPIDLE | libc::TCP_KEEPINTVL) => 1..=MAX_KEEPALIVE_SECONDS,
+            (IPPROTO_TCP, libc::TCP_KEEPCNT) => 1..=MAX_KEEPALIVE_COUNT,
+            (IPPROTO_TCP, _) if name != libc::TCP_LINGER2 => 0..=i64::MAX,
+            _ => i64::MIN..=i64::MAX,
+        };
+        require(valid_values.contains(&value[0]), EINVAL)?;
         let socket = self.kernel.get_socket(id);
         socket.options.insert((level, name), value);
         self.kernel.apply_socket_options(self.context, id);
@@ -142,7 +149,11 @@ impl Call<'_, '_> {
                 _ => IPPROTO_TCP,
             }],
             (SOL_SOCKET, libc::SO_PEERCRED) => {
-                vec![self.process_id as i32, USER_ID as i32, USER_ID as i32]
+                vec![
+                    socket.peer_process_id as i32,
+                    USER_ID as i32,
+                    USER_ID as i32,
+                ]
             }
             (IPPROTO_TCP, libc::TCP_INFO) => describe_connection(socket),
             _ => match find_option_rule(level, name) {

@@ -7,6 +7,7 @@ use super::transfer::MAX_ENTROPY_BYTES;
 use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallResult, check_flags, fail_with, reject_value, require};
 use crate::linux::kernel::process::{MAX_DESCRIPTOR_COUNT, USER_ID};
+use crate::linux::kernel::signal::MAX_SIGNAL;
 use crate::linux::kernel::state::{MEMORY_BYTES, PROCESSOR_COUNT};
 use crate::linux::kernel::synthetic_file::RESIDENT_BYTES;
 use crate::linux::kernel::timer::NANOS_PER_SECOND;
@@ -155,9 +156,12 @@ impl Call<'_, '_> {
                 let name = self.get_thread().name;
                 self.memory.write_value(argument, name)?;
             }
-            // A node ends with its main process, and no other setting here can be observed.
-            libc::PR_SET_PDEATHSIG
-            | libc::PR_SET_DUMPABLE
+            libc::PR_SET_PDEATHSIG => {
+                require(argument <= MAX_SIGNAL as u64, EINVAL)?;
+                self.get_process().parent_death_signal = argument as i32;
+            }
+            // No setting here can be observed.
+            libc::PR_SET_DUMPABLE
             | libc::PR_SET_NO_NEW_PRIVS
             | libc::PR_SET_TIMERSLACK
             | libc::PR_SET_THP_DISABLE

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 
 use libc::{EAGAIN, EBADF, EINVAL, EISDIR, EPIPE, ESPIPE, MSG_DONTWAIT, MSG_PEEK};
 use syncsim_core::engine::Context;
+use syscalls::Sysno;
 
 use super::call::Call;
+use crate::linux::kernel::channel::CHANNEL_CAPACITY_BYTES;
 use crate::linux::kernel::description::{DescriptionId, Device, Object};
 use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
 use crate::linux::kernel::readiness::MAX_EVENT_COUNT;
@@ -180,9 +182,11 @@ impl Call<'_, '_> {
     }
 
     fn receive_bytes(&mut self, id: DescriptionId, buffers: Buffers<'_>, flags: i32) -> CallResult {
-        let is_pipe = matches!(self.kernel.get_description(id).object, Object::Pipe(_));
+        let is_tcp = self.kernel.get_description(id).object.is_tcp_socket();
         let max_length = count_bytes(buffers);
-        if max_length == 0 && is_pipe {
+        // Only `recv` and its variants wait although they have no room.
+        if max_length == 0 && ![Sysno::recvfrom.name(), Sysno::recvmsg.name()].contains(&self.name)
+        {
             return Ok(0);
         }
         self.check_transfer(id, false)?;
@@ -196,7 +200,15 @@ impl Call<'_, '_> {
                 Err(error) => return if total > 0 { Ok(total) } else { Err(error) },
             };
             if flags & MSG_PEEK != 0 {
-                return Ok(length);
+                let is_complete = length >= max_length.min(CHANNEL_CAPACITY_BYTES as u64)
+                    || self.kernel.get_channel(id).has_input_ended;
+                if is_complete || !is_tcp || flags & libc::MSG_WAITALL == 0 {
+                    return Ok(length);
+                }
+                return match self.block_transfer(id, 0, flags, libc::SO_RCVTIMEO) {
+                    Err(CallError::Blocked) => Err(CallError::Blocked),
+                    _ => Ok(length),
+                };
             }
             self.kernel
                 .consume_channel(self.context, id, length as usize);

@@ -28,7 +28,7 @@ pub struct Description {
     pub status_flags: i32,
     /// The position in a file or directory.
     pub offset: u64,
-    /// The number of descriptors that refer to it.
+    /// The number of descriptors, messages and blocked calls that refer to it.
     pub reference_count: u32,
     /// The epoll instances that watch it, each with the descriptor by which it was added.
     pub watchers: Vec<(DescriptionId, i32)>,
@@ -136,6 +136,14 @@ pub struct Socket {
     pub state: SocketState,
     pub local_address: Option<SocketAddress>,
     pub peer_address: Option<SocketAddress>,
+    /// The file that `bind` has created for a Unix socket, whatever its name is now.
+    pub bound_file: Option<FileId>,
+    /// Whether a listener has created it.
+    pub is_accepted: bool,
+    /// Whether `connect` has begun a connection, and has not yet reported its result.
+    pub is_connect_pending: bool,
+    /// What `SO_PEERCRED` reports: the process that has called the peer's `connect`, or `listen` or `socketpair`.
+    pub peer_process_id: u32,
     pub channel: Channel,
     /// The connections that wait for `accept`.
     pub backlog: VecDeque<DescriptionId>,
@@ -232,6 +240,10 @@ impl Socket {
             state: SocketState::Unconnected,
             local_address: None,
             peer_address: None,
+            bound_file: None,
+            is_accepted: false,
+            is_connect_pending: false,
+            peer_process_id: 0,
             channel: Channel::default(),
             backlog: VecDeque::new(),
             options: BTreeMap::new(),

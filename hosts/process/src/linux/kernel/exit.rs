@@ -10,6 +10,17 @@ use super::state::{Ending, Kernel, TimerOwner};
 use super::thread::{Signal, WaitKey};
 use crate::linux::backtrace::capture_backtrace;
 
+/// The signals of faults and of `abort`.
+const CRASH_SIGNALS: [i32; 7] = [
+    libc::SIGABRT,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGILL,
+    libc::SIGSEGV,
+    libc::SIGSYS,
+    libc::SIGTRAP,
+];
+
 /// Returns the `SIGCHLD` for a child that has ended with the wait status `status`.
 pub fn create_child_signal(process_id: u32, status: i32) -> Signal {
     let (code, status) = match libc::WIFSIGNALED(status) {
@@ -23,32 +34,51 @@ pub fn create_child_signal(process_id: u32, status: i32) -> Signal {
 }
 
 impl Kernel {
+    /// Ends the process of `thread_id` with `signal`. That is a crash if the signal is one of a fault or of
+    /// `abort`, unless another process has sent it.
+    pub fn kill_process(&mut self, context: &mut Context<'_>, thread_id: u32, signal: Signal) {
+        let process_id = self.threads[&thread_id].process_id;
+        let is_sent = [libc::SI_USER, libc::SI_TKILL].contains(&signal.code);
+        let is_crash = CRASH_SIGNALS.contains(&signal.number)
+            && (!is_sent || signal.source as u32 == process_id);
+        if is_crash && process_id != self.main_process_id && self.child_crash.is_none() {
+            self.child_crash = Some(self.capture_ending(thread_id, signal.number));
+        }
+        self.end_process(context, thread_id, signal.number);
+    }
+
+    fn capture_ending(&self, thread_id: u32, status: i32) -> Ending {
+        let thread = &self.threads[&thread_id];
+        let memory = &self.processes[&thread.process_id].memory;
+        let backtrace = match libc::WIFSIGNALED(status) {
+            true => capture_backtrace(memory, &thread.state.registers),
+            false => Vec::new(),
+        };
+        Ending { status, backtrace }
+    }
+
     /// Ends the process of `thread_id` with a wait status. The main process ends the whole node.
     pub fn end_process(&mut self, context: &mut Context<'_>, thread_id: u32, status: i32) {
-        let thread = &self.threads[&thread_id];
-        let process_id = thread.process_id;
+        let process_id = self.threads[&thread_id].process_id;
         if process_id == self.main_process_id {
-            let memory = &self.processes[&process_id].memory;
-            let backtrace = match libc::WIFSIGNALED(status) {
-                true => capture_backtrace(memory, &thread.state.registers),
-                false => Vec::new(),
-            };
-            self.ending = Some(Ending { status, backtrace });
+            self.ending = Some(self.capture_ending(thread_id, status));
             return;
         }
-        self.remove_other_threads(process_id, None);
+        self.remove_other_threads(context, process_id, None);
         self.delete_signal_timers(process_id, i32::MIN);
         self.close_descriptors(context, process_id, |_, _| true);
         self.release_memory(context, process_id);
         let process = self.processes.remove(&process_id).expect("it ends once");
         self.zombies
             .retain(|_, zombie| zombie.parent_id != process_id);
-        for child in self
-            .processes
-            .values_mut()
-            .filter(|child| child.parent_id == process_id)
-        {
+        let children = (self.processes.iter()).filter(|(_, child)| child.parent_id == process_id);
+        for child_id in Vec::from_iter(children.map(|(&id, _)| id)) {
+            let child = self.get_process(child_id);
             child.parent_id = 0;
+            if let number @ 1.. = child.parent_death_signal {
+                let signal = Signal::from_process(number, libc::SI_USER, process_id);
+                self.signal_process(child_id, signal);
+            }
         }
         let parent_id = process.parent_id;
         if let Some(parent) = self.processes.get(&parent_id) {
@@ -63,11 +93,17 @@ impl Kernel {
     }
 
     /// Ends the threads of a process, except `survivor`.
-    pub fn remove_other_threads(&mut self, process_id: u32, survivor: Option<u32>) {
+    pub fn remove_other_threads(
+        &mut self,
+        context: &mut Context<'_>,
+        process_id: u32,
+        survivor: Option<u32>,
+    ) {
         let threads = self.threads.iter();
         let threads = threads
             .filter(|&(&id, thread)| thread.process_id == process_id && Some(id) != survivor);
         for thread_id in Vec::from_iter(threads.map(|(&id, _)| id)) {
+            self.release_held_descriptions(context, thread_id);
             self.remove_thread(thread_id);
         }
     }

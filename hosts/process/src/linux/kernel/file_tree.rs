@@ -142,7 +142,13 @@ impl Kernel {
                 metadata: None,
             });
         }
+        let process_name = path.strip_prefix("/proc/");
         match path {
+            _ if process_name
+                .is_some_and(|name| self.find_process_id(process_id, name).is_some()) =>
+            {
+                Ok(Entry::Directory { is_fixed: true })
+            }
             "/dev/null" => Ok(Entry::Device(Device::Null)),
             "/dev/zero" => Ok(Entry::Device(Device::Zero)),
             "/dev/random" | "/dev/urandom" => Ok(Entry::Device(Device::Random)),
@@ -215,12 +221,7 @@ impl Kernel {
     /// Returns the target of a path such as `/proc/self/exe`.
     fn find_process_link(&self, process_id: u32, path: &str) -> Option<String> {
         let (owner, name) = path.strip_prefix("/proc/")?.split_once('/')?;
-        let owner_id = if owner == "self" {
-            process_id
-        } else {
-            owner.parse().ok()?
-        };
-        let process = self.processes.get(&owner_id)?;
+        let process = &self.processes[&self.find_process_id(process_id, owner)?];
         match name {
             "exe" => Some(process.executable_path.clone()),
             "cwd" => Some(process.working_directory.clone()),

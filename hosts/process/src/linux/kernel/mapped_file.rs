@@ -1,7 +1,8 @@
 //! Keeps the shared mappings of a simulated file and its content on the disk alike.
 //!
 //! A `write` goes to both. The stores into mappings reach the disk's page cache before each effect after
-//! which the node can crash, and at the end of each handler, so a process crash keeps them.
+//! which the node can crash, and at the end of each handler, so a process crash keeps them. When the disk
+//! undoes changes, after a crash inside a handler or a failed sync, the mappings are reloaded from it.
 
 use std::collections::btree_map::Entry;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use syncsim_core::engine::{Context, FileId};
 
 use super::description::DiskFile;
 use super::error::CallResult;
+use super::futex::release_abandoned_futexes;
 use super::state::Kernel;
 use crate::linux::machine::platform::{PAGE_BYTES, ZERO_PAGE};
 use crate::linux::machine::region::{Backing, Region};
@@ -33,6 +35,7 @@ impl Kernel {
             entry.insert(context.reopen_handle(opened.handle, Access::ReadWrite)?);
         }
         if let Some(object) = self.find_mapped_file(opened.file) {
+            self.reload_mapped_files(context);
             return Ok(object);
         }
         let content = context.read_handle(opened.handle, 0, usize::MAX)?;
@@ -53,12 +56,48 @@ impl Kernel {
         if self.mapping_handles.is_empty() {
             return;
         }
-        for process in self.processes.values() {
+        for (&process_id, process) in self.processes.iter() {
+            let mut has_stores = false;
             process.memory.visit_stores(|file, offset, page| {
                 // A handle is invalid only once the disk is gone.
                 let handle = self.mapping_handles[&file];
-                context.store_mapped_pages(handle, offset, page) == Ok(true)
+                let has_changed = context.store_mapped_pages(handle, offset, page) == Ok(true);
+                has_stores |= has_changed;
+                has_changed
             });
+            if has_stores {
+                self.record_robust_owners(process_id);
+            }
+        }
+    }
+
+    /// Call it when the device's disk may have undone changes.
+    pub fn invalidate_mapped_files(&self) {
+        for ((device, _), object) in self.settings.mapped_files.borrow().iter() {
+            if let Some(object) = object.upgrade().filter(|_| *device == self.settings.device) {
+                object.is_stale.set(true);
+            }
+        }
+    }
+
+    /// Gives the invalidated files that this node maps the content of the disk.
+    #[inline]
+    pub fn reload_mapped_files(&self, context: &mut Context<'_>) {
+        for (&file, &handle) in &self.mapping_handles {
+            if let Some(object) = self.find_mapped_file(file)
+                && object.is_stale.take()
+                && let Ok(content) = context.read_mapped_pages(handle)
+            {
+                object.set_length(content.len() as u64);
+                let mut buffer = [0; PAGE_BYTES as usize];
+                for (offset, page) in list_pages(content) {
+                    object.read_bytes(offset, &mut buffer[..page.len()]);
+                    if !buffer.starts_with(page) {
+                        object.write_bytes(offset, page);
+                    }
+                }
+                release_abandoned_futexes(context, handle, &object);
+            }
         }
     }
 

@@ -7,12 +7,15 @@ use libc::{IPPROTO_IPV6, IPPROTO_TCP, IPV6_V6ONLY, SO_KEEPALIVE, SOL_SOCKET};
 use syncsim_core::engine::Context;
 use syncsim_core::engine::stream::StreamEvent;
 
-use super::address::{SocketAddress, get_node_address};
-use super::description::{DescriptionId, Object, Peer, Socket, SocketState};
+use super::address::{SocketAddress, get_node_address, get_service_address};
+use super::clock::Clock;
+use super::description::{Channel, DescriptionId, Object, Peer, Socket, SocketState};
 use super::readiness::{ALL_EVENTS, READABLE, WRITABLE};
 use super::state::Kernel;
 
 const EPHEMERAL_PORTS: std::ops::Range<u64> = 32_768..61_000;
+/// Linux's `TCP_TIMEWAIT_LEN`.
+const TIME_WAIT_NANOS: u64 = 60_000_000_000;
 /// How long Linux retransmits with its default `tcp_retries2` of 15.
 pub const DEFAULT_SEND_TIMEOUT: Duration = Duration::from_secs(938);
 /// The defaults of Linux for `TCP_KEEPIDLE`, `TCP_KEEPINTVL` and `TCP_KEEPCNT`.
@@ -38,11 +41,21 @@ impl Socket {
         }
     }
 
+    /// Returns true for a listener that has not been shut down.
+    pub fn is_accepting(&self) -> bool {
+        self.state == SocketState::Listening && !self.channel.has_input_ended
+    }
+
     /// Returns true if closing the connection resets it.
     pub fn is_reset_by_close(&self) -> bool {
         !self.channel.received.is_empty()
             || self.family != libc::AF_UNIX
                 && self.find_option(SOL_SOCKET, libc::SO_LINGER) == Some([1, 0])
+    }
+
+    fn allows_reuse(&self) -> bool {
+        self.is_enabled(SOL_SOCKET, libc::SO_REUSEADDR)
+            || self.is_enabled(SOL_SOCKET, libc::SO_REUSEPORT)
     }
 
     fn find_user_timeout(&self) -> Option<Duration> {
@@ -80,9 +93,8 @@ impl Kernel {
         if let Peer::Remote(stream) = socket.channel.peer {
             let send_timeout = socket.find_user_timeout().unwrap_or(default_timeout);
             let _ = context.set_stream_send_timeout(stream, send_timeout);
-            if let Some(timeout) = socket.find_keepalive_timeout() {
-                let _ = context.set_stream_keepalive(stream, timeout);
-            }
+            let keepalive_timeout = socket.find_keepalive_timeout().unwrap_or(Duration::MAX);
+            let _ = context.set_stream_keepalive(stream, keepalive_timeout);
         }
         self.update_reset_on_exit(context, id);
     }
@@ -105,10 +117,20 @@ impl Kernel {
 
     pub fn list_listeners(&self, target: &SocketAddress) -> impl Iterator<Item = DescriptionId> {
         (self.list_bound_sockets())
-            .filter(|(_, socket)| {
-                socket.state == SocketState::Listening && socket.is_bound_to(target)
-            })
+            .filter(|(_, socket)| socket.is_accepting() && socket.is_bound_to(target))
             .map(|(id, _)| id)
+    }
+
+    /// Refuses further connections to the port of `address`, unless a socket still accepts them.
+    pub fn close_unused_port(&self, context: &mut Context<'_>, address: Option<SocketAddress>) {
+        if let Some(SocketAddress::Internet(address)) = address
+            && (self
+                .list_listeners(&self.get_public_address(address.port()))
+                .next())
+            .is_none()
+        {
+            context.close_listener(address.port());
+        }
     }
 
     /// Returns the listener that gets a new connection. The seed chooses among those of `SO_REUSEPORT`.
@@ -118,6 +140,28 @@ impl Kernel {
             0 | 1 => listeners.first().copied(),
             count => Some(listeners[self.draw_random_key().draw_below(count) as usize]),
         }
+    }
+
+    /// Call it when `socket` is closed. The end that closes first keeps its port for a while.
+    pub fn begin_time_wait(&mut self, socket: &Socket) {
+        if let Some(SocketAddress::Internet(address)) = socket.local_address
+            && socket.is_accepted
+            && !socket.channel.has_input_ended
+            && !socket.is_reset_by_close()
+        {
+            let deadline = self.create_deadline(Clock::Monotonic, TIME_WAIT_NANOS, false);
+            (self.time_waits).insert(address, (deadline, socket.allows_reuse()));
+        }
+    }
+
+    /// Returns true if a connection in `TIME_WAIT` keeps `socket` from having its local address.
+    pub fn has_time_wait_conflict(&self, socket: &Socket) -> bool {
+        (self.time_waits.iter()).any(|(&address, &(deadline, allows_reuse))| {
+            socket.kind == libc::SOCK_STREAM
+                && self.get_time_until(deadline) > 0
+                && socket.is_bound_to(&SocketAddress::Internet(address))
+                && !(allows_reuse && socket.allows_reuse())
+        })
     }
 
     /// Returns this node's own address with `port`.
@@ -141,6 +185,7 @@ impl Kernel {
         let template = self.get_socket(listener);
         let mut socket = Socket::new(template.family, template.kind);
         socket.options = template.options.clone();
+        socket.is_accepted = true;
         socket.state = SocketState::Connected;
         socket.channel.peer = peer;
         socket.local_address = Some(local_address);
@@ -160,7 +205,11 @@ impl Kernel {
                     let _ = context.reset_stream(stream);
                     return;
                 };
-                let peer_address = SocketAddr::new(get_node_address(peer), self.allocate_port());
+                let peer_ip = match context.find_stream_service(stream) {
+                    Some(index) => get_service_address(index as usize),
+                    None => get_node_address(peer),
+                };
+                let peer_address = SocketAddr::new(peer_ip, self.allocate_port());
                 let peer_address = SocketAddress::Internet(peer_address);
                 let id =
                     self.queue_connection(listener, Peer::Remote(stream), address, peer_address);
@@ -186,6 +235,17 @@ impl Kernel {
             }
             _ => {}
         }
+    }
+
+    /// Returns a socket whose `connect` has failed to the unconnected state.
+    pub fn disconnect_socket(&mut self, context: &mut Context<'_>, id: DescriptionId) {
+        let is_bound = self.bound_sockets.contains(&id);
+        let socket = self.get_socket(id);
+        socket.state = SocketState::Unconnected;
+        socket.peer_address = None;
+        socket.local_address.take_if(|_| !is_bound);
+        let channel = std::mem::take(&mut socket.channel);
+        self.close_channel(context, Object::Pipe(Channel::connect_to(channel.peer)));
     }
 
     /// Ends a connection, or the attempt to make one, with the pending error `errno`.

@@ -41,6 +41,8 @@ pub struct SignalTimer {
 pub struct Process {
     /// 0 for the main process and for orphans.
     pub parent_id: u32,
+    /// The argument of `PR_SET_PDEATHSIG`, or 0.
+    pub parent_death_signal: i32,
     pub group_id: u32,
     pub executable_path: String,
     /// A child of `vfork` has its parent's.
@@ -70,6 +72,7 @@ impl Process {
     pub fn new(memory: Rc<AddressSpace>, group_id: u32, working_directory: String) -> Self {
         Self {
             parent_id: 0,
+            parent_death_signal: 0,
             group_id,
             executable_path: String::new(),
             memory,

@@ -2,7 +2,6 @@
 
 use syncsim_core::engine::Context;
 
-use super::address::SocketAddress;
 use super::description::{DescriptionId, Object, SocketState};
 use super::process::Descriptor;
 use super::state::{Kernel, TimerOwner};
@@ -62,8 +61,15 @@ impl Kernel {
         }
     }
 
+    /// Call it when the call of a thread ends.
+    #[inline]
+    pub fn release_held_descriptions(&mut self, context: &mut Context<'_>, thread_id: u32) {
+        while let Some(id) = self.get_thread(thread_id).held_descriptions.pop() {
+            self.release_references(context, &[id]);
+        }
+    }
+
     pub fn release_description(&mut self, context: &mut Context<'_>, id: DescriptionId) {
-        self.wake_waiters(WaitKey::Description(id), None);
         self.cancel_timer(TimerOwner::Description(id));
         while let Some(&(epoll_id, number)) = self.get_description(id).watchers.last() {
             self.remove_interest(epoll_id, (id, number));
@@ -97,16 +103,12 @@ impl Kernel {
                     self.get_socket(connection).options.insert(option, [1, 0]);
                     self.release_description(context, connection);
                 }
-                if let Some(SocketAddress::Internet(address)) = socket.local_address
-                    && self
-                        .list_listeners(&self.get_public_address(address.port()))
-                        .next()
-                        .is_none()
-                {
-                    context.close_listener(address.port());
-                }
+                self.close_unused_port(context, socket.local_address);
             }
             mut object => {
+                if let Object::Socket(socket) = &object {
+                    self.begin_time_wait(socket);
+                }
                 let passed_rights = (object.get_channel_mut())
                     .map(|channel| std::mem::take(&mut channel.passed_rights));
                 self.bound_sockets.retain(|&other| other != id);

@@ -1,9 +1,9 @@
 //! The tables of one node's kernel.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::net::IpAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use syncsim_core::engine::{FileId, TimerId};
 use syncsim_core::index::DeviceIndex;
 use syncsim_core::random::RandomKey;
 
-use super::clock::Deadline;
+use super::clock::{Boot, Deadline};
 use super::description::{Description, DescriptionId, Object};
 use super::id_map::IdMap;
 use super::loading::Templates;
@@ -73,7 +73,7 @@ pub struct Timer {
     pub registration: Option<(TimerId, u64)>,
 }
 
-/// How the main process has ended.
+/// How a process has ended.
 pub struct Ending {
     /// As `wait4` reports it.
     pub status: i32,
@@ -85,6 +85,15 @@ pub struct Kernel {
     pub settings: NodeSettings,
     pub main_process_id: u32,
     pub ending: Option<Ending>,
+    /// The first crash of another process than the main one in the running handler.
+    pub child_crash: Option<Ending>,
+    /// It lasts as long as the node.
+    pub node_token: Rc<()>,
+    /// The system calls since the node last had no thread that could run.
+    pub busy_call_count: u64,
+    /// The object and the offset of each futex in a mapped file that the running handler has woken.
+    pub woken_file_futexes: BTreeSet<[u64; 2]>,
+    pub boot: Boot,
     pub processes: IdMap<u32, Process>,
     pub zombies: BTreeMap<u32, Zombie>,
     pub threads: IdMap<u32, Thread>,
@@ -99,6 +108,9 @@ pub struct Kernel {
     /// The socket of each stream of the simulated network.
     pub streams: BTreeMap<StreamId, DescriptionId>,
     pub bound_sockets: Vec<DescriptionId>,
+    /// By the local address of connections in `TIME_WAIT`: its end, and whether they had `SO_REUSEADDR` or
+    /// `SO_REUSEPORT`.
+    pub time_waits: BTreeMap<SocketAddr, (Deadline, bool)>,
     /// The handle that holds the `flock` of a description.
     pub flock_handles: BTreeMap<DescriptionId, FileHandle>,
     /// The handle through which the shared mappings of a file are written back.
@@ -135,11 +147,16 @@ pub struct Kernel {
 
 impl Kernel {
     /// `main_process_id` is the first ID that `allocate_process_id` returns.
-    pub fn new(settings: NodeSettings, main_process_id: u32) -> Self {
+    pub fn new(settings: NodeSettings, main_process_id: u32, boot: Boot) -> Self {
         Self {
             settings,
             main_process_id,
             ending: None,
+            child_crash: None,
+            node_token: Rc::default(),
+            busy_call_count: 0,
+            woken_file_futexes: BTreeSet::new(),
+            boot,
             processes: IdMap::new(),
             zombies: BTreeMap::new(),
             threads: IdMap::new(),
@@ -150,6 +167,7 @@ impl Kernel {
             descriptions: IdMap::new(),
             streams: BTreeMap::new(),
             bound_sockets: Vec::new(),
+            time_waits: BTreeMap::new(),
             flock_handles: BTreeMap::new(),
             mapping_handles: BTreeMap::new(),
             watch_queues: Vec::new(),

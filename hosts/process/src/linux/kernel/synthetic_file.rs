@@ -22,9 +22,9 @@ impl Kernel {
             .strip_prefix("/proc/")
             .and_then(|path| path.split_once('/'));
         if let Some((owner, name)) = own_path
-            && (owner == "self" || owner.parse() == Ok(process_id))
+            && let Some(owner_id) = self.find_process_id(process_id, owner)
         {
-            return self.generate_process_file(process_id, name);
+            return self.generate_process_file(owner_id, name);
         }
         let memory_kibibytes = MEMORY_BYTES >> 10;
         let list_processors =
@@ -47,6 +47,11 @@ impl Kernel {
                 format!("cpu  0 0 0 0 0 0 0 0 0 0\n{lines}btime 0\n")
             }
             "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {process_id}\n"),
+            "/proc/sys/kernel/random/boot_id" => {
+                let digits = format!("{:032x}", self.boot.id);
+                let groups = [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]);
+                groups.join("-") + "\n"
+            }
             "/proc/sys/net/core/somaxconn" => "4096\n".into(),
             "/proc/sys/vm/overcommit_memory" => "1\n".into(),
             "/sys/devices/system/cpu/online"
@@ -54,6 +59,15 @@ impl Kernel {
             | "/sys/devices/system/cpu/present" => format!("0-{}\n", PROCESSOR_COUNT - 1),
             _ => return None,
         })
+    }
+
+    /// Returns the live process whose directory in `/proc` has `name`, for the process `process_id`.
+    pub fn find_process_id(&self, process_id: u32, name: &str) -> Option<u32> {
+        let id = match name {
+            "self" => process_id,
+            _ => name.parse().ok()?,
+        };
+        self.processes.contains_key(&id).then_some(id)
     }
 
     fn generate_process_file(&self, process_id: u32, name: &str) -> Option<String> {

@@ -23,12 +23,25 @@ pub enum WaitKey {
     Release(u32),
     Signal,
     Lock,
+    /// The stop of another node of the device.
+    NodeStop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum FutexKey {
-    Private { process_id: u32, address: u64 },
-    Shared { object_id: u64, offset: u64 },
+    Private {
+        process_id: u32,
+        address: u64,
+    },
+    Shared {
+        object_id: u64,
+        offset: u64,
+    },
+    /// In a mapped file, which other nodes of the device may map too.
+    File {
+        object_id: u64,
+        offset: u64,
+    },
 }
 
 /// A system call that has begun. It is executed again each time that its thread is woken.
@@ -44,6 +57,8 @@ pub struct PendingCall {
     pub wait_sequence: u64,
     /// The bitset of a futex wait.
     pub futex_mask: u32,
+    /// The descriptor on which it has blocked, with its description. Closing that does not affect the call.
+    pub descriptor: Option<(i32, DescriptionId)>,
     /// Whether only `result` ends the wait, and no signal.
     pub is_uninterruptible: bool,
 }
@@ -75,6 +90,8 @@ pub struct Thread {
     pub lone_pause_counts: BTreeMap<u64, u32>,
     /// Only `Kernel::set_wait_keys` changes them.
     pub wait_keys: Vec<WaitKey>,
+    /// The descriptions on which its call has blocked. It holds a reference to each until the call ends.
+    pub held_descriptions: Vec<DescriptionId>,
     /// Is cleared and woken when the thread ends.
     pub clear_address: u64,
     /// The argument of `set_robust_list`.
@@ -105,6 +122,7 @@ impl Thread {
             is_pausing: false,
             lone_pause_counts: BTreeMap::new(),
             wait_keys: Vec::new(),
+            held_descriptions: Vec::new(),
             clear_address: 0,
             robust_list_address: 0,
             lock_wait: None,

@@ -10,17 +10,10 @@ use super::description::Object;
 use super::state::{Kernel, Timer, TimerOwner};
 
 pub const NANOS_PER_SECOND: u64 = 1_000_000_000;
-/// The monotonic clock at the start of an execution. Programs subtract durations from it.
-const UPTIME: Duration = Duration::from_secs(100_000);
 /// A timeout of more than a century never expires.
 const MAX_TIMEOUT: u64 = 100 * 365 * 86_400 * NANOS_PER_SECOND;
 /// A timer that a drifting wall clock has advanced by less than this is not registered again.
 const MAX_TIMER_SLACK: u64 = 1_000_000;
-
-/// Returns the simulator's time on the scale of `Kernel::now`.
-pub fn get_simulator_time(context: &Context<'_>) -> u64 {
-    (context.get_monotonic_time() + UPTIME).as_nanos() as u64
-}
 
 impl Kernel {
     #[inline]
@@ -76,8 +69,8 @@ impl Kernel {
 
     /// Reads the clocks and the randomness of a handler.
     pub fn begin_handler(&mut self, context: &mut Context<'_>) {
-        let time = get_simulator_time(context);
-        let suspended_time = context.get_suspended_time().as_nanos() as u64;
+        let time = self.boot.get_simulator_time(context);
+        let suspended_time = self.boot.get_suspended_time(context);
         let wall_clock_offset = (context.get_wall_clock().as_nanos() as u64).wrapping_sub(time);
         if (suspended_time, wall_clock_offset) != (self.suspended_time, self.wall_clock_offset) {
             self.next_deadline = 0;
@@ -129,7 +122,7 @@ impl Kernel {
 
     /// Sets a timer of the simulator for `timer`, unless one is pending that fires in time.
     fn register_timer(&self, context: &mut Context<'_>, timer: &mut Timer) {
-        let time = get_simulator_time(context);
+        let time = self.boot.get_simulator_time(context);
         let expiration_time = self.get_expiration_time(timer.deadline);
         if let Some((id, fire_time)) = timer.registration {
             if time < fire_time && fire_time <= expiration_time.saturating_add(MAX_TIMER_SLACK) {

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytemuck::Pod;
 use libc::{PROT_READ, PROT_WRITE};
 
+use super::monitor::record_release;
 use super::platform::{GUEST_ADDRESS_LIMIT, PAGE_BYTES, check_status, require_success};
 use super::process::RealProcess;
 use super::region::{Backing, Region, RegionTable};
@@ -101,6 +102,9 @@ impl AddressSpace {
 
     /// Replaces whatever overlaps `region`.
     pub fn map_region(&self, region: Region) {
+        if !self.get_regions().is_free(region.range.clone()) {
+            record_release(region.range.end - region.range.start);
+        }
         self.process.map_region(&region);
         self.stores.forget_range(region.range.clone());
         self.regions.borrow_mut().insert_region(region);
@@ -144,6 +148,7 @@ impl AddressSpace {
 
     /// Returns what was mapped.
     pub fn unmap_range(&self, range: Range<u64>) -> Vec<Region> {
+        record_release(range.end - range.start);
         self.process.unmap_range(&range);
         (self.call_sites.borrow_mut())
             .extract_if(range.clone(), |_, _| true)
@@ -168,6 +173,7 @@ impl AddressSpace {
     /// Returns private pages to their initial content, like `MADV_DONTNEED`.
     pub fn discard_range(&self, range: Range<u64>) -> Result<(), MemoryFault> {
         self.check_access(range.start, range.end - range.start, 0)?;
+        record_release(range.end - range.start);
         self.process.discard_range(&range);
         self.regions.borrow_mut().update_versions(range);
         Ok(())
@@ -197,14 +203,22 @@ impl AddressSpace {
     fn check_regions(&self, range: Range<u64>, protection: i32) -> Result<(), MemoryFault> {
         let regions = self.get_regions();
         let mut is_tracked = false;
+        let mut is_beyond_file = false;
         let record_region = |region: &Region| {
             is_tracked |= protection & PROT_WRITE != 0 && region.tracks_stores();
-            if region.get_real_protection() & READ_WRITE == READ_WRITE {
+            if let Backing::Shared(object) | Backing::Private(object) = &region.backing
+                && object.file.is_some()
+            {
+                // The real access would raise `SIGBUS` in the simulator. The length can change, so it is not cached.
+                let end = region.offset + (range.end.min(region.range.end) - region.range.start);
+                is_beyond_file |=
+                    protection != 0 && end > object.get_length().next_multiple_of(PAGE_BYTES);
+            } else if region.get_real_protection() & READ_WRITE == READ_WRITE {
                 let bounds = [region.range.start, region.range.end];
                 regions.get_cached_range(range.start).set(bounds);
             }
         };
-        if !regions.visit_accessible(range.clone(), protection, record_region) {
+        if !regions.visit_accessible(range.clone(), protection, record_region) || is_beyond_file {
             return Err(MemoryFault);
         } else if is_tracked {
             let pages = range.start - range.start % PAGE_BYTES..range.end;

@@ -197,6 +197,7 @@ fn reset_pages(process: &RealProcess, region: &Region, skipped_addresses: &[u64]
 impl Drop for AddressSpace {
     /// Leaves the mappings in the process for its next guest, except those that can hold much memory.
     fn drop(&mut self) {
+        self.process.record_guest_end();
         if !self.process.can_become_idle() {
             return;
         }

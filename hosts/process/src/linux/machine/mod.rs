@@ -44,6 +44,7 @@ pub fn run_on_machine<T>(
         let output = body();
         process::switch_to_task_process();
         monitor::stop_monitor()?;
+        monitor::enforce_memory_limit();
         process::end_guest_processes();
         Ok(output)
     };

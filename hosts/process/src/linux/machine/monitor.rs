@@ -4,12 +4,13 @@
 
 use std::ffi::CStr;
 use std::io::{self, Write};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
-use syncsim::runner::is_stack_requested;
+use syncsim::runner::{abandon_execution, is_stack_requested, report_child_memory_limit};
 
 use super::cpu::{BUSY_TICK_COUNT, INTERRUPT_SIGNAL};
 use super::debugger::is_debugged;
@@ -22,14 +23,59 @@ const TICK_MICROS: i64 = 50_000;
 const TICKS_PER_MEMORY_CHECK: u64 = 10;
 pub(super) const TICKS_PER_SPIN_CHECK: u64 = 4;
 
+/// The measured peak is below the real one by at most the limit divided by this.
+const PEAK_ERROR_DIVISOR: u64 = 64;
+/// Each shared object has a descriptor, and Linux allows a process 65,530 mappings.
+const MAX_DESCRIPTOR_COUNT: usize = 1 << 16;
+
+/// For each descriptor, whether it is that of anonymous shared memory.
+static SHARED_DESCRIPTORS: [AtomicBool; MAX_DESCRIPTOR_COUNT] =
+    [const { AtomicBool::new(false) }; MAX_DESCRIPTOR_COUNT];
+/// No entry of `SHARED_DESCRIPTORS` at or above this index has been set.
+static USED_DESCRIPTOR_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// An upper bound of what the guests have released since `record_release` last measured.
+static RELEASED_BYTES: AtomicU64 = AtomicU64::new(0);
 static TICK_COUNT: AtomicU64 = AtomicU64::new(0);
 static MEMORY_LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
 static HAS_EXCEEDED_MEMORY: AtomicBool = AtomicBool::new(false);
 
-/// Returns true once the private memory of all guests has exceeded the execution's limit.
+/// Returns true once the private and the anonymous shared memory of all guests has exceeded the execution's limit.
 #[inline]
 pub fn has_exceeded_memory_limit() -> bool {
     HAS_EXCEEDED_MEMORY.load(Relaxed)
+}
+
+/// Ends the execution if the guests have exceeded its limit at any time.
+pub fn enforce_memory_limit() {
+    if has_exceeded_memory_limit() {
+        report_child_memory_limit("the engine's processes together use more memory than the limit");
+    }
+}
+
+/// Call it before a guest releases up to `byte_count` bytes. Usage falls only then, so each peak is seen,
+/// however short it is in real time.
+pub(super) fn record_release(byte_count: u64) {
+    let released_bytes = RELEASED_BYTES.fetch_add(byte_count, Relaxed) + byte_count;
+    if released_bytes >= MEMORY_LIMIT_BYTES.load(Relaxed) / PEAK_ERROR_DIVISOR {
+        RELEASED_BYTES.store(0, Relaxed);
+        measure_memory();
+    }
+}
+
+/// Call it before the guest of the slot `index` ends.
+pub(super) fn record_guest_end(index: usize) {
+    record_release(read_private_bytes(SLOTS[index].process_id.load(Relaxed)).unwrap_or(0));
+}
+
+/// Sets whether the pages of `descriptor` count towards the limit. It must be open while they do.
+pub(super) fn set_descriptor_counted(descriptor: RawFd, is_counted: bool) {
+    let Some(entry) = SHARED_DESCRIPTORS.get(descriptor as usize) else {
+        abandon_execution(&format!(
+            "the programs have more than {MAX_DESCRIPTOR_COUNT} shared mappings and open files"
+        ));
+    };
+    entry.store(is_counted, Relaxed);
+    USED_DESCRIPTOR_COUNT.fetch_max(descriptor as usize + 1, Relaxed);
 }
 
 pub(super) fn start_monitor(memory_limit_bytes: u64) -> io::Result<()> {
@@ -107,11 +153,23 @@ fn measure_usage() {
 }
 
 fn measure_memory() {
+    let shared_byte_counts = (0..USED_DESCRIPTOR_COUNT.load(Relaxed)).filter_map(read_shared_bytes);
     let byte_count = list_guest_process_ids(false)
         .filter_map(read_private_bytes)
+        .chain(shared_byte_counts)
         .sum();
     syncsim_sandbox::report_guest_memory_bytes(byte_count);
     HAS_EXCEEDED_MEMORY.fetch_or(byte_count > MEMORY_LIMIT_BYTES.load(Relaxed), Relaxed);
+}
+
+/// Returns the allocated bytes of `descriptor`, if it is that of anonymous shared memory.
+fn read_shared_bytes(descriptor: usize) -> Option<u64> {
+    let check_entry = || SHARED_DESCRIPTORS[descriptor].load(Relaxed).then_some(());
+    check_entry()?;
+    // SAFETY: all processes have one table of descriptors. If the active one closes this descriptor
+    // meanwhile, `fstat` changes nothing, and the second check discards its result.
+    let status = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(descriptor as RawFd) }).ok()?;
+    check_entry().map(|()| status.st_blocks as u64 * 512)
 }
 
 /// Returns the resident memory of a process that no file backs, or `None` without `/proc`.

@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustix::thread::futex;
 use syncsim::runner::abandon_execution;
 
+use super::monitor::record_guest_end;
 use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
 use super::retained_mapping::RetainedMapping;
 use super::slot::{
@@ -104,6 +105,11 @@ impl RealProcess {
             switch_to_task_process();
         }
         kill_process(self.index);
+    }
+
+    /// Call it before the guest of this process ends.
+    pub(super) fn record_guest_end(&self) {
+        record_guest_end(self.index);
     }
 
     /// Continues the simulator in this process.

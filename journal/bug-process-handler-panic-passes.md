@@ -1,0 +1,19 @@
+# A caught panic or a crashed child passed in the process host
+
+**Found.** An independent test of the process host. The template passed 40 of 40 seeds although an axum handler panicked in each idle poll.
+A forked child that died of `SIGSEGV` passed too.
+
+**Cause.** The host reported only the end of the main process.
+
+**Fix.** A line of output that is Rust's report of a panic, or that of Go's `net/http`, is an `engine_error`. So is a child that dies of the
+signal of a fault or of `abort`, unless another process sent it. After a storage error under `exits_on_storage_error` the program goes on,
+as it would on Linux.
+
+**Cost.** Two substring searches for each line of output. A program whose children crash on purpose now fails.
+
+**Test.** `process_host::panic_that_the_program_catches_is_an_engine_error`, `crash_names_its_source_line` and
+`child_that_exits_or_is_killed_has_not_crashed`. The last child of the action `repeated_fork` now proves its fault through a signal handler.
+
+**Other options and limits.** `panic = "abort"` in the Cargo profile would miss programs with a `build_command`. It would also turn a
+handler's panic after a storage error into a restart, which hides a poisoned mutex. A hook that prints no such line, or a redirected stderr,
+still hides a panic.
