@@ -121,10 +121,12 @@ class RequestProber:
             }
             for method, arguments in requests.items():
                 yield "limits", self._owner, method, arguments, ["ok", "invalid_request"]
+        yield "limits", self._owner, "delete_campaign", {"campaign": 1}, HIDDEN
         invalid_changes: list[Json] = [
             {"seeds": {"first": "0", "count": 0}},
             {"seeds": {"first": "0", "count": 10_000_001}},
             {"seeds": {"first": str(2**64 - 1), "count": 2}},
+            {"protocol_version": 0},
             {"execution_count": 0},
             {"execution_count": 3},
             {"scenario": f'"{"x" * (MAX_DOCUMENT_BYTES - 1)}"'},

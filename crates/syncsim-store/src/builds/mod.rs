@@ -89,26 +89,6 @@ impl Inventory {
         self.verified.get(&upload.build).filter(|_| is_uploaded)
     }
 
-    fn remove_build(&mut self, disk: &dyn Disk, build: BuildDigest) -> Result<(), StoreError> {
-        self.saved.remove(&build);
-        self.verified.remove(&build);
-        Ok(disk.remove_file(&get_file_name(build))?)
-    }
-
-    /// `generation` is that of the file before it was opened.
-    fn remove_damaged_build(
-        &mut self,
-        disk: &dyn Disk,
-        build: BuildDigest,
-        generation: u64,
-    ) -> Result<(), StoreError> {
-        if self.saved.get(&build) != Some(&generation) {
-            return Ok(());
-        }
-        tracing::error!("the file of build {build} is damaged, and was removed");
-        self.remove_build(disk, build)
-    }
-
     /// Marks an upload as having no file, and returns how many bytes were written to it.
     fn end_upload(&mut self, id: &UploadId) -> u64 {
         let upload = self.uploads.get_mut(id);
@@ -116,9 +96,70 @@ impl Inventory {
     }
 }
 
+/// Changes the files of saved blobs. Async tasks lock the inventory, so it is not held meanwhile.
+#[derive(Clone)]
+struct SavedFiles {
+    inventory: Arc<Mutex<Inventory>>,
+    /// Held during each rename or removal, and its change of the inventory.
+    name_lock: Arc<Mutex<()>>,
+}
+
+impl SavedFiles {
+    /// Renames the upload `name` to the file of `build`, and returns its generation.
+    fn replace_file(
+        &self,
+        disk: &dyn Disk,
+        name: &str,
+        build: BuildDigest,
+    ) -> Result<u64, StoreError> {
+        let _guard = self.name_lock.lock().unwrap();
+        disk.rename_file(name, &get_file_name(build))?;
+        let mut inventory = self.inventory.lock().unwrap();
+        inventory.last_generation += 1;
+        let generation = inventory.last_generation;
+        (inventory.saved.entry(build)).and_modify(|saved| *saved = generation);
+        Ok(generation)
+    }
+
+    /// Removes the file and returns true, if it still has `generation` and `is_removable` holds.
+    fn remove_file(
+        &self,
+        disk: &dyn Disk,
+        build: BuildDigest,
+        generation: u64,
+        is_removable: impl FnOnce(&Inventory) -> bool,
+    ) -> Result<bool, StoreError> {
+        let _guard = self.name_lock.lock().unwrap();
+        {
+            let mut inventory = self.inventory.lock().unwrap();
+            if inventory.saved.get(&build) != Some(&generation) || !is_removable(&inventory) {
+                return Ok(false);
+            }
+            inventory.saved.remove(&build);
+            inventory.verified.remove(&build);
+        }
+        disk.remove_file(&get_file_name(build))?;
+        Ok(true)
+    }
+
+    /// `generation` is that of the file before it was opened.
+    fn remove_damaged_file(
+        &self,
+        disk: &dyn Disk,
+        build: BuildDigest,
+        generation: u64,
+    ) -> Result<(), StoreError> {
+        if self.remove_file(disk, build, generation, |_| true)? {
+            tracing::error!("the file of build {build} is damaged, and was removed");
+        }
+        Ok(())
+    }
+}
+
 pub(crate) struct BuildFiles {
     disk: DiskExecutor,
     inventory: Arc<Mutex<Inventory>>,
+    saved_files: SavedFiles,
 }
 
 impl BuildFiles {
@@ -135,7 +176,15 @@ impl BuildFiles {
             Ok(Arc::new(Mutex::new(inventory)))
         };
         let inventory = disk.run(load).await?;
-        Ok(Self { disk, inventory })
+        let saved_files = SavedFiles {
+            inventory: inventory.clone(),
+            name_lock: Arc::default(),
+        };
+        Ok(Self {
+            disk,
+            inventory,
+            saved_files,
+        })
     }
 
     pub fn contains(&self, build: BuildDigest) -> bool {
@@ -246,6 +295,7 @@ impl BuildFiles {
         let file_lock = self.use_upload(upload, 0);
         let upload = upload.clone();
         let inventory = self.inventory.clone();
+        let saved_files = self.saved_files.clone();
         let manifest = manifest.clone();
         let expiry_time = Instant::now() + UNCOMMITTED_RETENTION;
         let finish = move |disk: &dyn Disk| {
@@ -268,14 +318,7 @@ impl BuildFiles {
             file::remove_extra_slots(&*file, &manifest)?;
             file.sync()?;
             // From here on, no removal that was decided for an earlier file takes this one.
-            let generation = {
-                let mut inventory = inventory.lock().unwrap();
-                disk.rename_file(&name, &get_file_name(build))?;
-                inventory.last_generation += 1;
-                let generation = inventory.last_generation;
-                (inventory.saved.entry(build)).and_modify(|saved| *saved = generation);
-                generation
-            };
+            let generation = saved_files.replace_file(disk, &name, build)?;
             disk.sync_directory()?;
             let mut inventory = inventory.lock().unwrap();
             inventory.saved.entry(build).or_insert(generation);
@@ -305,16 +348,18 @@ impl BuildFiles {
             }
         };
         let inventory = self.inventory.clone();
+        let saved_files = self.saved_files.clone();
         let manifest = manifest.clone();
         let verify = move |disk: &dyn Disk| {
             let is_valid = match disk.open_file(&get_file_name(build))? {
                 Some(file) => file::verify_file(&*file, &manifest)?,
                 None => false,
             };
-            let mut inventory = inventory.lock().unwrap();
             if !is_valid {
-                inventory.remove_damaged_build(disk, build, generation)?;
-            } else if inventory.saved.contains_key(&build) {
+                saved_files.remove_damaged_file(disk, build, generation)?;
+            }
+            let mut inventory = inventory.lock().unwrap();
+            if is_valid && inventory.saved.contains_key(&build) {
                 inventory.verified.insert(build, manifest);
             }
             Ok(inventory.verified.contains_key(&build))
@@ -331,20 +376,19 @@ impl BuildFiles {
             return Ok(None);
         };
         let inventory = self.inventory.clone();
+        let saved_files = self.saved_files.clone();
         let read = move |disk: &dyn Disk| {
             let slot = match disk.open_file(&get_file_name(build))? {
                 Some(file) => file::read_chunk(&*file, index)?,
                 None => Slot::Damaged,
             };
-            let mut inventory = inventory.lock().unwrap();
-            let manifest = inventory.verified.get(&build);
-            let is_listed =
-                manifest.is_some_and(|manifest| (index as usize) < manifest.chunk_digests.len());
+            let is_listed = (inventory.lock().unwrap().verified.get(&build))
+                .is_some_and(|manifest| (index as usize) < manifest.chunk_digests.len());
             match slot {
                 Slot::Valid(chunk) => return Ok(Some(chunk)),
                 Slot::PastEnd if !is_listed => {}
                 Slot::PastEnd | Slot::Damaged => {
-                    inventory.remove_damaged_build(disk, build, generation)?
+                    saved_files.remove_damaged_file(disk, build, generation)?
                 }
             }
             Ok(None)
@@ -360,6 +404,7 @@ impl BuildFiles {
         applied_index: u64,
     ) -> Result<(), StoreError> {
         let inventory = self.inventory.clone();
+        let saved_files = self.saved_files.clone();
         let now = Instant::now();
         let remove = move |disk: &dyn Disk| {
             let mut inventory = inventory.lock().unwrap();
@@ -380,12 +425,15 @@ impl BuildFiles {
                 .keys()
                 .chain(inventory.uploads.keys());
             let uploaded = BTreeSet::from_iter(uploads.map(|upload| upload.build));
-            let unused: Vec<BuildDigest> = (inventory.saved.keys())
-                .filter(|build| !listed_builds.contains(build) && !uploaded.contains(build))
-                .filter(|build| !inventory.retentions.contains_key(build))
-                .copied()
-                .collect();
-            (unused.into_iter()).try_for_each(|build| inventory.remove_build(disk, build))
+            let mut unused = inventory.saved.clone();
+            drop(inventory);
+            unused.retain(|build, _| !listed_builds.contains(build) && !uploaded.contains(build));
+            for (build, generation) in unused {
+                let is_removable =
+                    |inventory: &Inventory| !inventory.retentions.contains_key(&build);
+                saved_files.remove_file(disk, build, generation, is_removable)?;
+            }
+            Ok(())
         };
         self.disk.run(remove).await
     }

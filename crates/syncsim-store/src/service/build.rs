@@ -126,6 +126,8 @@ impl RequestContext<'_> {
                  chunks of {MAX_CHUNK_BYTES} bytes"
             )));
         }
+        // Uploads can fill a small disk between two periodic measurements.
+        self.leadership.measure_disk(self.node).await?;
         let free_bytes = self.require_free_space()?;
         let uncommitted_bytes = self.node.builds.count_uncommitted_bytes(&team);
         if uncommitted_bytes > free_bytes {

@@ -107,7 +107,7 @@ impl Leadership {
         });
     }
 
-    async fn measure_disk(&self, node: &Node) -> Result<(), StoreError> {
+    pub(super) async fn measure_disk(&self, node: &Node) -> Result<(), StoreError> {
         let available_bytes = node
             .disk
             .run(|disk| Ok(disk.get_available_bytes()?))
