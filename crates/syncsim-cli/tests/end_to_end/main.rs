@@ -3,6 +3,7 @@
 mod bad_input;
 mod campaign_identity;
 mod certificates;
+mod ci_page;
 mod compare;
 #[cfg(target_os = "linux")]
 mod composition;
