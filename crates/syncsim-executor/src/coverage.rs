@@ -8,12 +8,12 @@ use syncsim_core::time::VirtualTime;
 use syncsim_runner::composition::{Composition, get_part_directory};
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_runner::script_coverage::{COVERAGE_FILE_NAME, encode_line_key, parse_coverage_lines};
-use syncsim_runner::source_path::{SourceFrame, shorten_locations};
+use syncsim_runner::source_path::{SourceFrame, find_unqualified_name, shorten_locations};
 use syncsim_runner::{Attempt, ContainmentLevel, EngineDescription, ExecutionLimits};
 
 use crate::build::FileContent;
 use crate::executor::create_settings;
-use crate::symbols::{Origin, Tables, find_unqualified_name};
+use crate::symbols::{Origin, Tables};
 use crate::{Build, Executor, ExecutorError, PlanSource};
 
 /// Vendored crates, and those of the SDK that an engine calls. Like other dependencies, they count by function.

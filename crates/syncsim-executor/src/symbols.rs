@@ -8,7 +8,7 @@ use std::path::Path;
 use syncsim_runner::composition::{Composition, get_part_runner_path};
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_runner::remote::split_remote_address;
-use syncsim_runner::source_path::{SourceFrame, shorten_locations};
+use syncsim_runner::source_path::{SourceFrame, find_unqualified_name, shorten_locations};
 use syncsim_runner::termination::{Termination, TerminationCause};
 use syncsim_symbols::{Reader, SymbolTable};
 
@@ -210,17 +210,31 @@ impl Tables {
     /// A closure counts as part of the function around it, and the name has no path, which inlining would change.
     fn find_function(&self, location: &str) -> Option<String> {
         let location = shorten_locations(location);
-        let is_location = |other: &str| {
-            let other = shorten_locations(other);
-            Path::new(&other).ends_with(&location) || Path::new(&location).ends_with(&other)
+        // Many crates have a `src/lib.rs`, so only a path of the engine may differ from `location` in its prefix.
+        let is_equal = |frame: &SourceFrame| {
+            (frame.location.as_deref()).is_some_and(|other| shorten_locations(other) == location)
+        };
+        let is_at_location = |frame: &SourceFrame| {
+            let has_same_suffix = |other: String| {
+                Path::new(&other).ends_with(&location) || Path::new(&location).ends_with(&other)
+            };
+            is_equal(frame)
+                || frame.is_engine_code
+                    && (frame.location.as_deref().map(shorten_locations))
+                        .is_some_and(has_same_suffix)
         };
         let find_name = |address| {
-            let mut frames = (self.resolve_address(address).into_iter())
-                .skip_while(|(_, frame)| !frame.location.as_deref().is_some_and(is_location));
-            frames.find_map(|(_, frame)| find_unqualified_name(&frame.function))
+            let frames = self.resolve_address(address);
+            let index = frames.iter().position(|(_, frame)| is_at_location(frame))?;
+            let (origin, innermost) = &frames[index];
+            // The caller of an inlined closure is a library function such as `map_err`.
+            let name = (frames[index..].iter().filter(|(other, _)| other == origin))
+                .find_map(|(_, frame)| find_unqualified_name(&frame.function))?;
+            Some((!innermost.is_engine_code, !is_equal(innermost), name))
         };
         let addresses = self.list_engine_statement_addresses().into_iter();
-        addresses.filter_map(find_name).min()
+        let (.., name) = addresses.filter_map(find_name).min()?;
+        Some(name)
     }
 
     pub fn list_function_addresses(&self) -> impl Iterator<Item = u64> {
@@ -278,20 +292,6 @@ impl Tables {
         };
         frames.into_iter().map(build_frame).collect()
     }
-}
-
-/// Returns `name` without its path and type arguments, which an inlined copy of a function lacks or varies.
-pub(crate) fn find_unqualified_name(name: &str) -> Option<String> {
-    let mut depth = 0_i32;
-    let is_outside_brackets = |character: &char| {
-        depth += i32::from(*character == '<');
-        let is_outside = depth == 0;
-        depth -= i32::from(*character == '>' && depth > 0);
-        is_outside
-    };
-    let path: String = name.chars().filter(is_outside_brackets).collect();
-    let mut segments = path.rsplit("::");
-    (segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))).map(str::to_owned)
 }
 
 fn append_statement_addresses(

@@ -31,12 +31,6 @@ pub(crate) fn add_error_frame<E>(
     Ok(())
 }
 
-/// Returns the kind of a returned error as a build without line tables or an earlier release has it.
-pub(crate) fn remove_error_function(kind: &str) -> Option<String> {
-    let (_, location) = (kind.strip_prefix(RETURNED_ERROR_PREFIX)?).split_once(" in ")?;
-    Some(format!("{RETURNED_ERROR_PREFIX}{location}"))
-}
-
 /// Returns `CAUSE (EXCEPTION) at FUNCTION in FILE:LINE` with the parts that `violation` reveals. A kind that has them
 /// already, or that the engine has chosen, is returned unchanged.
 pub fn refine_error_kind(violation: &Violation) -> String {
@@ -46,7 +40,7 @@ pub fn refine_error_kind(violation: &Violation) -> String {
         details,
         ..
     } = violation;
-    let is_process = (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix));
+    let is_process = is_process_kind(kind);
     let (cause, location) = (kind.rsplit_once(" at "))
         .map_or((kind.as_str(), None), |(cause, rest)| (cause, Some(rest)));
     let is_refined =
@@ -55,7 +49,7 @@ pub fn refine_error_kind(violation: &Violation) -> String {
         return kind.clone();
     }
     let mut refined = cause.to_owned();
-    if is_process && let Some(exception) = find_exception(details) {
+    if is_process && let Some((exception, _)) = find_exception(details) {
         refined += &format!(" ({exception})");
     }
     let printed_frames = list_printed_frames(details);
@@ -78,6 +72,45 @@ pub fn refine_error_kind(violation: &Violation) -> String {
         (None, Some(location)) => format!("{refined} at {location}"),
         (_, None) => refined,
     }
+}
+
+fn is_process_kind(kind: &str) -> bool {
+    (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix))
+}
+
+/// Returns the words of a crash's message that tell it from another crash of its function. Locations, numbers and
+/// formatted values are left out. The result is empty for another oracle, and for a kind that the engine has chosen.
+pub(crate) fn list_error_words(violation: &Violation) -> Vec<&str> {
+    let text = if violation.oracle != Oracle::EngineError {
+        None
+    } else if is_process_kind(&violation.kind) {
+        find_printed_error(&violation.details)
+    } else if violation.kind.contains(" at ") {
+        (violation.message.split_once(": ")).map(|(_, text)| text)
+    } else {
+        None
+    };
+    let mut parts = text.unwrap_or_default().split(['\n', '"', '{', '[']);
+    let is_variable = |character: char| character.is_ascii_digit() || character == '/';
+    (parts.next().unwrap_or_default().split_whitespace())
+        .filter(|word| !word.contains(is_variable))
+        .collect()
+}
+
+/// Returns the line of a process's output that has the message of its exception, or of its panic in Rust or Go.
+fn find_printed_error(details: &[String]) -> Option<&str> {
+    let find_panic = || match details
+        .iter()
+        .rposition(|line| line.contains(" panicked at "))
+    {
+        Some(index) => details.get(index + 1),
+        None => details.iter().find(|line| line.starts_with("panic: ")),
+    };
+    (find_panic().map(String::as_str)).or_else(|| {
+        let (exception, line) = find_exception(details)?;
+        let (_, rest) = line.split_once(exception)?;
+        Some(rest.split_once(": ")?.1)
+    })
 }
 
 /// Returns the frames that a runtime has printed, the innermost first.
@@ -106,25 +139,23 @@ fn get_file_name(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or(location)
 }
 
-/// Returns the type that follows Python's last frame, or else the one that precedes another runtime's first frame.
-fn find_exception(details: &[String]) -> Option<&str> {
+/// Returns the type that follows Python's last frame, or else the one that precedes another runtime's first frame,
+/// with its line.
+fn find_exception(details: &[String]) -> Option<(&str, &str)> {
     let is_frame = |line: &String, prefix| line.trim_start().starts_with(prefix);
     if let Some(index) = details
         .iter()
         .rposition(|line| is_frame(line, PYTHON_FRAME_PREFIX))
     {
-        return list_names(
-            details[index + 1..]
-                .iter()
-                .find(|line| !line.starts_with(' '))?,
-        )
-        .next();
+        let line = (details[index + 1..].iter()).find(|line| !line.starts_with(' '))?;
+        return Some((list_names(line).next()?, line));
     }
     let index = details.iter().position(|line| is_frame(line, "at "))?;
     (details[..index].iter().rev()).find_map(|line| {
-        list_names(line)
+        let name = list_names(line)
             .skip(usize::from(line.starts_with("Exception in ")))
-            .find(|name| name.ends_with("Error") || name.ends_with("Exception"))
+            .find(|name| name.ends_with("Error") || name.ends_with("Exception"))?;
+        Some((name, line.as_str()))
     })
 }
 

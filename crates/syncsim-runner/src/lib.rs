@@ -9,6 +9,7 @@ mod error_kind;
 pub mod failure;
 pub mod hang;
 pub mod layout;
+pub mod plan_contract;
 pub mod protocol;
 pub mod remote;
 pub mod retry;
@@ -27,7 +28,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::Contract;
-use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason};
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::trace::Checkpoints;
 
 pub use self::digest::{BuildDigest, ParseDigestError};
@@ -35,6 +36,18 @@ pub use self::divergence::{Divergence, HashSeedSensitivity};
 use self::hang::Hang;
 use self::layout::UnknownMembers;
 pub use self::scenario_digest::compute_scenario_digest;
+
+/// Returns the result of a plan that has `error` in place of an execution.
+pub fn create_error_result(error: HarnessError) -> ExecutionResult {
+    ExecutionResult {
+        outcome: Outcome::HarnessError(error),
+        trace_hash: Default::default(),
+        client_count: 0,
+        edit_count: 0,
+        event_count: 0,
+        coverage: Default::default(),
+    }
+}
 
 /// What a runner says about itself and its host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

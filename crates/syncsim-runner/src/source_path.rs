@@ -106,6 +106,20 @@ pub struct SourceFrame {
     pub is_engine_code: bool,
 }
 
+/// Returns `name` without its path and type arguments, which an inlined copy of a function lacks or varies.
+pub fn find_unqualified_name(name: &str) -> Option<String> {
+    let mut depth = 0_i32;
+    let is_outside_brackets = |character: &char| {
+        depth += i32::from(*character == '<');
+        let is_outside = depth == 0;
+        depth -= i32::from(*character == '>' && depth > 0);
+        is_outside
+    };
+    let path: String = name.chars().filter(is_outside_brackets).collect();
+    let mut segments = path.rsplit("::");
+    (segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))).map(str::to_owned)
+}
+
 /// Parses `FILE:LINE` or `FILE:LINE:COLUMN`. The column is kept only if the line is minified code.
 pub fn split_location(location: &str) -> Option<(&str, u32, Option<u32>)> {
     /// The TypeScript host has the same limit.

@@ -17,11 +17,12 @@ use std::path::{Path, PathBuf};
 
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::{HarnessError, Outcome};
+use syncsim_core::result::{HarnessError, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::Attempt;
 use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
 use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
 use syncsim_runner::server_pair::ServerPair;
 use syncsim_runner::session::{PlanSource, Session};
@@ -73,12 +74,13 @@ impl TestRunner {
                 let servers = ServerPair::new(process, start_server);
                 Session::start(Box::new(servers), &configuration, platform, report.level)
             });
-        let mut engine_arguments = format!("--engine {}", runner_path.display());
-        engine_arguments.extend(
-            options
-                .iter()
-                .map(|(key, value)| format!(" --engine-option {key}={value}")),
-        );
+        let mut engine_arguments = format!("--engine {}", quote_argument(runner_path.display()));
+        engine_arguments.extend(options.iter().map(|(key, value)| {
+            format!(
+                " --engine-option {}",
+                quote_argument(format_args!("{key}={value}"))
+            )
+        }));
         Self {
             session: require_value(session, runner_path),
             runner_path: runner_path.to_owned(),
@@ -103,7 +105,10 @@ impl TestRunner {
         let mut seeds = seeds.into_iter().peekable();
         assert!(seeds.peek().is_some(), "`seeds` is empty");
         for seed in seeds {
-            let replay_arguments = format!("--seed {seed} --scenario {}", path.display());
+            let replay_arguments = format!(
+                "--seed {seed} --scenario {}",
+                quote_argument(path.display())
+            );
             let outcome = self.execute_twice(PlanSource::Seed(&scenario, Seed(seed)));
             self.assert_outcome(outcome, None, &replay_arguments);
         }
@@ -136,7 +141,7 @@ impl TestRunner {
         for path in paths {
             let failure = require_value(Failure::from_json(&read_file(&path)), &path);
             let options = failure.merge_engine_options(&self.options);
-            let mut replay_arguments = path.display().to_string();
+            let mut replay_arguments = quote_argument(path.display());
             let runner = if self.ignores_saved_options {
                 replay_arguments += " --ignore-saved-options";
                 &mut *self
@@ -145,16 +150,27 @@ impl TestRunner {
             } else {
                 &mut Self::start_with_options(&self.runner_path, options)
             };
-            let outcome = runner.execute_twice(match &failure.shrunk_failure {
-                Some(shrunk) => PlanSource::Plan(&shrunk.plan),
-                None => PlanSource::Seed(&failure.scenario, failure.seed),
-            });
-            let expected_failure = expects_failure.then_some(&failure);
-            runner.assert_outcome(outcome, expected_failure, &replay_arguments);
+            // The whole plan of a masked failure's seed has another failure than its shrunk plan.
+            let (source, violation) = match &failure.shrunk_failure {
+                Some(shrunk) => (PlanSource::Plan(&shrunk.plan), &shrunk.violation),
+                None => (
+                    PlanSource::Seed(&failure.scenario, failure.seed),
+                    &failure.violation,
+                ),
+            };
+            let outcome = runner.execute_twice(source);
+            let expected_oracle = expects_failure.then_some(violation.oracle);
+            runner.assert_outcome(outcome, expected_oracle, &replay_arguments);
         }
     }
 
     fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, NoVerdict> {
+        if let PlanSource::Plan(plan) = source
+            && let Err(mismatch) =
+                check_plan_contract(plan, &self.session.get_description().contract)
+        {
+            return Ok(Outcome::HarnessError(mismatch.into()));
+        }
         let mut execute_within = |limits| {
             let settings = TaskSettings {
                 limits,
@@ -178,10 +194,9 @@ impl TestRunner {
     fn assert_outcome(
         &self,
         outcome: Result<Outcome, NoVerdict>,
-        expected_failure: Option<&Failure>,
+        expected_oracle: Option<Oracle>,
         replay_arguments: &str,
     ) {
-        let expected_oracle = expected_failure.map(|failure| failure.violation.oracle);
         let actual = match outcome {
             Ok(Outcome::Pass) if expected_oracle.is_none() => return,
             Ok(Outcome::Fail(violation)) if expected_oracle == Some(violation.oracle) => return,
@@ -204,6 +219,17 @@ impl TestRunner {
             "expected {expected}, but got {actual}\nreplay it with: syncsim replay {replay_arguments} {}",
             self.engine_arguments
         );
+    }
+}
+
+/// Quotes `argument` for a POSIX shell.
+fn quote_argument(argument: impl Display) -> String {
+    let text = argument.to_string();
+    match (text.chars())
+        .all(|character| character.is_alphanumeric() || "/._-=,".contains(character))
+    {
+        true => text,
+        false => format!("'{}'", text.replace('\'', r"'\''")),
     }
 }
 

@@ -94,8 +94,14 @@ pub fn return_error(action: &str) -> syncsim::EngineResult<()> {
     match action {
         "fail_to_parse" => parse_number(action).map(drop),
         "fail_in_closure" => find_note(black_box(None)).map(drop),
+        "fail_in_mapping" => parse_count(black_box(action)).map(drop),
         _ => Ok(()),
     }
+}
+
+/// The closure is inlined into `map_err`.
+fn parse_count(text: &str) -> syncsim::EngineResult<u32> {
+    (text.parse()).map_err(|_| syncsim::EngineError::new("no count"))
 }
 
 fn parse_number(text: &str) -> syncsim::EngineResult<u32> {

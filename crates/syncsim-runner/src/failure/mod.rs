@@ -15,7 +15,7 @@ use syncsim_generator::scenario::Scenario;
 
 pub use self::directory::FailureDirectory;
 pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
-pub use self::signature::{FailureSignature, Symptom};
+pub use self::signature::{FailureSignature, Symptom, is_same_failure};
 use crate::BuildDigest;
 use crate::hang::HANG_KIND;
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::result::{Oracle, Violation};
 
 use super::ShrunkFailure;
-use crate::error_kind::{refine_error_kind, remove_error_function};
+use crate::error_kind::{list_error_words, refine_error_kind};
+use crate::source_path::find_unqualified_name;
 
 /// The oracle and the failure kind.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,15 +25,46 @@ impl From<&Violation> for Symptom {
     }
 }
 
+/// Returns whether two builds fail in one way: with one symptom and, for a crash, with one message.
+pub fn is_same_failure(first: &Violation, second: &Violation) -> bool {
+    Symptom::from(first).matches_other_build(&second.into())
+        && list_error_words(first) == list_error_words(second)
+}
+
+/// The parts of the kind `CAUSE at FUNCTION in FILE` that two builds of one source have in common.
+struct KindParts<'a> {
+    cause: &'a str,
+    /// Without its path, which an inlined function lacks.
+    function: Option<String>,
+    file: &'a str,
+}
+
+impl<'a> KindParts<'a> {
+    fn parse(kind: &'a str) -> Self {
+        let (cause, location) = kind.rsplit_once(" at ").unwrap_or((kind, ""));
+        let (function, path) = location.split_once(" in ").unwrap_or(("", location));
+        // The directory above `src` may be a checkout, whose name is arbitrary.
+        let file = match path.split_once('/') {
+            Some((_, rest)) if rest.starts_with("src/") => rest,
+            _ => path,
+        };
+        Self {
+            cause,
+            function: find_unqualified_name(function),
+            file,
+        }
+    }
+}
+
 impl Symptom {
-    /// Returns whether two builds have one symptom. Line numbers differ after any edit of the source, and the function
-    /// of a returned error counts only if both have one.
+    /// Returns whether two builds have one symptom. Line numbers differ after any edit of the source. The function
+    /// counts only if both have one, because the optimizer can remove its frame.
     pub fn matches_other_build(&self, other: &Self) -> bool {
-        let [first, second] = [self, other].map(|symptom| symptom.remove_line_numbers().kind);
+        let kinds = [self, other].map(|symptom| symptom.remove_line_numbers().kind);
+        let [first, second] = kinds.each_ref().map(|kind| KindParts::parse(kind));
         self.oracle == other.oracle
-            && (first == second
-                || remove_error_function(&first).as_ref() == Some(&second)
-                || remove_error_function(&second) == Some(first))
+            && (first.cause, first.file) == (second.cause, second.file)
+            && (first.function.zip(second.function)).is_none_or(|(first, second)| first == second)
     }
 
     /// Returns false for a wrong state, which most bugs can cause.
@@ -93,6 +125,66 @@ impl ShrunkFailure {
             kind,
             fault_kinds,
             edit_kinds,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `text` has the kind, the message and the details, each on its own line.
+    fn create_crash(text: &str) -> Violation {
+        let mut lines = text.lines();
+        let (kind, message) = (lines.next().unwrap(), lines.next().unwrap());
+        let mut violation = Violation::new(Oracle::EngineError, kind, message);
+        violation.details = lines.map(str::to_owned).collect();
+        *violation
+    }
+
+    #[test]
+    fn panic_keeps_its_identity_in_another_build_of_its_source() {
+        let panic = create_crash(
+            "panic at commit in alice/src/log.rs:51\npanic at alice/src/log.rs:51 in the message handler of backend \
+             (event 9, virtual time 1s): edit 7 is repeated: Edit { id: a }",
+        );
+        for kind in [
+            "panic at commit in alice/src/log.rs:52",
+            "panic at commit in build-4711/src/log.rs:51",
+            "panic at alice/src/log.rs:51",
+            "panic at notes::log::Log<T>::commit::{{closure}} in alice/src/log.rs:51",
+        ] {
+            let other = create_crash(&format!(
+                "{kind}\n{kind} in the timer handler of client 1 (event 12, virtual time 2s 5ms): edit 12 is \
+                 repeated: Edit {{ id: b }}"
+            ));
+            assert!(is_same_failure(&panic, &other), "{kind}");
+        }
+    }
+
+    #[test]
+    fn another_exception_is_another_failure() {
+        let process =
+            "the process exited with status 1 at a.py:9\nbackend at 1s: the process exited";
+        let crashes = [
+            "TypeError at apply in src/a.ts:76\nbackend at 1s: Cannot read properties of undefined (reading 'author')",
+            "TypeError at apply in src/a.ts:77\nbackend at 1s: Cannot read properties of undefined (reading 'title')",
+            "TypeError at apply in src/a.ts:77\nbackend at 1s: rows.put is not a function",
+            "TypeError at merge in src/a.ts:77\nbackend at 1s: rows.put is not a function",
+            "TypeError at merge in src/b.ts:77\nbackend at 1s: rows.put is not a function",
+            "panic at src/log.rs:51\npanic at src/log.rs:51 in the start handler of backend: repeated deletion",
+            "panic at src/log.rs:52\npanic at src/log.rs:52 in the start handler of backend: the log is too long",
+            &format!("{process}\n  File \"a.py\", line 9, in push\nKeyError: 'author'"),
+            &format!("{process}\n  File \"a.py\", line 9, in push\nKeyError: 'title'"),
+            &format!("{process}\nthread 'main' panicked at a.rs:9:1:\nrepeated deletion"),
+            &format!("{process}\nthread 'main' panicked at a.rs:9:1:\nthe log is too long"),
+        ]
+        .map(create_crash);
+        for (index, first) in crashes.iter().enumerate() {
+            for (other_index, second) in crashes.iter().enumerate() {
+                let is_same = is_same_failure(first, second);
+                assert_eq!(is_same, index == other_index, "{first:?} and {second:?}");
+            }
         }
     }
 }

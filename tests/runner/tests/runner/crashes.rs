@@ -47,7 +47,8 @@ fn crashes_are_engine_errors_at_their_source_line() {
 
 #[test]
 fn returned_errors_of_one_file_have_different_symptoms() {
-    let [first, second] = [
+    let [_, first, second] = [
+        ("fail_in_mapping", "error at parse_count in "),
         ("fail_to_parse", "error at parse_number in "),
         ("fail_in_closure", "error at find_note in "),
     ]

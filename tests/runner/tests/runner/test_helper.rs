@@ -4,6 +4,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use syncsim::Seed;
 use syncsim::testing::TestRunner;
+use syncsim_core::id::StepId;
+use syncsim_core::plan::action::FaultPoint;
+use syncsim_core::plan::{Action, Step};
+use syncsim_core::random::Probability;
+use syncsim_core::result::Oracle;
 use syncsim_runner::ContainmentLevel::Full;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::Failure;
@@ -68,6 +73,9 @@ fn saved_failure_passes_only_after_the_fix() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("README.md"), "not a failure file").unwrap();
     std::fs::write(directory.path().join("shrunk.json"), failure.to_json()).unwrap();
+    let mut masked = failure.clone();
+    masked.violation.oracle = Oracle::Durability;
+    std::fs::write(directory.path().join("the masked.json"), masked.to_json()).unwrap();
     failure.shrunk_failure = None;
     std::fs::write(directory.path().join("unshrunk.json"), failure.to_json()).unwrap();
 
@@ -79,6 +87,24 @@ fn saved_failure_passes_only_after_the_fix() {
     fixed.assert_saved_failures_pass(&directory);
     assert_panics("/shrunk.json", || {
         broken.assert_saved_failures_pass(&directory)
+    });
+    assert_panics("/the masked.json' --", || {
+        broken.assert_saved_failures_pass(directory.path().join("the masked.json"))
+    });
+    let step = Step {
+        id: StepId(u32::MAX),
+        at: Default::default(),
+        action: Action::FaultPoint(FaultPoint {
+            name: "renamed".to_owned(),
+            probability: Probability::ONE,
+        }),
+        process: None,
+    };
+    (masked.shrunk_failure.as_mut().unwrap().plan.steps).insert(0, step);
+    let renamed_path = directory.path().join("renamed.txt");
+    std::fs::write(&renamed_path, masked.to_json()).unwrap();
+    assert_panics("invalid_plan", || {
+        fixed.assert_saved_failures_pass(&renamed_path)
     });
     assert_panics("but got a pass", || {
         fixed.assert_saved_failures_fail(&directory)
