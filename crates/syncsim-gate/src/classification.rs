@@ -1,197 +1,181 @@
-//! The classification of one shrunk failure.
+//! Whether the baseline has a failure of the current build.
 //!
-//! | Its plan | Class |
+//! | The plan on the baseline | Evidence |
 //! | --- | --- |
-//! | has another result on the baseline, and so have its variants | regression |
-//! | fails alike there, and a file covers its oracle and kind | known |
-//! | cannot run there, or depends on the timing of a changed protocol, and a file covers its oracle, kind and step kinds | presumed |
-//! | is related to a plan whose oracle and kind a file covers | presumed |
-//! | is none of these | new |
+//! | fails alike | present |
+//! | does not, but a close variant fails alike there and passes on the current build | present |
+//! | does not, and many variants fail only on the current build | absent |
+//! | has no result, or none of these | undecided |
+//!
+//! A variant that fails on both builds is no evidence, because a known bug may be that close to a new one. A change that
+//! only adds a bug makes no plan pass, whereas a change of timing moves the known bug from some plans to others.
 
 use std::cell::RefCell;
 
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::{Oracle, Violation};
-use syncsim_runner::failure::ShrunkFailure;
+use syncsim_core::result::{ExecutionResult, Violation};
 
-use crate::conclusion::PresumptionRule;
-use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, has_same_symptom,
-};
-use crate::known::{KnownFailure, is_covered};
+use crate::conclusion::UndecidedReason;
+use crate::execution::{BuildRole, Comparison, GateError, PlanExecutor, compare_result};
+use crate::trigger::shorten_gaps;
 use crate::variants::VariantSearch;
 
 /// Variants that pass on the baseline mean little if they pass on the current build too. So the search goes on until
 /// this many of them fail there, for at most `MAX_SEARCH_ROUND_COUNT` budgets.
 const CONCLUSIVE_FAILURE_COUNT: u32 = 150;
-const MAX_SEARCH_ROUND_COUNT: u64 = 8;
-/// After a change of the protocol, a masked failure was selected because the baseline passes it, which is often chance.
-const SELECTED_CONCLUSIVE_FAILURE_COUNT: u32 = 600;
+const MAX_SEARCH_ROUND_COUNT: u64 = 4;
+/// If every trace has changed, a plan that few variants fail was selected by the current timing, and proves no regression.
+const CHANGED_PROTOCOL_ROUND_COUNT: u64 = 2;
+/// A regression has at most this many of the conclusive failures on both builds, where a known bug is close to it.
+const MAX_SHARED_FAILURE_COUNT: u32 = 10;
+/// How many other timings of a plan that is not shrunk are executed, at most.
+const TIMING_COUNT: usize = 48;
+/// If both builds fail equally often, so many timings fail only on the current build with a probability of 2 to the -16.
+const CONCLUSIVE_TIMING_COUNT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FailureClass {
-    Regression,
-    New,
-    Presumed(PresumptionRule),
-    Known,
-}
-
-/// Where a shrunk failure comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    Seed,
-    /// The seed's whole plan, or that plan without known triggers.
-    Remainder,
-    /// A plan that was made to contain the steps of a known trigger.
-    KnownTrigger,
-}
-
-/// Whether the baseline has a failure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum BaselineEvidence {
+pub(crate) enum BaselineEvidence {
     Present,
     Absent,
-    Inconclusive(PresumptionRule),
+    Undecided(UndecidedReason),
 }
 
-pub(crate) struct Classifier<'a> {
-    pub executor: &'a mut dyn PlanExecutor,
-    pub known_failures: &'a [KnownFailure],
-    /// A shrunk plan has had one trace on both builds. Another result of a plan is then rarely a matter of timing.
-    pub has_equal_traces: &'a mut bool,
+/// The variants of a plan that fail in its way, by the builds on which they do.
+#[derive(Default)]
+struct VariantCounts {
+    current_count: u32,
+    /// These pass on the current build.
+    baseline_count: u32,
+    /// It leaves out a variant with one trace on both builds, which does not contain what changed.
+    shared_count: u32,
 }
 
-impl Classifier<'_> {
-    pub fn classify_failure(
+impl VariantCounts {
+    /// Executes `plan` on the build that `result` is not from, if `result` fails with `violation`. Returns true if so.
+    fn add_variant(
         &mut self,
-        failure: &ShrunkFailure,
-        source: Source,
-    ) -> Result<FailureClass, GateError> {
-        let evidence = self.search_baseline(failure, source)?;
-        let mut files =
-            (self.known_failures.iter()).filter(|known| known.covers_symptom(&failure.violation));
-        Ok(match evidence {
-            BaselineEvidence::Absent => FailureClass::Regression,
-            BaselineEvidence::Present if files.next().is_some() => FailureClass::Known,
-            BaselineEvidence::Inconclusive(rule)
-                if files.any(|known| known.covers_steps(failure)) =>
-            {
-                FailureClass::Presumed(rule)
-            }
-            BaselineEvidence::Inconclusive(_) if source == Source::Seed => FailureClass::New,
-            _ if self.contains_known_failure(failure)?
-                || self.contains_known_trigger(failure, source)? =>
-            {
-                FailureClass::Presumed(PresumptionRule::RelatedPlan)
-            }
-            _ => FailureClass::New,
-        })
-    }
-
-    /// Executes the plan of `failure` on the baseline, and then its variants. A plan that needs the exact timing of the
-    /// current build has few failing variants on either. So after each round, a random walk among the plans that fail on
-    /// the current build selects the next plan.
-    fn search_baseline(
-        &mut self,
-        failure: &ShrunkFailure,
-        source: Source,
-    ) -> Result<BaselineEvidence, GateError> {
-        let result = match self.executor.has_baseline() {
-            true => (self.executor).execute_plan(BuildRole::Baseline, &failure.plan, None)?,
-            false => None,
-        };
-        *self.has_equal_traces |=
-            (result.as_ref()).is_some_and(|result| result.trace_hash == failure.trace_hash);
-        match compare_result(result.as_ref(), &failure.violation) {
-            Comparison::SameFailure => return Ok(BaselineEvidence::Present),
-            Comparison::NoResult => {
-                return Ok(BaselineEvidence::Inconclusive(PresumptionRule::NoBaseline));
-            }
-            Comparison::OtherResult => {}
-        }
-        // A variant with one trace on both builds does not contain what changed, so it cannot explain the change.
-        let fails_with_other_trace =
-            |executor: &mut dyn PlanExecutor, plan: &Plan, violation: &Violation, trace_hash| {
-                Ok(has_same_symptom(violation, &failure.violation)
-                    && (executor.execute_plan(BuildRole::Current, plan, None)?)
-                        .is_some_and(|result| result.trace_hash != trace_hash))
-            };
-        let latest_plan = RefCell::new(failure.plan.clone());
-        let is_selected = source != Source::Seed && !*self.has_equal_traces;
-        let conclusive_count = match is_selected {
-            true => SELECTED_CONCLUSIVE_FAILURE_COUNT,
-            false => CONCLUSIVE_FAILURE_COUNT,
-        };
-        let mut failure_count = 0;
-        for round_index in 0..MAX_SEARCH_ROUND_COUNT {
-            let plan = latest_plan.borrow().clone();
-            if VariantSearch::with_timed_crashes(self.executor, &plan)?
-                .find_failing_variant(self.executor, BuildRole::Baseline, fails_with_other_trace)?
-                .is_some()
-            {
-                return Ok(match round_index {
-                    0 => BaselineEvidence::Present,
-                    _ => BaselineEvidence::Inconclusive(PresumptionRule::ExactTiming),
-                });
-            }
-            let record_failure =
-                |_: &mut dyn PlanExecutor, variant: &Plan, violation: &Violation, _| {
-                    if has_same_symptom(violation, &failure.violation) {
-                        failure_count += 1;
-                        latest_plan.replace(Plan {
-                            event_limit: plan.event_limit,
-                            ..variant.clone()
-                        });
-                    }
-                    Ok(failure_count == conclusive_count)
-                };
-            let key = RandomKey::from_seed(plan.seed)
-                .derive_named("walk")
-                .derive(round_index);
-            if VariantSearch::with_random_walk(&plan, &latest_plan, key)
-                .find_failing_variant(self.executor, BuildRole::Current, record_failure)?
-                .is_some()
-            {
-                return Ok(BaselineEvidence::Absent);
-            }
-        }
-        Ok(match is_selected && self.contains_known_failure(failure)? {
-            true => BaselineEvidence::Inconclusive(PresumptionRule::ExactTiming),
-            false => BaselineEvidence::Absent,
-        })
-    }
-
-    /// Returns true if the steps of `failure` have a known symptom: as they are, with a further observation, or without
-    /// some of them. A large campaign reaches symptoms of a known bug that are too rare for any committed file.
-    fn contains_known_failure(&mut self, failure: &ShrunkFailure) -> Result<bool, GateError> {
-        Ok(is_covered(self.known_failures, &failure.violation)
-            || self.finds_known_symptom(VariantSearch::with_unchanged_steps(&failure.plan))?)
-    }
-
-    /// Changing a few steps often makes another oracle notice the wrong state of a known bug. Such a masked `failure` has
-    /// the step kinds of a known one, or a variant with a known symptom. That does not apply to an `engine_error`, whose
-    /// kind is a location in the engine.
-    fn contains_known_trigger(
-        &mut self,
-        failure: &ShrunkFailure,
-        source: Source,
+        executor: &mut dyn PlanExecutor,
+        plan: &Plan,
+        (build, result): (BuildRole, &ExecutionResult),
+        violation: &Violation,
     ) -> Result<bool, GateError> {
-        let has_known_steps = match source {
-            Source::Seed => return Ok(false),
-            Source::Remainder => KnownFailure::covers_steps,
-            Source::KnownTrigger => KnownFailure::has_faults_within,
+        if compare_result(Some(result), violation) != Comparison::SameFailure {
+            return Ok(false);
+        }
+        let other_build = match build {
+            BuildRole::Current => BuildRole::Baseline,
+            BuildRole::Baseline => BuildRole::Current,
         };
-        Ok(failure.violation.oracle != Oracle::EngineError
-            && ((self.known_failures.iter()).any(|known| has_known_steps(known, failure))
-                || self.finds_known_symptom(VariantSearch::new(&failure.plan))?))
+        let other = executor.execute_plan(other_build, plan, None)?;
+        match (build, compare_result(other.as_ref(), violation)) {
+            (_, Comparison::SameFailure) => {
+                let has_other_trace = other.is_some_and(|it| it.trace_hash != result.trace_hash);
+                self.shared_count += u32::from(has_other_trace);
+            }
+            (BuildRole::Baseline, Comparison::NoFailure) => self.baseline_count += 1,
+            (BuildRole::Current, Comparison::NoFailure | Comparison::OtherFailure) => {
+                self.current_count += 1;
+            }
+            _ => {}
+        }
+        Ok(true)
     }
+}
 
-    fn finds_known_symptom(&mut self, mut search: VariantSearch<'_>) -> Result<bool, GateError> {
-        let files = self.known_failures;
-        let is_known = |_: &mut dyn PlanExecutor, _: &Plan, violation: &Violation, _| {
-            Ok(is_covered(files, violation))
-        };
-        Ok((search.find_failing_variant(self.executor, BuildRole::Current, is_known)?).is_some())
+/// Executes variants of the shrunk `plan`, which fails with `violation` only on the current build. A plan that needs the
+/// exact timing of that build has few failing variants on either. So after each round, a random walk among the plans
+/// that fail only on the current build selects the next plan.
+pub(crate) fn search_baseline(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+) -> Result<BaselineEvidence, GateError> {
+    let latest_plan = RefCell::new(plan.clone());
+    let mut counts = VariantCounts::default();
+    for round_index in 0..MAX_SEARCH_ROUND_COUNT {
+        if round_index == CHANGED_PROTOCOL_ROUND_COUNT && has_protocol_changed(executor, plan)? {
+            break;
+        }
+        let plan = latest_plan.borrow().clone();
+        let fails_only_on_baseline =
+            |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
+                counts.add_variant(executor, variant, (BuildRole::Baseline, result), violation)?;
+                Ok(counts.baseline_count > 0)
+            };
+        if VariantSearch::with_timed_crashes(executor, &plan)?
+            .find_variant(executor, BuildRole::Baseline, fails_only_on_baseline)?
+            .is_some()
+        {
+            match round_index {
+                0 => return Ok(BaselineEvidence::Present),
+                _ => break,
+            }
+        }
+        let is_conclusive =
+            |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
+                let previous_count = counts.current_count;
+                counts.add_variant(executor, variant, (BuildRole::Current, result), violation)?;
+                if counts.current_count > previous_count {
+                    latest_plan.replace(Plan {
+                        event_limit: plan.event_limit,
+                        ..variant.clone()
+                    });
+                }
+                Ok(counts.current_count + counts.shared_count >= CONCLUSIVE_FAILURE_COUNT)
+            };
+        let key = RandomKey::from_seed(plan.seed)
+            .derive_named("walk")
+            .derive(round_index);
+        if VariantSearch::with_random_walk(&plan, &latest_plan, key)
+            .find_variant(executor, BuildRole::Current, is_conclusive)?
+            .is_some()
+        {
+            match counts.shared_count {
+                ..=MAX_SHARED_FAILURE_COUNT => return Ok(BaselineEvidence::Absent),
+                _ => break,
+            }
+        }
     }
+    Ok(BaselineEvidence::Undecided(UndecidedReason::ExactTiming))
+}
+
+/// Returns true if the builds have different traces even for the first edit of `plan` alone.
+fn has_protocol_changed(executor: &mut dyn PlanExecutor, plan: &Plan) -> Result<bool, GateError> {
+    let first_edit = (plan.steps.iter()).find(|step| step.action.get_edit().is_some());
+    let mut plan = Plan {
+        steps: Vec::from_iter(first_edit.cloned()),
+        ..plan.clone()
+    };
+    plan = shorten_gaps(&plan).unwrap_or(plan);
+    let current = executor.execute_plan(BuildRole::Current, &plan, None)?;
+    let baseline = executor.execute_plan(BuildRole::Baseline, &plan, None)?;
+    Ok(current.map(|result| result.trace_hash) != baseline.map(|result| result.trace_hash))
+}
+
+/// Executes other timings of the whole `plan`, which fails with `violation` only on the current build, on both builds.
+/// No shrink has changed the bug that it triggers.
+pub(crate) fn compare_timings(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+) -> Result<BaselineEvidence, GateError> {
+    let mut counts = VariantCounts::default();
+    let is_decided = |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
+        if !counts.add_variant(executor, variant, (BuildRole::Current, result), violation)?
+            && let Some(result) = executor.execute_plan(BuildRole::Baseline, variant, None)?
+        {
+            counts.add_variant(executor, variant, (BuildRole::Baseline, &result), violation)?;
+        }
+        Ok(counts.baseline_count > 0 || counts.current_count == CONCLUSIVE_TIMING_COUNT)
+    };
+    let mut search = VariantSearch::with_random_variants(plan, TIMING_COUNT);
+    search.find_variant(executor, BuildRole::Current, is_decided)?;
+    Ok(if counts.baseline_count > 0 {
+        BaselineEvidence::Present
+    } else if counts.current_count == CONCLUSIVE_TIMING_COUNT && counts.shared_count == 0 {
+        BaselineEvidence::Absent
+    } else {
+        BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
+    })
 }

@@ -1,7 +1,7 @@
 //! What the gate says about one failing seed.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::result::Oracle;
+use syncsim_core::result::HarnessErrorReason;
 use syncsim_runner::failure::ShrunkFailure;
 
 /// The `status` of a failure and of its problem, the most urgent first.
@@ -10,46 +10,48 @@ use syncsim_runner::failure::ShrunkFailure;
 pub enum FailureStatus {
     /// The baseline does not have it.
     Regression,
-    /// No committed file covers it, or it was not judged.
+    /// No committed file covers it, the evidence does not decide it, or it was not judged.
     #[default]
     New,
     Known,
 }
 
-/// Why a failure counts as known although it lacks the baseline's confirmation or a file. The weakest is last.
+/// Why the evidence does not show whether the baseline has a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum PresumptionRule {
-    /// A file covers its oracle, kind and step kinds, and there is no baseline that can execute it.
+pub enum UndecidedReason {
+    /// There is no baseline, and the files that cover it were made by another build, from other seeds.
     NoBaseline,
-    /// A file covers those, and the baseline fails alike only after many changes of its counts and times.
-    /// For a masked failure it suffices that most such changes make it pass on the current build too.
+    /// The baseline refuses the plan, or has a harness error.
+    BaselineCannotRun,
+    /// The baseline does not fail alike, and the search among other timings has ended without an answer.
     ExactTiming,
-    /// No file covers it, but it is no regression, and a file covers the symptom of a related plan.
-    RelatedPlan,
 }
 
-/// The failure of a seed that was accepted by the weakest rule.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Presumption {
-    pub rule: PresumptionRule,
-    pub oracle: Oracle,
-    pub kind: String,
-    /// `None` for the seed's own failure.
-    pub masked_failure: Option<Box<ShrunkFailure>>,
+/// The counters of the same names in the `Coverage` of a passing remainder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedEdits {
+    pub required_edit_count: u64,
+    pub checked_edit_count: u64,
 }
 
-/// A `ShrunkFailure` is one that the seed's own, known failure masked.
+/// A `ShrunkFailure` is one that the seed's own, known failure masked. `None` stands for the seed's own failure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Conclusion {
     Regression(Option<Box<ShrunkFailure>>),
-    New(Option<Box<ShrunkFailure>>),
+    Undecided(UndecidedReason, Option<Box<ShrunkFailure>>),
+    /// No file covers the seed's own failure.
+    New,
+    /// The baseline has these failures too, but no file covers them. Each has another symptom.
+    MaskedNew(Vec<ShrunkFailure>),
+    /// The baseline lacks this harness error. The plan is not shrunk, and the violation has the error's text.
+    MaskedHarnessError(HarnessErrorReason, Box<ShrunkFailure>),
     Unshrunk,
     /// Its failures are known, and it passes without their triggers.
-    Cleared(Option<Presumption>),
+    Cleared(CheckedEdits),
     /// Its failures were known until the budget ended or too few edits remained.
-    Untested(Option<Presumption>),
+    Untested,
 }
 
 impl Conclusion {
@@ -57,23 +59,19 @@ impl Conclusion {
     pub fn get_status(&self) -> FailureStatus {
         match self {
             Self::Regression(None) => FailureStatus::Regression,
-            Self::New(None) | Self::Unshrunk => FailureStatus::New,
+            Self::Undecided(_, None) | Self::New | Self::Unshrunk => FailureStatus::New,
             _ => FailureStatus::Known,
         }
     }
 
-    pub fn get_masked_failure(&self) -> Option<(FailureStatus, &ShrunkFailure)> {
+    pub fn list_masked_failures(&self) -> Vec<(FailureStatus, &ShrunkFailure)> {
         match self {
-            Self::Regression(Some(failure)) => Some((FailureStatus::Regression, failure)),
-            Self::New(Some(failure)) => Some((FailureStatus::New, failure)),
-            _ => None,
-        }
-    }
-
-    pub fn get_presumption(&self) -> Option<&Presumption> {
-        match self {
-            Self::Cleared(presumption) | Self::Untested(presumption) => presumption.as_ref(),
-            _ => None,
+            Self::Regression(Some(failure)) => vec![(FailureStatus::Regression, failure)],
+            Self::Undecided(_, Some(failure)) => vec![(FailureStatus::New, failure)],
+            Self::MaskedNew(failures) => {
+                Vec::from_iter(failures.iter().map(|failure| (FailureStatus::New, failure)))
+            }
+            _ => Vec::new(),
         }
     }
 }

@@ -3,13 +3,13 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
-use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
-use syncsim_runner::failure::Symptom;
+use syncsim_runner::failure::is_same_failure;
 use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::retry::{self, RetryOutcome};
-use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
 use syncsim_shrink::Recording;
 
 /// The fixed cost of an execution, in events.
@@ -34,7 +34,7 @@ pub enum GateError {
     Runner(#[from] RunnerError),
 }
 
-/// Executes plans. A result is `None` only if the build cannot execute the plan on any machine. A failed attempt
+/// Executes plans. A result is `None` only if the build's contract or release excludes the plan. A failed attempt
 /// must be retried or become an error, as [`retry_failed_attempts`] does.
 pub trait PlanExecutor {
     /// Returns the contract of the current build.
@@ -75,15 +75,25 @@ pub trait PlanExecutor {
     fn replace_predictions(&mut self, _predictions: &[Plan]) {}
 }
 
-/// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. Returns `None` for a plan
-/// that hangs or exceeds its memory limit repeatedly.
+/// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. The result of a plan that
+/// hangs or exceeds its memory limit repeatedly has that harness error, and no events.
 pub fn retry_failed_attempts(
     limits: ExecutionLimits,
-    make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
-) -> Result<Option<ExecutionResult>, GateError> {
-    match retry::retry_failed_attempts(limits, make_attempt)? {
-        RetryOutcome::Completed(result) => Ok(Some(*result)),
-        RetryOutcome::LimitExceeded => Ok(None),
+    mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
+) -> Result<ExecutionResult, GateError> {
+    let mut latest_error = None;
+    let record_attempt = |limits| {
+        let attempt = make_attempt(limits)?;
+        if let Attempt::Failed(attempt) = &attempt {
+            latest_error = Some(HarnessError::from(attempt.clone()));
+        }
+        Ok(attempt)
+    };
+    match retry::retry_failed_attempts(limits, record_attempt)? {
+        RetryOutcome::Completed(result) => Ok(*result),
+        RetryOutcome::LimitExceeded => Ok(create_error_result(
+            latest_error.expect("an attempt has failed"),
+        )),
         RetryOutcome::Exhausted {
             attempt_count,
             last_attempt,
@@ -102,31 +112,35 @@ pub(crate) fn compute_work(result: Option<&ExecutionResult>) -> u64 {
 /// How the result of a plan compares with a failure that it had on another build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Comparison {
-    /// It fails with the same oracle and kind.
+    /// See [`is_same_failure`].
     SameFailure,
-    /// It passes, or has another failure.
-    OtherResult,
+    OtherFailure,
+    /// It passes, or is vacuous.
+    NoFailure,
     /// The build cannot execute it.
     NoResult,
 }
 
-/// Ignores line numbers, which differ between builds.
-pub(crate) fn has_same_symptom(first: &Violation, second: &Violation) -> bool {
-    Symptom::from(first).matches_other_build(&second.into())
-}
-
 pub(crate) fn compare_result(result: Option<&ExecutionResult>, expected: &Violation) -> Comparison {
     match result.map(|result| &result.outcome) {
-        Some(Outcome::Fail(violation)) if has_same_symptom(violation, expected) => {
+        Some(Outcome::Fail(violation)) if is_same_failure(violation, expected) => {
             Comparison::SameFailure
         }
+        Some(Outcome::Fail(_)) => Comparison::OtherFailure,
         Some(Outcome::HarnessError(error))
             if error.reason != HarnessErrorReason::VacuousExecution =>
         {
             Comparison::NoResult
         }
-        Some(_) => Comparison::OtherResult,
+        Some(_) => Comparison::NoFailure,
         None => Comparison::NoResult,
+    }
+}
+
+pub(crate) fn find_harness_error(result: Option<&ExecutionResult>) -> Option<&HarnessError> {
+    match &result?.outcome {
+        Outcome::HarnessError(error) => Some(error),
+        _ => None,
     }
 }
 

@@ -3,22 +3,25 @@
 //! An execution ends at its first violation, and shrinking can move from one bug to another. So a known seed's whole
 //! plan is compared with the baseline too, and then runs without its trigger until it passes. It then gets
 //! the removed steps back, as far as it keeps passing.
-
-use std::collections::BTreeSet;
+//!
+//! The committed files do not affect which plans those are. So committing the failures of one judgement ends the next.
 
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
-use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
-use syncsim_runner::failure::{ShrunkFailure, Symptom};
-
-use crate::classification::{Classifier, FailureClass, Source};
-use crate::conclusion::{Conclusion, Presumption};
-use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work, has_same_symptom,
+use syncsim_core::result::{
+    ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
-use crate::known::{KnownFailure, is_covered};
+use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom};
+
+use crate::classification::{BaselineEvidence, compare_timings, search_baseline};
+use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
+use crate::execution::{
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
+    find_harness_error,
+};
+use crate::known::{KnownFailure, SeedKey, is_covered};
 use crate::restoration::Restoration;
-use crate::shrinking::{shrink_difference, shrink_failure};
+use crate::shrinking::{add_difference_note, shrink_difference, shrink_failure};
 use crate::trigger::{remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps};
 use crate::variants::VariantSearch;
 
@@ -38,8 +41,10 @@ const TRIGGER_VARIANT_COUNT: usize = 8;
 /// How many plans of a [`Restoration`] a seed executes within its budget.
 const RESTORED_PLAN_COUNT: u64 = 2;
 const THOROUGH_RESTORED_PLAN_COUNT: u64 = 16;
-/// The most further shrinks of one seed that end in a known failure.
-const MAX_SHRINK_COUNT: u32 = 2;
+/// After this many shrinks among the plans that the baseline passes, other timings of a plan can show that it is known.
+const MAX_DIFFERENCE_SHRINK_COUNT: u32 = 2;
+/// The most shrinks of one seed that look for a further trigger.
+const MAX_TRIGGER_SHRINK_COUNT: u32 = 4;
 /// A plan that passes with less than this share of its edits has shown too little.
 const MIN_REMAINING_EDIT_PERCENT: usize = 25;
 pub const THOROUGH_PREFIX_LENGTH: usize = 32;
@@ -52,12 +57,13 @@ pub fn is_thorough_seed(seed: Seed, index: usize) -> bool {
 }
 
 pub struct FailingSeed<'a> {
+    pub key: SeedKey,
     /// The plan that the seed generates on the current build.
     pub plan: &'a Plan,
     /// The violation of `plan`.
     pub violation: &'a Violation,
     pub shrunk_failure: Option<&'a ShrunkFailure>,
-    /// Whether to spend further shrinks on failures that are probably known.
+    /// Whether to execute more plans in search of masked failures.
     pub is_thorough: bool,
 }
 
@@ -73,22 +79,23 @@ pub fn judge_seed(
     let mut judgement = Judgement {
         executor,
         known_failures,
-        seed_plan: seed.plan,
-        is_thorough: seed.is_thorough,
+        seed,
         has_equal_traces: false,
         trigger: list_actions(failure),
         removed_edit_count: 0,
-        related_symptoms: [Symptom::from(&failure.violation)].into(),
-        shrink_count: 0,
+        uncovered_failures: Vec::new(),
+        difference_shrink_count: 0,
+        trigger_shrink_count: 0,
         used_work: 0,
         max_execution_work: 0,
         remainder_event_limit: None,
-        presumption: None,
     };
     judgement.prefetch_on_baseline(seed.plan);
-    match judgement.judge_failures(seed, failure) {
-        Ok(true) => Ok(Conclusion::Cleared(judgement.presumption)),
-        Ok(false) => Ok(Conclusion::Untested(judgement.presumption)),
+    match judgement.judge_failures(failure) {
+        Ok(_) if !judgement.uncovered_failures.is_empty() => {
+            Ok(Conclusion::MaskedNew(judgement.uncovered_failures))
+        }
+        Ok(edits) => Ok(edits.map_or(Conclusion::Untested, Conclusion::Cleared)),
         Err(Interruption::Rejection(conclusion)) => Ok(conclusion),
         Err(Interruption::Error(error)) => Err(error),
     }
@@ -107,147 +114,168 @@ impl From<GateError> for Interruption {
     }
 }
 
+/// Ends the judgement unless the baseline has the failure, which is the seed's own if `masked_failure` is `None`.
+fn require_evidence(
+    evidence: BaselineEvidence,
+    masked_failure: Option<&ShrunkFailure>,
+) -> Result<(), Interruption> {
+    let masked_failure = masked_failure.map(|failure| Box::new(failure.clone()));
+    Err(Interruption::Rejection(match evidence {
+        BaselineEvidence::Present => return Ok(()),
+        BaselineEvidence::Absent => Conclusion::Regression(masked_failure),
+        BaselineEvidence::Undecided(reason) => Conclusion::Undecided(reason, masked_failure),
+    }))
+}
+
 struct Judgement<'a> {
     executor: &'a mut dyn PlanExecutor,
     known_failures: &'a [KnownFailure],
-    seed_plan: &'a Plan,
-    is_thorough: bool,
-    /// See [`Classifier::has_equal_traces`].
+    seed: &'a FailingSeed<'a>,
+    /// A shrunk plan has had one trace on both builds. Another result of a plan is then rarely a matter of timing.
     has_equal_traces: bool,
-    /// The actions of the latest shrunk plan.
+    /// The actions of the shrunk plan whose like are being removed.
     trigger: Vec<Action>,
     /// The edits that were removed because no step resembled a trigger.
     removed_edit_count: usize,
-    /// The symptoms of the seed's failures that have been classified.
-    related_symptoms: BTreeSet<Symptom>,
-    shrink_count: u32,
+    /// The masked failures that the baseline has too and that no file covers, one for each symptom.
+    uncovered_failures: Vec<ShrunkFailure>,
+    difference_shrink_count: u32,
+    trigger_shrink_count: u32,
     used_work: u64,
     max_execution_work: u64,
     /// `None` until a remainder has a long gap, because it takes an execution of the seed's plan.
     remainder_event_limit: Option<u64>,
-    presumption: Option<Presumption>,
 }
 
 impl Judgement<'_> {
-    fn list_covering_files(&self, violation: &Violation) -> impl Iterator<Item = &KnownFailure> {
-        (self.known_failures.iter()).filter(|known| known.covers_symptom(violation))
-    }
-
-    /// Returns whether the seed passes without the triggers of its failures, all of which are known.
+    /// Returns what the seed checks without the triggers of its failures, or `None` if it does not pass without them.
     fn judge_failures(
         &mut self,
-        seed: &FailingSeed<'_>,
         failure: &ShrunkFailure,
-    ) -> Result<bool, Interruption> {
-        let class = self.classify_failure(failure, Source::Seed)?;
-        self.record_class(failure, Source::Seed, class)?;
-        if self.is_thorough && self.executor.has_baseline() {
-            self.vary_trigger(failure)?;
+    ) -> Result<Option<CheckedEdits>, Interruption> {
+        require_evidence(self.find_evidence(failure)?, None)?;
+        if !is_covered(self.known_failures, &failure.violation) {
+            return Err(Interruption::Rejection(Conclusion::New));
         }
-        let Some(remainder) = self.find_passing_remainder(seed)? else {
-            return Ok(false);
+        if self.executor.has_baseline() {
+            self.judge_whole_plan()?;
+            if self.seed.is_thorough {
+                self.vary_trigger(failure)?;
+            }
+        }
+        let Some((remainder, edits)) = self.find_passing_remainder()? else {
+            return Ok(None);
         };
         self.restore_steps(&remainder)?;
-        Ok(true)
+        Ok(Some(edits))
     }
 
-    fn classify_failure(
-        &mut self,
-        failure: &ShrunkFailure,
-        source: Source,
-    ) -> Result<FailureClass, GateError> {
-        let mut classifier = Classifier {
-            executor: self.executor,
-            known_failures: self.known_failures,
-            has_equal_traces: &mut self.has_equal_traces,
-        };
-        classifier.classify_failure(failure, source)
+    /// Without a baseline, a failure that no file covers is `Present`, because it is new whatever the evidence.
+    fn find_evidence_in_files(&self, plan: &Plan, violation: &Violation) -> BaselineEvidence {
+        let has_evidence =
+            |known: &KnownFailure| known.covers_without_baseline(&self.seed.key, plan, violation);
+        let files = self.known_failures;
+        match files.iter().any(has_evidence) || !is_covered(files, violation) {
+            true => BaselineEvidence::Present,
+            false => BaselineEvidence::Undecided(UndecidedReason::NoBaseline),
+        }
     }
 
-    /// Ends the judgement unless `class` is known or presumed.
-    fn record_class(
-        &mut self,
-        failure: &ShrunkFailure,
-        source: Source,
-        class: FailureClass,
-    ) -> Result<(), Interruption> {
-        let masked_failure = (source != Source::Seed).then(|| Box::new(failure.clone()));
-        match class {
-            FailureClass::Regression => Err(Interruption::Rejection(Conclusion::Regression(
-                masked_failure,
-            ))),
-            FailureClass::New => Err(Interruption::Rejection(Conclusion::New(masked_failure))),
-            FailureClass::Presumed(rule) => {
-                if (self.presumption.as_ref()).is_none_or(|previous| previous.rule < rule) {
-                    let Symptom { oracle, kind } = Symptom::from(&failure.violation);
-                    self.presumption = Some(Presumption {
-                        rule,
-                        oracle,
-                        kind,
-                        masked_failure,
-                    });
-                }
-                Ok(())
+    fn find_evidence(&mut self, failure: &ShrunkFailure) -> Result<BaselineEvidence, GateError> {
+        let (plan, violation) = (&failure.plan, &failure.violation);
+        if !self.executor.has_baseline() {
+            return Ok(self.find_evidence_in_files(plan, violation));
+        }
+        let result = (self.executor).execute_plan(BuildRole::Baseline, plan, None)?;
+        self.has_equal_traces |=
+            (result.as_ref()).is_some_and(|result| result.trace_hash == failure.trace_hash);
+        Ok(match compare_result(result.as_ref(), violation) {
+            Comparison::SameFailure => BaselineEvidence::Present,
+            Comparison::NoResult => BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
+            Comparison::OtherFailure | Comparison::NoFailure => {
+                search_baseline(self.executor, plan, violation)?
             }
-            FailureClass::Known => Ok(()),
+        })
+    }
+
+    /// The campaign's shrink may have moved from a new bug to a known one.
+    fn judge_whole_plan(&mut self) -> Result<(), Interruption> {
+        let FailingSeed {
+            plan, violation, ..
+        } = *self.seed;
+        let result = self.execute_counted(BuildRole::Baseline, plan)?;
+        match compare_result(result.as_ref(), violation) {
+            Comparison::SameFailure | Comparison::OtherFailure => Ok(()),
+            Comparison::NoFailure => self.judge_difference(plan, violation),
+            Comparison::NoResult => require_evidence(
+                BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
+                None,
+            ),
         }
     }
 
     /// A remainder cannot show a new bug that needs the trigger of the known `failure`. Another timing of that trigger can.
     fn vary_trigger(&mut self, failure: &ShrunkFailure) -> Result<(), Interruption> {
         let (files, has_equal_traces) = (self.known_failures, self.has_equal_traces);
-        let is_suspect =
-            |executor: &mut dyn PlanExecutor, plan: &Plan, violation: &Violation, _| {
-                if has_same_symptom(violation, &failure.violation)
-                    || !has_equal_traces && is_covered(files, violation)
-                {
-                    return Ok(false);
+        let is_suspect = |executor: &mut dyn PlanExecutor,
+                          plan: &Plan,
+                          result: &ExecutionResult| {
+            match &result.outcome {
+                Outcome::Fail(violation) if has_equal_traces || !is_covered(files, violation) => {
+                    let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
+                    let comparison = compare_result(result.as_ref(), violation);
+                    Ok([Comparison::OtherFailure, Comparison::NoFailure].contains(&comparison))
                 }
-                let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
-                Ok(compare_result(result.as_ref(), violation) == Comparison::OtherResult)
-            };
-        let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
-        let Some((plan, _)) =
-            search.find_failing_variant(self.executor, BuildRole::Current, is_suspect)?
-        else {
-            return Ok(());
+                // A variant has the gate's own event limit, and may lose its few edits.
+                Outcome::HarnessError(error) => Ok(![
+                    HarnessErrorReason::EventLimit,
+                    HarnessErrorReason::VacuousExecution,
+                ]
+                .contains(&error.reason)),
+                _ => Ok(false),
+            }
         };
-        let suspect = shrink_failure(self.executor, &plan)?;
-        let class = self.classify_failure(&suspect, Source::KnownTrigger)?;
-        self.record_class(&suspect, Source::KnownTrigger, class)
+        let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
+        match search.find_variant(self.executor, BuildRole::Current, is_suspect)? {
+            Some((plan, result)) => self.judge_result(&plan, &result),
+            None => Ok(()),
+        }
     }
 
     /// Returns `None` if the budget ends or too few edits remain.
-    fn find_passing_remainder(
-        &mut self,
-        seed: &FailingSeed<'_>,
-    ) -> Result<Option<Plan>, Interruption> {
-        let mut plan = seed.plan.clone();
-        let mut violation = seed.violation.clone();
+    fn find_passing_remainder(&mut self) -> Result<Option<(Plan, CheckedEdits)>, Interruption> {
+        let mut plan = self.seed.plan.clone();
+        let mut violation = self.seed.violation.clone();
         let min_edit_count = (count_edits(&plan) * MIN_REMAINING_EDIT_PERCENT).div_ceil(100);
-        loop {
+        while self.used_work < self.get_budget() {
             let step_count = plan.steps.len();
-            self.judge_failing_plan(&plan, &violation, Source::Remainder)?;
-            self.remove_trigger(&mut plan, &violation);
-            if plan.steps.len() == step_count
-                || count_edits(&plan) < min_edit_count
-                || self.used_work >= self.get_budget()
-            {
-                return Ok(None);
+            self.remove_trigger(&mut plan, &violation)?;
+            if plan.steps.len() == step_count || count_edits(&plan) < min_edit_count {
+                break;
             }
-            let result = self.execute_remainder(&mut plan)?;
-            match result.map(|result| result.outcome) {
-                Some(Outcome::Pass) => return Ok(Some(plan)),
-                Some(Outcome::Fail(next_violation)) => violation = *next_violation,
-                Some(Outcome::HarnessError(_)) | None => return Ok(None),
+            let Some(result) = self.execute_remainder(&mut plan)? else {
+                break;
+            };
+            self.judge_result(&plan, &result)?;
+            match result.outcome {
+                Outcome::Pass => {
+                    let edits = CheckedEdits {
+                        required_edit_count: result.coverage.required_edit_count,
+                        checked_edit_count: result.coverage.checked_edit_count,
+                    };
+                    return Ok(Some((plan, edits)));
+                }
+                Outcome::Fail(next_violation) => violation = *next_violation,
+                Outcome::HarnessError(_) => break,
             }
         }
+        Ok(None)
     }
 
     /// A rare bug seldom survives the changes that have led to `remainder`, so further plans make up for those.
     fn restore_steps(&mut self, remainder: &Plan) -> Result<(), Interruption> {
-        let mut restoration = Restoration::new(self.seed_plan, remainder);
-        let plan_count = match self.is_thorough {
+        let mut restoration = Restoration::new(self.seed.plan, remainder);
+        let plan_count = match self.seed.is_thorough {
             true => THOROUGH_RESTORED_PLAN_COUNT,
             false => RESTORED_PLAN_COUNT,
         };
@@ -256,11 +284,11 @@ impl Judgement<'_> {
                 break;
             }
             let mut plan = restoration.create_plan(index);
-            let outcome = (self.execute_remainder(&mut plan)?).map(|result| result.outcome);
-            if let Some(Outcome::Fail(violation)) = &outcome {
-                self.judge_failing_plan(&plan, violation, Source::KnownTrigger)?;
+            let result = self.execute_remainder(&mut plan)?;
+            if let Some(result) = &result {
+                self.judge_result(&plan, result)?;
             }
-            restoration.record_result(outcome == Some(Outcome::Pass));
+            restoration.record_result(result.is_some_and(|result| result.outcome == Outcome::Pass));
         }
         Ok(())
     }
@@ -290,61 +318,150 @@ impl Judgement<'_> {
         if let Some(event_limit) = self.remainder_event_limit {
             return Ok(event_limit);
         }
-        let result = (self.executor).execute_plan(BuildRole::Current, self.seed_plan, None)?;
+        let result = (self.executor).execute_plan(BuildRole::Current, self.seed.plan, None)?;
         let event_count = result.map_or(0, |result| result.event_count);
         let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
         Ok(*self.remainder_event_limit.insert(event_limit))
     }
 
-    /// Shrinks and classifies `plan`, which fails with `violation`, unless that would most likely end in a known failure.
-    fn judge_failing_plan(
+    /// Judges the `result` of a plan that the gate has derived from the seed's.
+    fn judge_result(&mut self, plan: &Plan, result: &ExecutionResult) -> Result<(), Interruption> {
+        match &result.outcome {
+            Outcome::Pass => Ok(()),
+            Outcome::Fail(violation) => self.judge_masked_failure(plan, violation),
+            Outcome::HarnessError(error) => self.judge_harness_error(plan, error),
+        }
+    }
+
+    fn judge_masked_failure(
         &mut self,
         plan: &Plan,
         violation: &Violation,
-        source: Source,
     ) -> Result<(), Interruption> {
-        let comparison = match self.executor.has_baseline() {
-            true => compare_result(
-                self.execute_counted(BuildRole::Baseline, plan)?.as_ref(),
-                violation,
-            ),
-            false => Comparison::NoResult,
-        };
-        let is_classified = self.related_symptoms.contains(&violation.into());
-        let is_suspect = match comparison {
-            Comparison::SameFailure => false,
-            Comparison::OtherResult => true,
-            // A baseline may be able to execute the shrunk plan.
-            Comparison::NoResult => {
-                self.is_thorough
-                    && plan != self.seed_plan
-                    && (self.executor.has_baseline() || !is_classified)
+        // `None` if only the shrunk plan can have evidence.
+        let evidence = if self.executor.has_baseline() {
+            let result = self.execute_counted(BuildRole::Baseline, plan)?;
+            match compare_result(result.as_ref(), violation) {
+                Comparison::NoFailure => return self.judge_difference(plan, violation),
+                Comparison::SameFailure => Some(BaselineEvidence::Present),
+                Comparison::OtherFailure => None,
+                Comparison::NoResult => Some(BaselineEvidence::Undecided(
+                    UndecidedReason::BaselineCannotRun,
+                )),
             }
+        } else {
+            Some(self.find_evidence_in_files(plan, violation))
         };
-        let is_known = is_classified || is_covered(self.known_failures, violation);
-        if is_known && !(is_suspect && self.shrink_count < MAX_SHRINK_COUNT) {
+        if evidence == Some(BaselineEvidence::Present) && self.is_covered_or_listed(violation) {
             return Ok(());
         }
-        self.shrink_count += 1;
-        let budget = DIFFERENCE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
-        let failure = match comparison {
-            Comparison::OtherResult => shrink_difference(self.executor, plan, violation, budget)?,
-            _ => shrink_failure(self.executor, plan)?,
+        let failure = shrink_failure(self.executor, plan)?;
+        let evidence = match evidence {
+            Some(evidence) => evidence,
+            None => self.find_evidence(&failure)?,
         };
-        let class = self.classify_failure(&failure, source)?;
-        (self.related_symptoms).insert(Symptom::from(&failure.violation));
-        self.trigger = list_actions(&failure);
-        self.record_class(&failure, source, class)
+        self.record_masked_failure(failure, evidence)
+    }
+
+    /// Judges `plan`, which fails with `violation` and which the baseline passes.
+    fn judge_difference(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
+        let timing_evidence = compare_timings(self.executor, plan, violation)?;
+        if timing_evidence == BaselineEvidence::Present
+            && self.difference_shrink_count >= MAX_DIFFERENCE_SHRINK_COUNT
+            && self.is_covered_or_listed(violation)
+        {
+            return Ok(());
+        }
+        self.difference_shrink_count += 1;
+        let budget = DIFFERENCE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
+        let mut failure = shrink_difference(self.executor, plan, violation, budget)?;
+        let evidence = match timing_evidence {
+            BaselineEvidence::Absent => BaselineEvidence::Absent,
+            _ => search_baseline(self.executor, &failure.plan, &failure.violation)?,
+        };
+        let is_reported =
+            evidence != BaselineEvidence::Present || !self.is_covered_or_listed(violation);
+        if is_reported && failure.status == ShrinkStatus::Partial {
+            failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
+        }
+        if is_covered(self.known_failures, violation) {
+            add_difference_note(&mut failure);
+        }
+        self.record_masked_failure(failure, evidence)
+    }
+
+    fn is_covered_or_listed(&self, violation: &Violation) -> bool {
+        let symptom = Symptom::from(violation);
+        is_covered(self.known_failures, violation)
+            || (self.uncovered_failures.iter())
+                .any(|other| Symptom::from(&other.violation) == symptom)
+    }
+
+    fn record_masked_failure(
+        &mut self,
+        failure: ShrunkFailure,
+        evidence: BaselineEvidence,
+    ) -> Result<(), Interruption> {
+        require_evidence(evidence, Some(&failure))?;
+        if !self.is_covered_or_listed(&failure.violation) {
+            self.uncovered_failures.push(failure);
+        }
+        Ok(())
+    }
+
+    /// Ends the judgement unless the baseline has `error` too, or the gate's own change of the plan explains it.
+    fn judge_harness_error(
+        &mut self,
+        plan: &Plan,
+        error: &HarnessError,
+    ) -> Result<(), Interruption> {
+        use HarnessErrorReason::{HandlerTimeout, InvalidPlan, MemoryLimit, VacuousExecution};
+        let has_same_error = |result: Option<&ExecutionResult>| {
+            find_harness_error(result).is_some_and(|other| other.reason == error.reason)
+        };
+        let is_explained = if error.reason == InvalidPlan {
+            true
+        } else if self.executor.has_baseline() {
+            let result = self.execute_counted(BuildRole::Baseline, plan)?;
+            let passes = (result.as_ref()).is_some_and(|result| result.outcome == Outcome::Pass);
+            has_same_error(result.as_ref()) || error.reason == VacuousExecution && !passes
+        } else {
+            let is_own_baseline = |known: &KnownFailure| {
+                known.is_from_current_build && known.covers_symptom(self.seed.violation)
+            };
+            error.reason == VacuousExecution || self.known_failures.iter().any(is_own_baseline)
+        };
+        if is_explained {
+            return Ok(());
+        }
+        // A hang and a memory limit have been confirmed by a second attempt.
+        if ![HandlerTimeout, MemoryLimit].contains(&error.reason)
+            && !has_same_error(self.execute_counted(BuildRole::Current, plan)?.as_ref())
+        {
+            let message = format!("only one of two executions had `{}`", error.reason);
+            return Err(GateError::Nondeterministic(message).into());
+        }
+        let kind = error.reason.to_string();
+        let failure = ShrunkFailure {
+            status: ShrinkStatus::Partial,
+            plan: plan.clone(),
+            violation: *Violation::new(Oracle::EngineError, kind, error.message.clone()),
+            trace_hash: Default::default(),
+            execution_count: 0,
+            event_count: 0,
+        };
+        let conclusion = Conclusion::MaskedHarnessError(error.reason, Box::new(failure));
+        Err(Interruption::Rejection(conclusion))
     }
 
     /// Applies the first of these that removes a step. The first two use at most half of the budget.
     ///
-    /// 1. The single steps of the latest shrunk plan.
+    /// 1. The single steps of `trigger`.
     /// 2. Their kinds, on the clients that `violation` names.
     /// 3. Their kinds.
-    /// 4. The kinds of the files that cover `violation`.
+    /// 4. The kinds of what `plan` shrinks to, which becomes `trigger`.
     /// 5. One more edit than this has removed so far.
-    fn remove_trigger(&mut self, plan: &mut Plan, violation: &Violation) {
+    fn remove_trigger(&mut self, plan: &mut Plan, violation: &Violation) -> Result<(), GateError> {
         let step_count = plan.steps.len();
         let witness = &violation.witness;
         if (self.used_work + self.max_execution_work) * 2 <= self.get_budget() {
@@ -356,15 +473,20 @@ impl Judgement<'_> {
         if plan.steps.len() == step_count {
             remove_step_kinds(plan, &self.trigger, None);
         }
-        if plan.steps.len() == step_count {
-            let files = self.list_covering_files(violation);
-            let trigger = Vec::from_iter(files.flat_map(|known| list_actions(&known.failure)));
-            remove_step_kinds(plan, &trigger, None);
+        if plan.steps.len() == step_count
+            && plan != self.seed.plan
+            && self.removed_edit_count == 0
+            && self.trigger_shrink_count < MAX_TRIGGER_SHRINK_COUNT
+        {
+            self.trigger_shrink_count += 1;
+            self.trigger = list_actions(&shrink_failure(self.executor, plan)?);
+            remove_step_kinds(plan, &self.trigger, None);
         }
         if plan.steps.len() == step_count {
             remove_edits(plan, witness, self.removed_edit_count + 1);
             self.removed_edit_count += step_count - plan.steps.len();
         }
+        Ok(())
     }
 
     /// The baseline's result is needed only if the plan has a known failure, so it takes only an idle job slot.
@@ -375,7 +497,7 @@ impl Judgement<'_> {
     }
 
     fn get_budget(&self) -> u64 {
-        let factor = if self.is_thorough {
+        let factor = if self.seed.is_thorough {
             THOROUGH_BUDGET_FACTOR
         } else {
             1

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
+use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
-use syncsim_runner::failure::{FailureSignature, ShrunkFailure, Symptom};
+use syncsim_runner::compute_scenario_digest;
+use syncsim_runner::failure::{Failure, FailureSignature, ShrunkFailure, Symptom, is_same_failure};
 
-use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, has_same_symptom,
-};
+use crate::execution::{BuildRole, Comparison, GateError, PlanExecutor, compare_result};
 use crate::variants::VariantSearch;
 
 /// What a saved plan does on the build under test.
@@ -19,8 +20,29 @@ pub enum SavedPlanStatus {
     Failing,
     /// It passes.
     Fixed,
-    /// It has another failure or a harness error, so it makes no failure known.
+    /// It has another failure or a harness error, or the contract excludes it, so it makes no failure known.
     Changed,
+}
+
+/// What a plan is generated from: a seed, and the digest of a scenario.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeedKey(pub Seed, pub [u8; 32]);
+
+impl From<&Failure> for SeedKey {
+    fn from(failure: &Failure) -> Self {
+        Self(failure.seed, compute_scenario_digest(&failure.scenario))
+    }
+}
+
+/// A committed file.
+#[derive(Clone, Debug, Serialize)]
+pub struct SavedFailure {
+    /// Relative to the directory of known failures.
+    pub name: String,
+    pub failure: ShrunkFailure,
+    pub problem_members: BTreeSet<FailureSignature>,
+    pub seed_key: SeedKey,
+    pub is_from_current_build: bool,
 }
 
 /// A committed file that still fails.
@@ -30,6 +52,9 @@ pub struct KnownFailure {
     pub failure: ShrunkFailure,
     /// Its own signature, and those of the other members of its problem.
     pub signatures: BTreeSet<FailureSignature>,
+    pub seed_key: SeedKey,
+    /// That build is the file's baseline if there is no other.
+    pub is_from_current_build: bool,
 }
 
 impl KnownFailure {
@@ -42,27 +67,21 @@ impl KnownFailure {
                 .any(|member| member != own_symptom && member.matches_other_build(&symptom))
     }
 
-    /// Returns true if it covers the faults of `failure`, and each kind of its edits occurs in some member.
-    pub(crate) fn covers_steps(&self, failure: &ShrunkFailure) -> bool {
-        let edit_kinds = failure.get_signature().edit_kinds;
-        let has_edit_kind =
-            |kind| (self.signatures.iter()).any(|member| member.edit_kinds.contains(kind));
-        edit_kinds.iter().all(has_edit_kind) && self.covers_faults(failure)
-    }
-
-    /// Returns true if each kind of fault in `failure` occurs in some member, and it has all faults of one member.
-    /// Without the latter, a bug that needs a crash would cover one that needs none.
-    pub(crate) fn covers_faults(&self, failure: &ShrunkFailure) -> bool {
-        let fault_kinds = failure.get_signature().fault_kinds;
-        let has_fault_kind =
-            |kind| (self.signatures.iter()).any(|member| member.fault_kinds.contains(kind));
-        fault_kinds.iter().all(has_fault_kind) && self.has_faults_within(failure)
-    }
-
-    /// Returns true if `failure` has every kind of fault that one member needs.
-    pub(crate) fn has_faults_within(&self, failure: &ShrunkFailure) -> bool {
-        let fault_kinds = failure.get_signature().fault_kinds;
-        (self.signatures.iter()).any(|member| member.fault_kinds.is_subset(&fault_kinds))
+    /// Without a baseline, a file of another build is evidence only for the failure of its own seed or plan.
+    pub(crate) fn covers_without_baseline(
+        &self,
+        seed_key: &SeedKey,
+        plan: &Plan,
+        violation: &Violation,
+    ) -> bool {
+        match self.is_from_current_build {
+            true => self.covers_symptom(violation),
+            false => {
+                (self.seed_key == *seed_key || self.failure.plan == *plan)
+                    && self.covers_symptom(violation)
+                    && is_same_failure(&self.failure.violation, violation)
+            }
+        }
     }
 }
 
@@ -70,22 +89,20 @@ pub(crate) fn is_covered(known_failures: &[KnownFailure], violation: &Violation)
     (known_failures.iter()).any(|known| known.covers_symptom(violation))
 }
 
-/// Executes `saved`, which another build has shrunk, on the current build. `members` are the signatures in its file.
-/// It is a known failure if the status is `Failing`.
+/// Executes the plan of `file` on the current build. It is a known failure if the status is `Failing`.
 pub fn check_saved_failure(
     executor: &mut dyn PlanExecutor,
-    saved: &ShrunkFailure,
-    members: &BTreeSet<FailureSignature>,
+    file: &SavedFailure,
 ) -> Result<(SavedPlanStatus, Option<KnownFailure>), GateError> {
+    let (saved, members) = (&file.failure, &file.problem_members);
     let result = executor.execute_plan(BuildRole::Current, &saved.plan, None)?;
     let passes = (result.as_ref()).is_some_and(|result| result.outcome == Outcome::Pass);
     let failing = match compare_result(result.as_ref(), &saved.violation) {
         Comparison::SameFailure => result.map(|result| (saved.plan.clone(), result)),
-        Comparison::OtherResult => VariantSearch::new(&saved.plan).find_failing_variant(
-            executor,
-            BuildRole::Current,
-            |_, _, violation, _| Ok(has_same_symptom(violation, &saved.violation)),
-        )?,
+        Comparison::OtherFailure | Comparison::NoFailure => VariantSearch::new(&saved.plan)
+            .find_variant(executor, BuildRole::Current, |_, _, result| {
+                Ok(compare_result(Some(result), &saved.violation) == Comparison::SameFailure)
+            })?,
         Comparison::NoResult => None,
     };
     let Some((
@@ -123,6 +140,8 @@ pub fn check_saved_failure(
         Some(KnownFailure {
             failure,
             signatures,
+            seed_key: file.seed_key.clone(),
+            is_from_current_build: file.is_from_current_build,
         }),
     ))
 }

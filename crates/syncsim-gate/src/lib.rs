@@ -3,7 +3,7 @@
 //! [`check_saved_failure`] finds the committed files that still fail. [`judge_seed`] turns one failing seed into a
 //! [`Conclusion`], and a [`GateTally`] of the conclusions decides the exit status. Each of them is a function of its
 //! arguments and of the results of executions: this crate reads no clock, no file and no estimate.
-//! `journal/gate.md` has the measurements behind the rules.
+//! `journal/gate.md` and `journal/gate-fails-closed.md` have the measurements behind the rules.
 
 mod classification;
 mod conclusion;
@@ -16,11 +16,12 @@ mod tally;
 mod trigger;
 mod variants;
 
-pub use self::conclusion::{Conclusion, FailureStatus, Presumption, PresumptionRule};
+pub use self::conclusion::{CheckedEdits, Conclusion, FailureStatus, UndecidedReason};
 pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
 pub use self::judgement::{FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed};
-pub use self::known::{KnownFailure, SavedPlanStatus, check_saved_failure};
+pub use self::known::{KnownFailure, SavedFailure, SavedPlanStatus, SeedKey, check_saved_failure};
+pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 4;
+pub const GATE_VERSION: u32 = 5;

@@ -1,16 +1,29 @@
-//! Shrinks a plan on the gate's executor, optionally among the plans that the baseline does not fail.
+//! Shrinks a plan on the gate's executor, optionally among the plans that the baseline passes.
 
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
-use syncsim_runner::failure::ShrunkFailure;
+use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::Recording;
 use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
+    find_harness_error,
 };
+
+/// Ends the details of a failure whose plan a shrink without the baseline could turn into that of a known bug.
+const DIFFERENCE_NOTE: &str = "A known failure has the same symptom, so this plan was shrunk among those that the baseline passes.";
+
+pub(crate) fn add_difference_note(failure: &mut ShrunkFailure) {
+    failure.violation.details.push(DIFFERENCE_NOTE.to_owned());
+}
+
+/// Returns true if another shrink of `failure` may replace it with a known bug.
+pub fn is_shrunk_against_baseline(failure: &ShrunkFailure) -> bool {
+    (failure.violation.details.iter()).any(|line| line == DIFFERENCE_NOTE)
+}
 
 struct Candidates<'a> {
     executor: &'a mut dyn PlanExecutor,
@@ -48,12 +61,14 @@ impl CandidateExecutor for Candidates<'_> {
             let baseline_result = self
                 .executor
                 .execute_plan(BuildRole::Baseline, plan, None)?;
-            if compare_result(baseline_result.as_ref(), violation) != Comparison::OtherResult {
+            if compare_result(baseline_result.as_ref(), violation) != Comparison::NoFailure {
                 // The shrinker rejects the candidate, and still counts its events.
                 result.outcome = Outcome::Pass;
             }
         }
-        Ok(result)
+        // A hang has no events, and the shrinker has its own cost for an execution without a result.
+        Ok(result
+            .filter(|result| result.event_count > 0 || find_harness_error(Some(result)).is_none()))
     }
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
@@ -79,7 +94,7 @@ pub(crate) fn shrink_failure(
     plan: &Plan,
 ) -> Result<ShrunkFailure, GateError> {
     run_shrinker(
-        Candidates {
+        &mut Candidates {
             executor,
             absent_on_baseline: None,
             remaining_work: u64::MAX,
@@ -88,26 +103,28 @@ pub(crate) fn shrink_failure(
     )
 }
 
-/// For `budget` events, it accepts no candidate that has `violation` on the baseline too, so that the search cannot
-/// move from a new bug to an old one. An ordinary shrink follows, which removes the steps that only made an old bug
-/// depend on the current build's timing.
+/// Shrinks `plan`, which the baseline passes, for at most `budget` events. The baseline passes the result too, so the
+/// search cannot move from a new bug to an old one.
 pub(crate) fn shrink_difference(
     executor: &mut dyn PlanExecutor,
     plan: &Plan,
     violation: &Violation,
     budget: u64,
 ) -> Result<ShrunkFailure, GateError> {
-    let candidates = Candidates {
+    let mut candidates = Candidates {
         executor,
         absent_on_baseline: Some(violation),
         remaining_work: budget,
     };
-    let failure = run_shrinker(candidates, plan)?;
-    shrink_failure(executor, &failure.plan)
+    let mut failure = run_shrinker(&mut candidates, plan)?;
+    if candidates.remaining_work == 0 {
+        failure.status = ShrinkStatus::Partial;
+    }
+    Ok(failure)
 }
 
-fn run_shrinker(mut candidates: Candidates<'_>, plan: &Plan) -> Result<ShrunkFailure, GateError> {
-    match shrink_plan(&mut candidates, plan, ShrinkOptions::default())? {
+fn run_shrinker(candidates: &mut Candidates<'_>, plan: &Plan) -> Result<ShrunkFailure, GateError> {
+    match shrink_plan(candidates, plan, ShrinkOptions::default())? {
         ShrinkOutcome::Shrunk(failure) => Ok(*failure),
         ShrinkOutcome::Nondeterministic { message } => Err(GateError::Nondeterministic(message)),
     }

@@ -5,12 +5,11 @@
 
 use std::cell::RefCell;
 
-use syncsim_core::id::{ClientId, NodeId, Seed, StepId, TraceHash};
-use syncsim_core::plan::action::Read;
-use syncsim_core::plan::{Action, ClientPlan, EditIntent, Plan, Step};
+use syncsim_core::id::{NodeId, Seed, StepId};
+use syncsim_core::plan::{Action, Plan, Step};
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::{ExecutionResult, Outcome, Violation};
-use syncsim_core::time::{VirtualDuration, VirtualTime};
+use syncsim_core::result::ExecutionResult;
+use syncsim_core::time::VirtualTime;
 
 use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
 
@@ -30,8 +29,6 @@ const CRASH_SHIFT_MICROS: [i64; 2] = [-1, 1];
 const MAX_VARIED_STEP_COUNT: usize = 16;
 /// The most crashes of a trace whose times are tried for one step.
 const MAX_CRASH_TIME_COUNT: usize = 4;
-/// An appended step waits this long for the messages and reconnections of the others.
-const OBSERVATION_DELAY: VirtualDuration = VirtualDuration::from_secs(10);
 const RANDOM_VARIANT_COUNT: u64 = 4_096;
 const VARIED_TIMED_VARIANT_COUNT: u64 = 128;
 /// This many of a plan's closest variants precede the random changes of those with timed crashes.
@@ -78,17 +75,6 @@ impl<'a> VariantSearch<'a> {
         }
     }
 
-    /// Has the plans that add an observation to `plan`, and then those that lack some of its steps. No step changes.
-    pub fn with_unchanged_steps(plan: &'a Plan) -> Self {
-        let variants = list_observed_plans(plan)
-            .into_iter()
-            .chain(list_subsequences(plan));
-        Self {
-            plan,
-            variants: Box::new(variants.filter(|variant| is_variant(variant, plan))),
-        }
-    }
-
     /// Starts with the variants in which a crash that waits for an effect has the time that it has on the current
     /// build. On the baseline that effect may be another message, or not occur at all.
     pub fn with_timed_crashes(
@@ -119,16 +105,15 @@ impl<'a> VariantSearch<'a> {
         })
     }
 
-    /// Returns the next variant within `SEARCH_BUDGET` that fails on `build` and that `accept_variant` accepts.
-    pub fn find_failing_variant(
+    /// Returns the next variant within `SEARCH_BUDGET` whose result on `build` `accept_variant` accepts.
+    pub fn find_variant(
         &mut self,
         executor: &mut dyn PlanExecutor,
         build: BuildRole,
         mut accept_variant: impl FnMut(
             &mut dyn PlanExecutor,
             &Plan,
-            &Violation,
-            TraceHash,
+            &ExecutionResult,
         ) -> Result<bool, GateError>,
     ) -> Result<Option<(Plan, ExecutionResult)>, GateError> {
         let event_count =
@@ -147,8 +132,7 @@ impl<'a> VariantSearch<'a> {
                 let result = executor.execute_plan(build, &plan, None)?;
                 work += compute_work(result.as_ref());
                 if let Some(result) = result
-                    && let Outcome::Fail(violation) = &result.outcome
-                    && accept_variant(executor, &plan, violation, result.trace_hash)?
+                    && accept_variant(executor, &plan, &result)?
                 {
                     executor.cancel_prefetched_plans(build);
                     plan.event_limit = self.plan.event_limit;
@@ -285,40 +269,6 @@ fn list_random_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
     (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)))
 }
 
-/// Which oracle notices a wrong state depends on who observes it: a later read, a later edit or a peer.
-fn list_observed_plans(plan: &Plan) -> Vec<Plan> {
-    let mut edits = plan.steps.iter().filter_map(|step| step.action.get_edit());
-    let Some(first_edit) = edits.next() else {
-        return Vec::new();
-    };
-    let mut variants = Vec::new();
-    for edit in edits.next_back().into_iter().chain([first_edit]) {
-        for &ClientPlan { id: client, .. } in plan.clients.iter().take(MAX_VARIED_STEP_COUNT) {
-            let mut variant = plan.clone();
-            let time = plan.barrier + OBSERVATION_DELAY;
-            variant.barrier = time;
-            let read = Read {
-                client,
-                message_count: 0,
-            };
-            insert_step(&mut variant, time, Action::Read(read));
-            let edit = EditIntent {
-                client,
-                ..edit.clone()
-            };
-            insert_step(&mut variant, time, Action::Edit(edit));
-            variants.push(variant);
-        }
-    }
-    let mut with_peer = plan.clone();
-    with_peer.clients.push(ClientPlan {
-        id: ClientId(plan.clients.last().map_or(0, |client| client.id.0 + 1)),
-        notebooks: vec![first_edit.notebook],
-    });
-    variants.push(with_peer);
-    variants
-}
-
 /// A read may wait for a message that only one of the builds sends. Its copies follow each later step instead.
 fn repeat_reads(plan: &Plan) -> Plan {
     let mut variant = plan.clone();
@@ -345,22 +295,6 @@ fn insert_step(plan: &mut Plan, at: VirtualTime, action: Action) -> &mut Step {
         },
     );
     &mut plan.steps[index]
-}
-
-/// Returns the longest first.
-fn list_subsequences(plan: &Plan) -> impl Iterator<Item = Plan> {
-    let step_count = plan.steps.len();
-    let bit_count = step_count.min(MAX_VARIED_STEP_COUNT);
-    // Bit 0 removes the last step.
-    let mut masks = Vec::from_iter(1..1_u32 << bit_count);
-    masks.sort_by_key(|mask| mask.count_ones());
-    masks.into_iter().map(move |mask| {
-        let mut variant = plan.clone();
-        for bit in (0..bit_count).filter(|bit| mask >> bit & 1 == 1) {
-            variant.steps.remove(step_count - 1 - bit);
-        }
-        variant
-    })
 }
 
 /// The steps after the last edit follow the last remaining one as closely, because a fault is often aimed at an edit.
@@ -451,13 +385,14 @@ fn create_random_variant(plan: &Plan, key: RandomKey) -> Plan {
 #[cfg(test)]
 mod tests {
     use syncsim_core::contract::Contract;
-    use syncsim_core::id::NotebookId;
+    use syncsim_core::id::{ClientId, NotebookId, TraceHash};
     use syncsim_core::plan::action::Crash;
     use syncsim_core::plan::{
-        CrashTrigger, EffectKind, PLAN_VERSION, SettlementPlan, UnsyncedWrites,
+        ClientPlan, CrashTrigger, EffectKind, PLAN_VERSION, SettlementPlan, UnsyncedWrites,
     };
-    use syncsim_core::result::Coverage;
+    use syncsim_core::result::{Coverage, Outcome};
     use syncsim_core::stage::Stage;
+    use syncsim_core::time::VirtualDuration;
     use syncsim_shrink::Recording;
 
     use super::*;
@@ -582,10 +517,10 @@ mod tests {
                 event_count,
                 event_limits: Vec::new(),
             };
-            let variant = VariantSearch::new(&plan).find_failing_variant(
+            let variant = VariantSearch::new(&plan).find_variant(
                 &mut executor,
                 BuildRole::Current,
-                |_, _, _, _| Ok(true),
+                |_, _, _| Ok(false),
             );
             assert_eq!(variant, Ok(None));
             let mut variant_limits = executor.event_limits.split_off(1);

@@ -2,7 +2,7 @@
 
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId, TraceHash};
-use syncsim_core::plan::action::{ResetConnections, Suspend};
+use syncsim_core::plan::action::{DriftClock, ResetConnections, ShiftClock, Suspend};
 use syncsim_core::plan::{
     Action, ClientPlan, EditIntent, PLAN_VERSION, Plan, SettlementPlan, Step,
 };
@@ -10,10 +10,10 @@ use syncsim_core::result::{
     ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
 use syncsim_core::stage::Stage;
-use syncsim_core::time::{VirtualDuration, VirtualTime};
+use syncsim_core::time::{ClockOffset, VirtualDuration, VirtualTime};
 use syncsim_gate::{
-    BuildRole, Conclusion, FailingSeed, GateError, KnownFailure, PlanExecutor, PresumptionRule,
-    judge_seed,
+    BuildRole, CheckedEdits, Conclusion, FailingSeed, FailureStatus, GateError, KnownFailure,
+    PlanExecutor, SeedKey, UndecidedReason, is_shrunk_against_baseline, judge_seed,
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::Recording;
@@ -29,14 +29,31 @@ const EDIT: Action = Action::Edit(EditIntent {
     non_ascii: false,
 });
 const RESET: Action = Action::ResetConnections(ResetConnections { client: CLIENT });
+/// Like `CLOCK_SHIFT`, it has no weaker form that resembles a reset.
+const CLOCK_DRIFT: Action = Action::DriftClock(DriftClock {
+    node: NodeId::Backend,
+    parts_per_million: 1,
+});
+const CLOCK_SHIFT: Action = Action::ShiftClock(ShiftClock {
+    node: NodeId::Backend,
+    offset: ClockOffset(1),
+});
 const SUSPEND: Action = Action::Suspend(Suspend {
     client: CLIENT,
     duration: VirtualDuration::from_secs(1),
+});
+const JUDGED_SEED: SeedKey = SeedKey(Seed(0), [0; 32]);
+const CLEARED: Conclusion = Conclusion::Cleared(CheckedEdits {
+    required_edit_count: 0,
+    checked_edit_count: 0,
 });
 const KNOWN_KIND: &str = "known";
 const OTHER_KIND: &str = "other";
 /// The result of an engine that cannot execute a plan.
 const UNSUPPORTED: &str = "unsupported";
+
+/// The result of an engine that does not return.
+const HANG: &str = "hang";
 
 /// Returns the failure kind of a plan, or `None` if it passes.
 type Engine = fn(&Plan) -> Option<&'static str>;
@@ -44,7 +61,8 @@ type Engine = fn(&Plan) -> Option<&'static str>;
 /// A plan without a suspension has one event for each second.
 struct ScriptedExecutor {
     current: Engine,
-    baseline: Engine,
+    baseline: Option<Engine>,
+    known_failures: Vec<KnownFailure>,
     max_event_count: u64,
     /// Whether every plan has another trace on the baseline.
     has_protocol_changed: bool,
@@ -56,7 +74,7 @@ impl PlanExecutor for ScriptedExecutor {
     }
 
     fn has_baseline(&self) -> bool {
-        true
+        self.baseline.is_some()
     }
 
     fn set_last_stage(&mut self, _: Option<Stage>) {}
@@ -69,7 +87,7 @@ impl PlanExecutor for ScriptedExecutor {
     ) -> Result<Option<ExecutionResult>, GateError> {
         let engine = match build {
             BuildRole::Current => self.current,
-            BuildRole::Baseline => self.baseline,
+            BuildRole::Baseline => self.baseline.unwrap(),
         };
         let event_count = match has_action(plan, &SUSPEND) {
             true => 1,
@@ -79,6 +97,10 @@ impl PlanExecutor for ScriptedExecutor {
         let outcome = match engine(plan) {
             _ if event_count == plan.event_limit => Outcome::HarnessError(HarnessError {
                 reason: HarnessErrorReason::EventLimit,
+                message: String::new(),
+            }),
+            Some(HANG) => Outcome::HarnessError(HarnessError {
+                reason: HarnessErrorReason::HandlerTimeout,
                 message: String::new(),
             }),
             Some(UNSUPPORTED) => return Ok(None),
@@ -103,10 +125,13 @@ impl PlanExecutor for ScriptedExecutor {
 }
 
 impl ScriptedExecutor {
+    /// The only known failure is an edit and a reset that fail with `KNOWN_KIND`. Another build and seed made it.
     fn new(current: Engine, baseline: Engine) -> Self {
+        let failure = create_failure(create_plan(&[EDIT, RESET]), KNOWN_KIND);
         Self {
             current,
-            baseline,
+            baseline: Some(baseline),
+            known_failures: vec![create_known_failure(failure)],
             max_event_count: 0,
             has_protocol_changed: false,
         }
@@ -117,22 +142,27 @@ impl ScriptedExecutor {
         self.judge_shrunk_plan(&plan, plan.clone())
     }
 
-    /// The only known failure is an edit and a reset that fail with `KNOWN_KIND`.
     fn judge_shrunk_plan(&mut self, seed_plan: &Plan, plan: Plan) -> Conclusion {
-        let failure = create_failure(create_plan(&[EDIT, RESET]), KNOWN_KIND);
-        let known_failure = KnownFailure {
-            signatures: [failure.get_signature()].into(),
-            failure,
-        };
         let kind = (self.current)(&plan).unwrap();
         let failure = create_failure(plan, kind);
         let seed = FailingSeed {
+            key: JUDGED_SEED,
             plan: seed_plan,
             violation: &failure.violation,
             shrunk_failure: Some(&failure),
             is_thorough: true,
         };
-        judge_seed(self, &seed, &[known_failure]).unwrap()
+        let known_failures = self.known_failures.clone();
+        judge_seed(self, &seed, &known_failures).unwrap()
+    }
+}
+
+fn create_known_failure(failure: ShrunkFailure) -> KnownFailure {
+    KnownFailure {
+        signatures: [failure.get_signature()].into(),
+        failure,
+        seed_key: SeedKey(Seed(1), [0; 32]),
+        is_from_current_build: false,
     }
 }
 
@@ -176,16 +206,6 @@ fn create_failure(plan: Plan, kind: &str) -> ShrunkFailure {
     }
 }
 
-fn assert_presumed(conclusion: &Conclusion, expected_rule: PresumptionRule, expected_kind: &str) {
-    let Conclusion::Cleared(Some(presumption)) = conclusion else {
-        panic!("expected a cleared seed with a presumption, not {conclusion:?}");
-    };
-    assert_eq!(
-        (presumption.rule, &*presumption.kind),
-        (expected_rule, expected_kind)
-    );
-}
-
 fn fail_after_reset(plan: &Plan) -> Option<&'static str> {
     has_action(plan, &RESET).then_some(KNOWN_KIND)
 }
@@ -194,10 +214,7 @@ fn fail_after_reset(plan: &Plan) -> Option<&'static str> {
 fn new_bug_that_shares_the_known_trigger_is_a_regression() {
     let plan = create_plan(&[EDIT, RESET]);
     let mut unchanged = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
-    assert_eq!(
-        unchanged.judge_plan(plan.clone()),
-        Conclusion::Cleared(None)
-    );
+    assert_eq!(unchanged.judge_plan(plan.clone()), CLEARED);
 
     // The known bug wins the race with the latencies of seed 0.
     let with_both_bugs: Engine = |plan| match plan.seed {
@@ -212,56 +229,130 @@ fn new_bug_that_shares_the_known_trigger_is_a_regression() {
 }
 
 #[test]
-fn other_symptom_is_known_only_if_it_is_old_and_contains_a_known_failure() {
+fn symptom_without_a_file_is_new_although_its_plan_contains_a_known_failure() {
     let with_other_symptom: Engine = |plan| match has_action(plan, &SUSPEND) {
         true => has_action(plan, &RESET).then_some(OTHER_KIND),
         false => fail_after_reset(plan),
     };
     let plan = create_plan(&[EDIT, RESET, SUSPEND, SUSPEND]);
-    let conclusion =
-        ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone());
-    assert_presumed(&conclusion, PresumptionRule::RelatedPlan, OTHER_KIND);
+    assert_eq!(
+        ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone()),
+        Conclusion::New
+    );
     assert_eq!(
         ScriptedExecutor::new(with_other_symptom, fail_after_reset).judge_plan(plan),
         Conclusion::Regression(None)
     );
+}
 
-    let with_other_bug: Engine =
-        |plan| fail_after_reset(plan).or(has_action(plan, &SUSPEND).then_some(OTHER_KIND));
-    let plan = create_plan(&[EDIT, SUSPEND]);
+#[test]
+fn without_a_baseline_a_file_of_another_build_covers_only_its_own_seed_or_plan() {
+    let judge = |actions: &[Action], change_file: fn(&mut KnownFailure)| {
+        let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
+        executor.baseline = None;
+        change_file(&mut executor.known_failures[0]);
+        executor.judge_plan(create_plan(actions))
+    };
+    let undecided = Conclusion::Undecided(UndecidedReason::NoBaseline, None);
+    let actions = [EDIT, EDIT, RESET];
+    assert_eq!(judge(&actions, |_| {}), undecided);
+    assert_eq!(judge(&[EDIT, RESET], |_| {}), CLEARED);
+    assert_eq!(judge(&actions, |file| file.seed_key = JUDGED_SEED), CLEARED);
     assert_eq!(
-        ScriptedExecutor::new(with_other_bug, with_other_bug).judge_plan(plan),
-        Conclusion::New(None)
+        judge(&actions, |file| file.seed_key = SeedKey(Seed(0), [1; 32])),
+        undecided
+    );
+    assert_eq!(
+        judge(&actions, |file| file.is_from_current_build = true),
+        CLEARED
     );
 }
 
 #[test]
-fn old_symptom_is_known_if_a_further_observation_has_a_known_one() {
-    let engines: [Engine; 2] = [
-        |plan| {
-            fail_after_reset(plan).map(|kind| {
-                if plan.clients.len() > 1 {
-                    kind
-                } else {
-                    OTHER_KIND
-                }
-            })
-        },
-        |plan| {
-            fail_after_reset(plan).map(|kind| {
-                if plan.steps.len() > 2 {
-                    kind
-                } else {
-                    OTHER_KIND
-                }
-            })
-        },
-    ];
-    for engine in engines {
-        let conclusion =
-            ScriptedExecutor::new(engine, engine).judge_plan(create_plan(&[EDIT, RESET]));
-        assert_presumed(&conclusion, PresumptionRule::RelatedPlan, OTHER_KIND);
+fn committing_the_masked_failures_of_one_judgement_clears_the_seed() {
+    let engine: Engine = |plan| {
+        (fail_after_reset(plan).or(has_action(plan, &CLOCK_DRIFT).then_some(OTHER_KIND)))
+            .or(has_action(plan, &CLOCK_SHIFT).then_some("third"))
+    };
+    let plan = create_plan(&[EDIT, RESET, CLOCK_DRIFT, CLOCK_SHIFT]);
+    for baseline in [Some(engine), None] {
+        let mut executor = ScriptedExecutor::new(engine, engine);
+        executor.baseline = baseline;
+        let shrunk_plan = create_plan(&[EDIT, RESET]);
+        let conclusion = executor.judge_shrunk_plan(&plan, shrunk_plan.clone());
+        let Conclusion::MaskedNew(failures) = conclusion else {
+            panic!("expected masked failures, not {conclusion:?}");
+        };
+        let kinds = Vec::from_iter(failures.iter().map(|failure| &failure.violation.kind));
+        assert_eq!(kinds, [OTHER_KIND, "third"]);
+        let create_file = |failure| KnownFailure {
+            is_from_current_build: true,
+            ..create_known_failure(failure)
+        };
+        executor.known_failures[0].is_from_current_build = true;
+        (executor.known_failures).extend(failures.into_iter().map(create_file));
+        assert_eq!(executor.judge_shrunk_plan(&plan, shrunk_plan), CLEARED);
     }
+}
+
+#[test]
+fn masked_hang_fails_the_gate_unless_the_baseline_has_it() {
+    let with_hang: Engine =
+        |plan| fail_after_reset(plan).or(has_action(plan, &CLOCK_DRIFT).then_some(HANG));
+    let judge = |baseline| {
+        let mut executor = ScriptedExecutor::new(with_hang, with_hang);
+        executor.baseline = baseline;
+        let plan = create_plan(&[EDIT, RESET, CLOCK_DRIFT]);
+        executor.judge_shrunk_plan(&plan, create_plan(&[EDIT, RESET]))
+    };
+    for baseline in [Some(fail_after_reset as Engine), None] {
+        let conclusion = judge(baseline);
+        assert!(
+            matches!(
+                conclusion,
+                Conclusion::MaskedHarnessError(HarnessErrorReason::HandlerTimeout, _)
+            ),
+            "{conclusion:?}"
+        );
+    }
+    assert_eq!(judge(Some(with_hang)), Conclusion::Untested);
+}
+
+#[test]
+fn plan_that_the_baseline_passes_is_a_regression_although_it_shrinks_to_a_known_bug() {
+    // A suspension prevents the known bug, and only with it does the new bug fail.
+    let baseline: Engine = |plan| fail_after_reset(plan).filter(|_| !has_action(plan, &SUSPEND));
+    let plan = create_plan(&[EDIT, RESET, SUSPEND, EDIT]);
+    for has_protocol_changed in [false, true] {
+        let mut executor = ScriptedExecutor::new(fail_after_reset, baseline);
+        executor.has_protocol_changed = has_protocol_changed;
+        let conclusion = executor.judge_shrunk_plan(&plan, create_plan(&[EDIT, RESET]));
+        let Conclusion::Regression(Some(failure)) = conclusion else {
+            panic!("expected a masked regression, not {conclusion:?}");
+        };
+        assert_eq!(baseline(&failure.plan), None);
+        assert!(is_shrunk_against_baseline(&failure));
+    }
+}
+
+#[test]
+fn variant_that_fails_on_both_builds_is_no_evidence() {
+    fn find_reset_time(plan: &Plan) -> Option<u64> {
+        let reset = plan.steps.iter().find(|step| step.action == RESET)?;
+        Some(reset.at.0)
+    }
+    let baseline: Engine = |plan| (find_reset_time(plan)? > 2_000_000).then_some(KNOWN_KIND);
+    let judge = |current| {
+        let mut executor = ScriptedExecutor::new(current, baseline);
+        executor.has_protocol_changed = true;
+        executor.judge_plan(create_plan(&[EDIT, RESET]))
+    };
+    assert_ne!(judge(fail_after_reset).get_status(), FailureStatus::Known);
+    // The known bug has only moved to other times.
+    assert_eq!(
+        judge(|plan| (find_reset_time(plan)? <= 2_000_000).then_some(KNOWN_KIND)),
+        CLEARED
+    );
 }
 
 #[test]
@@ -272,7 +363,7 @@ fn months_of_heartbeats_do_not_make_an_execution_long() {
         barrier: VirtualDuration::from_secs(15_000_000).into(),
         ..create_plan(&[EDIT, SUSPEND])
     };
-    assert_eq!(executor.judge_plan(plan), Conclusion::Cleared(None));
+    assert_eq!(executor.judge_plan(plan), CLEARED);
     assert!(executor.max_event_count < 30_000);
 }
 
@@ -293,10 +384,7 @@ fn removed_steps_that_the_known_bug_does_not_need_are_tested() {
     };
     let plan = create_plan(&[EDIT, RESET, RESET, RESET, RESET, RESET, RESET, RESET]);
     let mut unchanged = ScriptedExecutor::new(fail_at_known_step, fail_at_known_step);
-    assert_eq!(
-        unchanged.judge_plan(plan.clone()),
-        Conclusion::Cleared(None)
-    );
+    assert_eq!(unchanged.judge_plan(plan.clone()), CLEARED);
     let conclusion = ScriptedExecutor::new(with_both_bugs, fail_at_known_step).judge_plan(plan);
     assert!(
         matches!(conclusion, Conclusion::Regression(Some(_))),
@@ -305,7 +393,7 @@ fn removed_steps_that_the_known_bug_does_not_need_are_tested() {
 }
 
 #[test]
-fn plan_with_exact_timing_is_a_regression_unless_the_baseline_fails_with_another_timing() {
+fn search_without_an_answer_is_undecided() {
     fn fail_rarely_from(plan: &Plan, min_micros: u64) -> Option<&'static str> {
         let is_trigger = |step: &Step| {
             step.action == RESET && step.at.0 >= min_micros && step.at.0 % 7 == min_micros % 7
@@ -319,32 +407,27 @@ fn plan_with_exact_timing_is_a_regression_unless_the_baseline_fails_with_another
     };
     let needs_exact_time: Engine =
         |plan| (*plan == create_plan(&[EDIT, RESET])).then_some(KNOWN_KIND);
-    assert_eq!(
-        judge_with_baseline(needs_exact_time, |_| None),
-        Conclusion::Regression(None)
-    );
+    let undecided = Conclusion::Undecided(UndecidedReason::ExactTiming, None);
+    assert_eq!(judge_with_baseline(needs_exact_time, |_| None), undecided);
     // One variant shifts the reset by less than 40 s.
     let conclusion = judge_with_baseline(
         |plan| fail_rarely_from(plan, 2_000_000),
         |plan| fail_rarely_from(plan, 40_000_000),
     );
-    assert_presumed(&conclusion, PresumptionRule::ExactTiming, KNOWN_KIND);
+    assert_eq!(conclusion, undecided);
 }
 
 #[test]
-fn remainder_that_the_baseline_cannot_execute_is_compared_after_shrinking() {
-    // The new bug has the known kind, and needs only an edit.
-    let current: Engine = |plan| has_action(plan, &EDIT).then_some(KNOWN_KIND);
+fn plan_that_the_baseline_cannot_execute_is_undecided() {
     let baseline: Engine = |plan| match has_action(plan, &SUSPEND) {
         true => Some(UNSUPPORTED),
         false => fail_after_reset(plan),
     };
-    let conclusion = ScriptedExecutor::new(current, baseline).judge_shrunk_plan(
-        &create_plan(&[EDIT, RESET, SUSPEND]),
-        create_plan(&[EDIT, RESET]),
-    );
-    assert!(
-        matches!(conclusion, Conclusion::Regression(Some(_))),
-        "{conclusion:?}"
-    );
+    let plan = create_plan(&[EDIT, RESET, SUSPEND]);
+    for shrunk_plan in [plan.clone(), create_plan(&[EDIT, RESET])] {
+        assert_eq!(
+            ScriptedExecutor::new(fail_after_reset, baseline).judge_shrunk_plan(&plan, shrunk_plan),
+            Conclusion::Undecided(UndecidedReason::BaselineCannotRun, None)
+        );
+    }
 }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualTime;
 use syncsim_executor::{CoverageMap, ExecutorError, PlanSource};
 use syncsim_report::problem::SavedPlanStatus;
 use syncsim_runner::failure::ShrunkFailure;
+use syncsim_runner::failure::is_same_failure;
+use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_task::{Operation, PendingTask, TaskQueue};
@@ -105,17 +108,21 @@ impl EvidenceCollector {
     pub fn execute_saved_plan(
         &self,
         saved: &ShrunkFailure,
+        contract: &Contract,
     ) -> Result<SavedPlanResult, ExecutorError> {
+        if check_plan_contract(&saved.plan, contract).is_err() {
+            return Ok(SavedPlanResult {
+                status: SavedPlanStatus::Changed,
+                failure: None,
+            });
+        }
         let source = PlanSource::Plan(&saved.plan);
         let attempt = self.queue.execute_plan(source, self.limits)?;
-        let saved_symptom = Symptom::from(&saved.violation);
         let mut failure = None;
         let status = match &attempt {
             Attempt::Completed(report) => match &report.result.outcome {
                 Outcome::Pass => SavedPlanStatus::Fixed,
-                Outcome::Fail(violation)
-                    if saved_symptom.matches_other_build(&(&**violation).into()) =>
-                {
+                Outcome::Fail(violation) if is_same_failure(&saved.violation, violation) => {
                     failure = Some(ShrunkFailure {
                         violation: (**violation).clone(),
                         trace_hash: report.result.trace_hash,

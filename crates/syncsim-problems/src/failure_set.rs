@@ -66,9 +66,12 @@ impl FailureSet {
                 .map(get_step_kind_name),
         };
         let variant = self.variants.entry(key).or_default();
+        // The saved failures are first, and displace no seed.
+        let saved_count =
+            (variant.samples).partition_point(|(other, _)| other.get_seed().is_none());
         match origin {
             Origin::Saved(_) => variant.samples.insert(0, (origin, failure.clone())),
-            _ if variant.samples.len() < MAX_VARIANT_SAMPLE_COUNT => {
+            _ if variant.samples.len() - saved_count < MAX_VARIANT_SAMPLE_COUNT => {
                 variant.samples.push((origin, failure.clone()))
             }
             _ => variant.other_origins.push(origin),

@@ -209,8 +209,10 @@ impl Comparison {
         for (directory, summary) in [old, new] {
             if summary.is_vacuous() {
                 warnings.push(format!("The campaign in {directory} checked nothing."));
-            } else if summary.harness_error_count > 0 {
-                let errors = format_quantity(summary.harness_error_count, "harness error");
+            } else if let count @ 1.. =
+                summary.harness_error_count + summary.count_masked_harness_errors()
+            {
+                let errors = format_quantity(count, "harness error");
                 warnings.push(format!("The campaign in {directory} has {errors}."));
             }
         }

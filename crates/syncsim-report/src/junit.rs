@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
-use crate::problem::{GateOutcome, Problem};
+use crate::problem::{GateOutcome, MaskedHarnessError, Problem};
 use crate::summary::{
     HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
 };
@@ -34,8 +34,15 @@ pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Resu
         case.set_system_out(summary.describe_counts());
         cases.push(case);
     }
-    cases.extend(summary.problems.iter().map(create_problem_case));
+    cases.extend(
+        summary
+            .problems
+            .iter()
+            .map(|problem| create_problem_case(summary, problem)),
+    );
     cases.extend(create_known_failures_case(summary));
+    let masked_errors = (summary.known_failures.iter()).flat_map(|it| &it.masked_harness_errors);
+    cases.extend(masked_errors.map(create_masked_error_case));
     cases.extend(
         summary
             .harness_error_groups
@@ -57,7 +64,7 @@ pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Resu
 
 fn create_completeness_case(summary: &Summary) -> TestCase {
     let mut status = TestCaseStatus::success();
-    if !summary.complete {
+    if !summary.is_finished() {
         status = TestCaseStatus::non_success(NonSuccessKind::Error);
         status
             .set_type("incomplete")
@@ -75,12 +82,12 @@ fn create_untested_case(feature: &UntestedFeature) -> TestCase {
     TestCase::new(escape_control_characters(&name).as_ref(), status)
 }
 
-fn create_problem_case(problem: &Problem) -> TestCase {
+fn create_problem_case(summary: &Summary, problem: &Problem) -> TestCase {
     let mut description = format!(
         "{}\n{}\n\n{}; seed {}: {}\nReplay: {}",
         problem.message,
         problem.details.join("\n"),
-        format_quantity(problem.failure_count, "seed"),
+        summary.describe_seed_count(problem),
         problem.seed,
         problem.describe_plan(),
         problem.replay_command,
@@ -120,6 +127,14 @@ fn create_known_failures_case(summary: &Summary) -> Option<TestCase> {
     let mut case = TestCase::new("half of the seeds pass without known failures", status);
     case.set_system_out(notes);
     Some(case)
+}
+
+fn create_masked_error_case(error: &MaskedHarnessError) -> TestCase {
+    let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+    status
+        .set_type(error.reason.to_string())
+        .set_message(escape_control_characters(&error.format_note()).as_ref());
+    TestCase::new(format!("masked harness error: {}", error.reason), status)
 }
 
 fn create_harness_error_case(group: &HarnessErrorGroup) -> TestCase {

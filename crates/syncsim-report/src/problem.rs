@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
-use syncsim_core::result::Oracle;
-pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, PresumptionRule, SavedPlanStatus};
+use syncsim_core::result::{HarnessErrorReason, Oracle};
+pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, SavedPlanStatus, UndecidedReason};
 
 use crate::text::{format_count, format_quantity};
 
@@ -79,15 +79,18 @@ pub struct KnownFailures {
     pub baseline: Option<String>,
     #[serde(flatten)]
     pub tally: GateTally,
-    /// The seeds of `presumed_seed_count`, by rule, oracle and kind.
+    /// The seeds of `new_seed_count` that the evidence does not decide, by reason, oracle and kind.
     #[serde(default)]
-    pub presumed_failures: Vec<PresumedFailure>,
+    pub undecided_failures: Vec<UndecidedFailure>,
+    /// The seeds of `harness_error_seed_count`, by reason.
+    #[serde(default)]
+    pub masked_harness_errors: Vec<MaskedHarnessError>,
 }
 
-/// Failures that count as known only by `rule`, and may therefore be another bug.
+/// Failures that are new because nothing shows that the baseline has them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PresumedFailure {
-    pub rule: PresumptionRule,
+pub struct UndecidedFailure {
+    pub reason: UndecidedReason,
     pub oracle: Oracle,
     pub kind: String,
     pub seeds: Vec<Seed>,
@@ -95,25 +98,46 @@ pub struct PresumedFailure {
     pub failure_file: String,
 }
 
-impl PresumedFailure {
+impl UndecidedFailure {
     fn format_note(&self) -> String {
-        let reason = match self.rule {
-            PresumptionRule::NoBaseline => {
-                "a file covers its step kinds, and no baseline has executed it"
+        let reason = match self.reason {
+            UndecidedReason::NoBaseline => {
+                "another build made its known failure; pass --baseline with the last accepted build"
             }
-            PresumptionRule::ExactTiming => {
-                "the baseline passes it, but it depends on the timing of a changed protocol"
-            }
-            PresumptionRule::RelatedPlan => {
-                "no file covers it, but a related plan has a known failure"
+            UndecidedReason::BaselineCannotRun => "the baseline cannot run its plan",
+            UndecidedReason::ExactTiming => {
+                "the baseline does not fail alike, and other timings do not show whether it has the bug"
             }
         };
         format!(
-            "Presumed known: {}: {} ({}; {}), because {reason}.",
+            "Not known: {}: {} ({}; {}), because {reason}.",
             self.oracle,
             self.kind,
             format_quantity(self.seeds.len() as u64, "seed"),
             self.failure_file
+        )
+    }
+}
+
+/// Harness errors that known failures mask, and that the baseline lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedHarnessError {
+    pub reason: HarnessErrorReason,
+    /// Like `failure_file`, that of the first seed.
+    pub message: String,
+    pub seeds: Vec<Seed>,
+    /// It has the plan, which is not shrunk. The path is relative to the output directory.
+    pub failure_file: String,
+}
+
+impl MaskedHarnessError {
+    pub(crate) fn format_note(&self) -> String {
+        format!(
+            "A known failure masks the harness error {} ({}; {}): {}",
+            self.reason,
+            format_quantity(self.seeds.len() as u64, "seed"),
+            self.failure_file,
+            self.message.lines().next().unwrap_or_default(),
         )
     }
 }
@@ -142,19 +166,14 @@ impl KnownFailures {
         };
         let mut notes: Vec<_> = self.files.iter().filter_map(describe_file).collect();
         let tally = &self.tally;
-        if self.baseline.is_none() && tally.cleared_seed_count + tally.untested_seed_count > 0 {
+        notes.extend((self.masked_harness_errors.iter()).map(MaskedHarnessError::format_note));
+        notes.extend((self.undecided_failures.iter()).map(UndecidedFailure::format_note));
+        if tally.untested_seed_count > 0 {
             notes.push(format!(
-                "Without --baseline the check of {} is weaker: a new bug with the oracle, kind and step kinds of a \
-                 known failure counts as known.",
-                format_quantity(tally.cleared_seed_count + tally.untested_seed_count, "failing seed"),
+                "Not tested beyond a known failure, because no plan without its trigger passes: {}.",
+                format_quantity(tally.untested_seed_count, "failing seed"),
             ));
         }
-        let needs_note = |failure: &&PresumedFailure| {
-            self.baseline.is_some() || failure.rule != PresumptionRule::NoBaseline
-        };
-        notes.extend(
-            (self.presumed_failures.iter().filter(needs_note)).map(PresumedFailure::format_note),
-        );
         if tally.unshrunk_seed_count > 0 {
             notes.push(format!(
                 "Not shrunk, and therefore not known: {}.",

@@ -198,18 +198,40 @@ impl Summary {
     pub fn get_outcome(&self) -> CampaignOutcome {
         match CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
         {
-            _ if self.get_gate_outcome() == Some(GateOutcome::Incomplete) => {
-                CampaignOutcome::Incomplete
-            }
+            _ if !self.is_finished() => CampaignOutcome::Incomplete,
+            _ if self.count_masked_harness_errors() > 0 => CampaignOutcome::HarnessError,
             // The summary of an earlier release has no counts of new failures, only their problems.
             CampaignOutcome::Fail
                 if self.get_gate_outcome() == Some(GateOutcome::Accepted)
                     && self.problems.iter().all(|problem| problem.is_known) =>
             {
-                CampaignOutcome::KnownFailures
+                match has_checked_nothing(&self.engine, &self.add_cleared_edits()) {
+                    true => CampaignOutcome::HarnessError,
+                    false => CampaignOutcome::KnownFailures,
+                }
             }
             outcome => outcome.require_checked_edit(&self.engine, &self.coverage),
         }
+    }
+
+    /// Returns true if the campaign is complete, and so is its gate.
+    pub fn is_finished(&self) -> bool {
+        self.complete && self.get_gate_outcome() != Some(GateOutcome::Incomplete)
+    }
+
+    /// Returns the number of seeds in which a known failure masks a harness error that the baseline lacks.
+    pub fn count_masked_harness_errors(&self) -> u64 {
+        (self.known_failures.as_ref()).map_or(0, |known| known.tally.harness_error_seed_count)
+    }
+
+    /// Returns `coverage` with the edits that the failing seeds check without the triggers of known failures.
+    fn add_cleared_edits(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
+        if let Some(known) = &self.known_failures {
+            coverage.required_edit_count += known.tally.cleared_edits.required_edit_count;
+            coverage.checked_edit_count += known.tally.cleared_edits.checked_edit_count;
+        }
+        coverage
     }
 
     /// Returns `None` without `--known-failures`.
@@ -227,6 +249,22 @@ impl Summary {
         join_items((self.engine_options.iter()).map(|(key, value)| format!("{key}={value}")))
     }
 
+    /// Returns the seeds of `problem`. Those that were not shrunk only have its oracle and kind, so they are set apart.
+    pub fn describe_seed_count(&self, problem: &Problem) -> String {
+        let groups = (problem.groups.iter()).filter_map(|&index| self.failure_groups.get(index));
+        let unshrunk_count: u64 = (groups.filter(|group| group.step_count.is_none()))
+            .map(|group| group.failure_count)
+            .sum();
+        match problem.failure_count.saturating_sub(unshrunk_count) {
+            shrunk_count if shrunk_count > 0 && unshrunk_count > 0 => format!(
+                "{} and up to {} more",
+                format_quantity(shrunk_count, "seed"),
+                format_count(unshrunk_count)
+            ),
+            _ => format_quantity(problem.failure_count, "seed"),
+        }
+    }
+
     /// Returns the first check of `problem`'s groups in which a plan passed under some hash seed.
     pub fn find_unreliable_plan(&self, problem: &Problem) -> Option<HashSeedSensitivity> {
         (problem.groups.iter())
@@ -242,9 +280,10 @@ impl Summary {
             .collect()
     }
 
-    /// Returns true if every seed passed, but the campaign is a harness error because it checked nothing.
+    /// Returns true if every seed passed or has a known failure, but the campaign is a harness error because it checked nothing.
     pub fn is_vacuous(&self) -> bool {
-        self.harness_error_count == 0 && self.get_outcome() == CampaignOutcome::HarnessError
+        self.harness_error_count + self.count_masked_harness_errors() == 0
+            && self.get_outcome() == CampaignOutcome::HarnessError
     }
 
     /// Returns one sentence with the verdict counts.

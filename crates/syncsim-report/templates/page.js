@@ -187,6 +187,8 @@ function updateNode(node, next) {
 
 function updatePage({ title, parts }) {
   const openIds = [...document.querySelectorAll(".card[open]")].map(({ id }) => id);
+  const readCard = [...document.querySelectorAll(".card[open]:not([hidden])")].find(isInViewport);
+  const [readId, readTop] = [readCard?.id, readCard?.getBoundingClientRect().top];
   document.title = title;
   for (const [selector, html] of parts) {
     const template = createElement("template", "", { innerHTML: html });
@@ -198,6 +200,14 @@ function updatePage({ title, parts }) {
   }
   document.querySelectorAll(".filter").forEach(filterCards);
   document.querySelectorAll("#seed-filter").forEach(setUpSeeds);
+  // The final analysis reorders the problems and may give one another ID.
+  const movedCard = document.getElementById(readId)?.closest(".card:not([hidden])");
+  if (movedCard) scrollBy({ top: movedCard.getBoundingClientRect().top - readTop, behavior: "instant" });
+}
+
+function isInViewport(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return bottom > 0 && top < innerHeight;
 }
 
 /** Keeps the page of a running campaign current. A file can read no file, but can load one in a frame. */

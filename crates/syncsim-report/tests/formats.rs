@@ -5,10 +5,11 @@ mod fixture;
 use proptest::prelude::*;
 use syncsim_core::contract::EditKind;
 use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId};
-use syncsim_core::result::{Oracle, Violation};
+use syncsim_core::result::{HarnessErrorReason, Oracle, Violation};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::junit::write_junit_report;
+use syncsim_report::problem::MaskedHarnessError;
 use syncsim_report::summary::{CampaignOutcome, Summary};
 use syncsim_report::text::escape_control_characters;
 use syncsim_report::trace_text::EventText;
@@ -369,4 +370,73 @@ fn report_names_the_run_and_has_steps_for_every_group() {
     assert!(page.contains("<b>nightly</b>") && page.contains("2026-03-01 02:00:00 UTC"));
     assert_eq!(page.matches("<ol class=\"steps\">").count(), 600);
     assert!(page.contains("registers: causal; scope: per_field"));
+}
+
+/// Returns the summary of a campaign that its gate accepts.
+fn create_accepted_summary() -> Summary {
+    let mut summary = create_summary("text", 1);
+    add_known_failures(&mut summary, "text");
+    summary.harness_error_count = 0;
+    summary.harness_error_groups.clear();
+    summary.pass_count = summary.seed_count - summary.fail_count;
+    summary.coverage.required_edit_count = 1;
+    summary.coverage.checked_edit_count = 1;
+    assert_eq!(summary.get_outcome(), CampaignOutcome::KnownFailures);
+    summary
+}
+
+#[test]
+fn known_failure_does_not_hide_that_nothing_was_checked() {
+    let mut summary = create_accepted_summary();
+    summary.coverage.required_edit_count = 0;
+    summary.coverage.checked_edit_count = 0;
+    assert_eq!(summary.get_outcome(), CampaignOutcome::HarnessError);
+    assert!(render_junit(&summary).contains("vacuous_campaign"));
+
+    let edits = &mut summary.known_failures.as_mut().unwrap().tally.cleared_edits;
+    (edits.required_edit_count, edits.checked_edit_count) = (1, 1);
+    assert_eq!(summary.get_outcome(), CampaignOutcome::KnownFailures);
+}
+
+#[test]
+fn masked_harness_error_is_an_error_in_every_format() {
+    let mut summary = create_accepted_summary();
+    let known_failures = summary.known_failures.as_mut().unwrap();
+    known_failures.tally.harness_error_seed_count = 1;
+    known_failures
+        .masked_harness_errors
+        .push(MaskedHarnessError {
+            reason: HarnessErrorReason::HandlerTimeout,
+            message: "the engine exceeded 1s".to_owned(),
+            seeds: vec![summary.first_seed],
+            failure_file: "masked_failures/0-1.json".to_owned(),
+        });
+    assert_eq!(summary.get_outcome(), CampaignOutcome::HarnessError);
+    assert!(!summary.is_vacuous());
+    assert!(render_junit(&summary).contains("<error message=\"A known failure masks"));
+    let page = render_html(&summary, &create_details(&summary, "text"));
+    assert!(page.contains("HARNESS ERROR") && page.contains("masked_failures/0-1.json"));
+}
+
+#[test]
+fn seeds_that_were_not_shrunk_are_no_certain_part_of_a_problem() {
+    let mut summary = create_summary("text", 2);
+    summary.failure_groups[1].step_count = None;
+    summary.problems.truncate(1);
+    summary.problems[0].groups = vec![0, 1];
+    summary.problems[0].failure_count = 32;
+    let page = render_html(&summary, &create_details(&summary, "text"));
+    for text in [page, render_junit(&summary)] {
+        assert!(text.contains("16 seeds and up to 16 more"));
+    }
+}
+
+#[test]
+fn headline_counts_no_variant_as_a_new_problem() {
+    let mut summary = create_summary("text", 3);
+    add_known_failures(&mut summary, "text");
+    summary.problems[1].variant_of = None;
+    summary.problems[2].variant_of = Some(summary.problems[1].id.clone());
+    let page = render_html(&summary, &create_details(&summary, "text"));
+    assert!(page.contains("2 problems with 1 variant, 1 new"));
 }

@@ -15,7 +15,7 @@ pub use self::input::{CampaignInput, encode_description, parse_document};
 pub use self::problems::{EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_failure};
 pub use self::progress::{CampaignWatcher, describe_group};
 pub use self::progress_line::ProgressLine;
-pub use self::signal::{SignalListener, Watchdog};
+pub use self::signal::{InterruptiblePhase, SignalListener, Watchdog};
 pub use self::status::{
     OverviewJson, StatusJson, format_status, format_submission_time, get_elapsed_seconds,
     get_exit_status, get_state_name,

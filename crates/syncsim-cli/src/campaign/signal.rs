@@ -1,12 +1,13 @@
 //! The signals and the timeout that ask a command to stop.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::terminal::print_error;
+use crate::terminal::{print_error, print_warning};
 
 /// Ends the process after `--timeout`, unless it is dropped before. It is for phases that have nothing to save.
 pub struct Watchdog {
@@ -44,6 +45,30 @@ fn exit_as_incomplete(message: String) -> ! {
     std::process::exit(ExitStatus::Incomplete as i32);
 }
 
+static IS_PHASE_RUNNING: AtomicBool = AtomicBool::new(false);
+static IS_PHASE_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+/// While it exists, the first signal after [`SignalListener::exit_on_signal`] ends only the phase, whose owner then
+/// writes the results that exist.
+pub struct InterruptiblePhase(());
+
+impl InterruptiblePhase {
+    pub fn start() -> Self {
+        IS_PHASE_RUNNING.store(true, SeqCst);
+        Self(())
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        IS_PHASE_INTERRUPTED.load(SeqCst)
+    }
+}
+
+impl Drop for InterruptiblePhase {
+    fn drop(&mut self) {
+        IS_PHASE_RUNNING.store(false, SeqCst);
+    }
+}
+
 /// Once it is installed, SIGINT and SIGTERM no longer end the process by themselves.
 pub struct SignalListener {
     interrupt: Signal,
@@ -71,10 +96,18 @@ impl SignalListener {
         }
     }
 
-    /// From now on a signal ends the process at once, also while its main thread is blocked.
+    /// From now on a signal ends the process at once, also while its main thread is blocked. An
+    /// [`InterruptiblePhase`] takes the first one.
     pub fn exit_on_signal(mut self, activity: &'static str) {
         tokio::spawn(async move {
-            let name = self.wait_for_signal().await;
+            let mut name = self.wait_for_signal().await;
+            if IS_PHASE_RUNNING.load(SeqCst) {
+                IS_PHASE_INTERRUPTED.store(true, SeqCst);
+                print_warning(format_args!(
+                    "interrupted by {name}; writing the results that exist. Another signal ends the command at once."
+                ));
+                name = self.wait_for_signal().await;
+            }
             exit_as_incomplete(format!("interrupted by {name} {activity}"));
         });
     }

@@ -12,6 +12,7 @@ use crate::arguments::ReplayArguments;
 use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::{list_failure_files, load_failure};
+use crate::output::list_masked_files;
 use crate::output::{
     CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, SavedResults,
 };
@@ -91,7 +92,11 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
 
 fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
     arguments.jobs.start_thread_pool()?;
-    let paths = list_failure_files(directory)?;
+    let paths = [
+        list_failure_files(directory)?,
+        list_masked_files(directory)?,
+    ]
+    .concat();
     // A campaign may have no failure, but any other empty directory is probably the wrong one.
     if paths.is_empty() && CampaignRecord::load(directory)?.is_none() {
         return Err(CliError::InvalidInput(format!(
@@ -169,6 +174,10 @@ fn report_unreplayed_seeds(directory: &Path) -> CliResult<ExitStatus> {
             return Ok(error.get_exit_status());
         }
     };
+    if !summary.is_finished() {
+        print_warning("the campaign's comparison with the known failures is unfinished");
+        return Ok(ExitStatus::Incomplete);
+    }
     if summary.is_vacuous() {
         print_warning(NOTHING_CHECKED_MESSAGE);
         return Ok(ExitStatus::HarnessError);

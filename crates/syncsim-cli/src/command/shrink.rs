@@ -6,9 +6,10 @@ use std::time::Duration;
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_executor::Build;
+use syncsim_gate::is_shrunk_against_baseline;
 use syncsim_report::text::{escape_lines, format_quantity};
 use syncsim_runner::FailedAttempt;
-use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
+use syncsim_runner::failure::{Failure, ShrunkFailure, is_same_failure};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
@@ -28,10 +29,13 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         Duration::ZERO,
         "the same command continues the search",
     );
-    let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
+    let mut subject = SubjectLoader::load_subject(&arguments.plan, false)?;
     let path = match (&arguments.output, &subject.saved_failure) {
-        (Some(path), Some((input_path, _))) if path == input_path => path.clone(),
-        (Some(path), _) if !path.exists() => path.clone(),
+        (Some(path), Some((input_path, _)))
+            if path == input_path && subject.is_saved_build() == Some(true) =>
+        {
+            path.clone()
+        }
         (Some(path), _) => check_output_path(path).map(|()| path.clone())?,
         (None, Some((path, _))) if subject.is_saved_build() == Some(true) => path.clone(),
         (None, _) => {
@@ -42,20 +46,24 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         }
     };
     let mut file = AtomicFile::create_with_parents(&path)?;
-    let replay = Replay::execute(&subject, false)?;
-    let (violation, trace_hash, shrunk) = match (replay.outcome, replay.result) {
-        (Outcome::Fail(violation), Some(result)) => (
-            *violation,
-            result.trace_hash,
-            shrink_failure(&subject, &result, &path, arguments.jobs.get_count())?,
-        ),
+    if (subject.get_shrunk_failure()).is_some_and(is_shrunk_against_baseline) {
+        return Err(CliError::InvalidInput(
+            "the gate has shrunk this plan among those that the baseline passes; a shrink without the baseline \
+             could replace it with the known failure of the same symptom"
+                .to_owned(),
+        ));
+    }
+    let (outcome, result) = find_failing_plan(&mut subject)?;
+    let shrunk = match (&outcome, &result) {
+        (Outcome::Fail(_), Some(result)) => {
+            shrink_failure(&subject, result, &path, arguments.jobs.get_count())?
+        }
         (Outcome::HarnessError(error), None) => {
             print_diagnostic(escape_lines(
                 &format!("{}\nShrinking it as a hang.", error.message),
                 "",
             ));
-            let shrunk = shrink_hang(&subject)?;
-            (shrunk.violation.clone(), TraceHash::default(), shrunk)
+            shrink_hang(&subject)?
         }
         (Outcome::HarnessError(error), _) => {
             return Err(CliError::Harness(format!(
@@ -70,6 +78,23 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
             )));
         }
     };
+    let whole_plan_result = match subject.get_shrunk_failure() {
+        None => result.map(|result| (outcome, result.trace_hash)),
+        Some(_) if result.is_some() => find_whole_plan_result(&mut subject)?,
+        Some(_) => None,
+    };
+    let (violation, trace_hash) = match whole_plan_result {
+        Some((Outcome::Fail(violation), trace_hash)) => (*violation, trace_hash),
+        _ => (shrunk.violation.clone(), TraceHash::default()),
+    };
+    let is_same_problem = |saved: &&Failure| {
+        (saved.shrunk_failure.as_ref())
+            .is_some_and(|previous| is_same_failure(&previous.violation, &shrunk.violation))
+    };
+    let problem_members = (subject.saved_failure.as_ref())
+        .map(|(_, saved)| saved)
+        .filter(is_same_problem)
+        .map(|saved| saved.problem_members.clone());
     print_diagnostic(format_args!(
         "Shrunk to {} in {}; saved in {}\n",
         format_quantity(shrunk.plan.steps.len() as u64, "step"),
@@ -84,10 +109,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         violation,
         trace_hash,
         shrunk_failure: Some(shrunk),
-        problem_members: (subject.saved_failure.as_ref())
-            .filter(|_| subject.is_saved_build() == Some(true))
-            .map(|(_, saved)| saved.problem_members.clone())
-            .unwrap_or_default(),
+        problem_members: problem_members.unwrap_or_default(),
     };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();
@@ -109,29 +131,55 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     })
 }
 
-/// Continues a partial result with a new budget, and never replaces a plan with a longer one.
+/// Selects and executes the plan to shrink. The file's own plan comes first, because the seed's whole plan may trigger
+/// another bug, and another build may generate another plan. The whole plan must fail the file's oracle.
+fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<ExecutionResult>)> {
+    let Replay {
+        outcome, result, ..
+    } = Replay::execute(subject, false)?;
+    let saved_oracle = (subject.get_shrunk_failure()).map(|saved| saved.violation.oracle);
+    let Some(saved_oracle) = saved_oracle.filter(|_| outcome == Outcome::Pass) else {
+        return Ok((outcome, result));
+    };
+    subject.select_original(true);
+    let Replay {
+        outcome, result, ..
+    } = Replay::execute(subject, false)?;
+    match &outcome {
+        Outcome::Fail(violation) if violation.oracle != saved_oracle => {
+            Err(CliError::InvalidInput(format!(
+                "the file's plan passes on this build, and seed {} fails {} instead of {saved_oracle}; to shrink \
+                 that failure, pass --seed",
+                subject.seed, violation.oracle
+            )))
+        }
+        _ => Ok((outcome, result)),
+    }
+}
+
+/// Returns what the seed's whole plan gives on the subject's build, for the top level of the new file.
+fn find_whole_plan_result(subject: &mut ReplaySubject) -> CliResult<Option<(Outcome, TraceHash)>> {
+    subject.select_original(true);
+    if subject.is_saved_build() == Some(true) {
+        return Ok((subject.get_saved_result())
+            .map(|(violation, hash)| (Outcome::Fail(Box::new(violation.clone())), hash)));
+    }
+    let replay = Replay::execute(subject, false)?;
+    Ok((replay.result).map(|result| (replay.outcome, result.trace_hash)))
+}
+
+/// Never replaces a plan with a longer one.
 fn shrink_failure(
     subject: &ReplaySubject,
     original_result: &ExecutionResult,
     path: &Path,
     job_count: usize,
 ) -> CliResult<ShrunkFailure> {
-    let saved_failure = subject
-        .saved_failure
-        .as_ref()
-        .filter(|_| subject.is_saved_build() == Some(true));
-    let previous = saved_failure.and_then(|(_, failure)| failure.shrunk_failure.as_ref());
+    let previous =
+        (subject.get_shrunk_failure()).filter(|_| subject.is_saved_build() == Some(true));
     let engine = &subject.engine;
-    let (plan, initial_state) = match previous {
-        Some(previous) if previous.status == ShrinkStatus::Partial => {
-            (previous.plan.clone(), ShrinkState::default())
-        }
-        _ => {
-            let plan = engine.resolve_plan(subject.get_plan_source())?;
-            let state = ShrinkState::from_original_result(&plan, original_result);
-            (plan, state)
-        }
-    };
+    let plan = engine.resolve_plan(subject.get_plan_source())?;
+    let initial_state = ShrinkState::from_original_result(&plan, original_result);
     let mut progress = ShrinkProgress::new(path, &engine.build, &plan, job_count);
     let state = progress.load_state().unwrap_or(initial_state);
     let shrunk = extract_shrunk_failure(engine.resume_shrink(

@@ -46,6 +46,9 @@ impl SavedCampaign {
         };
         let results = SavedResults::load(&directory, &record).map_err(convert_error)?;
         results.check_other_files().map_err(convert_error)?;
+        if !results.summary.is_finished() {
+            return Err(convert_error(IntegrityError::Incomplete));
+        }
         Ok(Self {
             failure_paths: results.list_failure_paths(),
             summary: results.summary,

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use rayon::prelude::*;
+use syncsim_core::contract::Contract;
 use syncsim_problems::{EvidenceCollector, FailureSet, Origin, SavedPlanResult, find_problems};
 use syncsim_report::comparison::{ComparedProblem, ProblemStatus};
 use syncsim_report::problem::{Problem, SavedPlanStatus};
@@ -40,7 +41,7 @@ pub fn match_problems(
     let mut matches = vec![BTreeSet::new(); new.summary.problems.len()];
     if !old.summary.problems.is_empty() {
         let mut collector = EvidenceCollector::new(new.get_queue()?.clone(), new.record.limits);
-        plans = execute_old_plans(old, &collector)?;
+        plans = execute_old_plans(old, &collector, &new.summary.engine.contract)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
             matches = cluster_with_old_plans(new, &plans, &mut collector)?;
         }
@@ -138,13 +139,14 @@ fn remove_refuted_matches(
         return Ok(());
     };
     let collector = EvidenceCollector::new(queue.clone(), old.record.limits);
+    let contract = &old.summary.engine.contract;
     let matches = matches.par_iter_mut().enumerate();
     (matches.filter(|(_, old_indexes)| !old_indexes.is_empty())).try_for_each(
         |(index, old_indexes)| {
             let mut results = Vec::new();
             for (file, weight) in list_plan_files(&new.summary, index) {
                 let result = load_shrunk_failure(new, file)?
-                    .and_then(|saved| collector.execute_saved_plan(&saved).ok());
+                    .and_then(|saved| collector.execute_saved_plan(&saved, contract).ok());
                 results.push((
                     result.map_or(SavedPlanStatus::Changed, |result| result.status),
                     weight,
@@ -224,6 +226,7 @@ fn list_plan_files(summary: &Summary, index: usize) -> Vec<(&str, u64)> {
 fn execute_old_plans(
     old: &SavedCampaign,
     collector: &EvidenceCollector,
+    new_contract: &Contract,
 ) -> CliResult<Vec<OldPlan>> {
     let list_files = |index| {
         list_plan_files(&old.summary, index)
@@ -235,13 +238,15 @@ fn execute_old_plans(
         let Some(saved) = load_shrunk_failure(old, file)? else {
             return Ok(None);
         };
-        let result = collector.execute_saved_plan(&saved).map_err(|error| {
-            let path = old.directory.join(file);
-            CliError::InvalidInput(format!(
-                "cannot execute {} on the new build: {error}",
-                path.display()
-            ))
-        })?;
+        let result = collector
+            .execute_saved_plan(&saved, new_contract)
+            .map_err(|error| {
+                let path = old.directory.join(file);
+                CliError::InvalidInput(format!(
+                    "cannot execute {} on the new build: {error}",
+                    path.display()
+                ))
+            })?;
         Ok(Some(OldPlan {
             problem_index,
             weight,

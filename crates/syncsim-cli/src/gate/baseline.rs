@@ -2,17 +2,19 @@
 
 use std::path::Path;
 
+use syncsim_core::contract::Contract;
 use syncsim_executor::{Build, CargoOptions, Executor, ExecutorError};
-use syncsim_runner::ContainmentLevel;
+use syncsim_runner::{BuildDigest, ContainmentLevel};
 
 use crate::campaign::CampaignInput;
 use crate::engine::{open_engine, retry_host_errors};
 use crate::error::{CliError, CliResult};
-use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
+use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, open_saved_build};
 use crate::terminal::print_warning;
 
 pub struct Baseline {
     pub build: Build,
+    pub contract: Contract,
     /// That of the campaign, unless only one of the two builds is wasm.
     pub containment_level: ContainmentLevel,
 }
@@ -53,11 +55,17 @@ impl Baseline {
             .transpose()?
             .flatten();
         let build = match record {
-            Some(record) => Build::open(
-                &path
-                    .join(BUILDS_DIRECTORY_NAME)
-                    .join(record.get_build_name()),
-            )?,
+            Some(record) => {
+                let name = record.get_build_name();
+                let path = path.join(BUILDS_DIRECTORY_NAME).join(name);
+                (name.to_string_lossy().parse::<BuildDigest>())
+                    .map_err(|error| error.to_string())
+                    .and_then(|digest| open_saved_build(&path, digest))
+                    .map_err(|cause| {
+                        let path = path.display();
+                        CliError::InvalidInput(format!("{path} was altered or damaged: {cause}"))
+                    })?
+            }
             None => open_engine(path, cargo_options)?,
         };
         let containment_level = (build.is_wasm() == input.build.is_wasm())
@@ -65,6 +73,7 @@ impl Baseline {
         let executor = retry_host_errors(|| Executor::start(&build, containment_level))?;
         Ok(Self {
             build,
+            contract: executor.get_description().contract.clone(),
             containment_level: executor.get_description().containment_level,
         })
     }

@@ -11,6 +11,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::PlanSource;
 use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
+use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
 use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
@@ -18,30 +19,31 @@ use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
 pub struct QueueExecutor {
     contract: Contract,
     current: CandidateRunner,
-    baseline: Option<CandidateRunner>,
+    baseline: Option<(CandidateRunner, Contract)>,
 }
 
 impl QueueExecutor {
+    /// Each queue comes with the contract of its build.
     pub fn new(
-        contract: Contract,
         limits: ExecutionLimits,
-        current: TaskQueue,
-        baseline: Option<TaskQueue>,
+        current: (TaskQueue, Contract),
+        baseline: Option<(TaskQueue, Contract)>,
     ) -> Self {
         Self {
-            contract,
-            current: CandidateRunner::new(current, limits),
-            baseline: baseline.map(|queue| CandidateRunner::new(queue, limits)),
+            contract: current.1,
+            current: CandidateRunner::new(current.0, limits),
+            baseline: baseline
+                .map(|(queue, contract)| (CandidateRunner::new(queue, limits), contract)),
         }
     }
 
     /// Returns an executor on the same queues, for another thread.
     pub fn create_sibling(&self) -> Self {
         Self::new(
-            self.contract.clone(),
             self.current.limits,
-            self.current.queue.clone(),
-            self.baseline.as_ref().map(|runner| runner.queue.clone()),
+            (self.current.queue.clone(), self.contract.clone()),
+            (self.baseline.as_ref())
+                .map(|(runner, contract)| (runner.queue.clone(), contract.clone())),
         )
     }
 
@@ -53,11 +55,13 @@ impl QueueExecutor {
         Ok(self.current.queue.resolve_plan(source)?)
     }
 
-    fn get_runner(&mut self, role: BuildRole) -> &mut CandidateRunner {
+    fn get_runner(&mut self, role: BuildRole) -> (&mut CandidateRunner, &Contract) {
         match role {
-            BuildRole::Current => &mut self.current,
+            BuildRole::Current => (&mut self.current, &self.contract),
             BuildRole::Baseline => {
-                (self.baseline.as_mut()).expect("the gate has checked `has_baseline`")
+                let (runner, contract) =
+                    (self.baseline.as_mut()).expect("the gate has checked `has_baseline`");
+                (runner, contract)
             }
         }
     }
@@ -82,10 +86,13 @@ impl PlanExecutor for QueueExecutor {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
-        let runner = self.get_runner(role);
+        let (runner, contract) = self.get_runner(role);
+        if check_plan_contract(plan, contract).is_err() {
+            return Ok(None);
+        }
         let limits = runner.limits;
         match runner.start_attempts(plan, recording) {
-            Some(make_attempt) => retry_failed_attempts(limits, make_attempt),
+            Some(make_attempt) => retry_failed_attempts(limits, make_attempt).map(Some),
             None => Ok(None),
         }
     }
@@ -116,11 +123,13 @@ impl PlanExecutor for QueueExecutor {
     }
 
     fn prefetch_plans(&mut self, role: BuildRole, plans: &[Plan]) {
-        self.get_runner(role).prefetch_plans(plans);
+        let (runner, contract) = self.get_runner(role);
+        let is_allowed = |plan: &&Plan| check_plan_contract(plan, contract).is_ok();
+        runner.prefetch_plans(plans.iter().filter(is_allowed));
     }
 
     fn cancel_prefetched_plans(&mut self, role: BuildRole) {
-        self.get_runner(role).cancel_plans();
+        self.get_runner(role).0.cancel_plans();
     }
 
     fn count_predictions(&mut self, next_plan: &Plan) -> usize {

@@ -6,7 +6,7 @@ use std::path::Path;
 use crate::arguments::GateArguments;
 use crate::error::{CliError, CliResult};
 use crate::output::{
-    CampaignRecord, DEFAULT_PARENT_DIRECTORY, FAILURES_DIRECTORY_NAME, LATEST_LINK_NAME,
+    CampaignRecord, DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME, RESULT_DIRECTORY_NAMES,
 };
 
 /// The last three parameters are those of `OutputDirectory::claim`.
@@ -19,9 +19,13 @@ pub fn check_gate_paths(
     let default_directory =
         Path::new(DEFAULT_PARENT_DIRECTORY).join(record.get_default_directory_name());
     let own_directory = output_directory.unwrap_or(&default_directory);
+    let is_result = |ancestor: &Path| {
+        (RESULT_DIRECTORY_NAMES.iter())
+            .any(|name| is_same_file(ancestor, &own_directory.join(name)))
+    };
     let is_own = |path: &Path| {
         is_same_file(path, own_directory)
-            || is_same_file(path, &own_directory.join(FAILURES_DIRECTORY_NAME))
+            || (path.canonicalize()).is_ok_and(|path| path.ancestors().any(is_result))
     };
     let inputs = [
         ("--baseline", arguments.baseline.as_deref()),

@@ -1,32 +1,31 @@
 //! The directory of `--known-failures`.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use serde::Serialize;
-use syncsim_runner::failure::{FailureSignature, ShrunkFailure};
+use syncsim_gate::{SavedFailure, SeedKey};
+use syncsim_runner::BuildDigest;
 
 use crate::error::{CliError, CliResult};
 use crate::input::{list_failure_files, list_saved_failures, load_failure};
-use crate::output::CampaignRecord;
-
-#[derive(Serialize)]
-pub struct SavedFailure {
-    /// Relative to the directory.
-    pub name: String,
-    pub failure: ShrunkFailure,
-    pub problem_members: BTreeSet<FailureSignature>,
-}
+use crate::output::{CampaignRecord, list_masked_files};
 
 /// Reads `directory` with its subdirectories, or the failures of an output directory. An empty directory is valid: a
 /// team without known failures keeps its command.
-pub fn load_known_failures(directory: &Path) -> CliResult<Vec<SavedFailure>> {
+pub fn load_known_failures(
+    directory: &Path,
+    current_build: BuildDigest,
+) -> CliResult<Vec<SavedFailure>> {
     let paths = match CampaignRecord::load(directory) {
-        Ok(Some(_)) => list_failure_files(directory)?,
+        Ok(Some(_)) => [
+            list_failure_files(directory)?,
+            list_masked_files(directory)?,
+        ]
+        .concat(),
         _ => list_saved_failures(directory)?,
     };
     let load_file = |path: &PathBuf| {
         let file = load_failure(path)?;
+        let seed_key = SeedKey::from(&file);
         let failure = file.shrunk_failure.ok_or_else(|| {
             CliError::InvalidInput(format!(
                 "known failure {} has no shrunk plan; run syncsim shrink on it",
@@ -41,6 +40,8 @@ pub fn load_known_failures(directory: &Path) -> CliResult<Vec<SavedFailure>> {
                 .to_string(),
             failure,
             problem_members: file.problem_members,
+            seed_key,
+            is_from_current_build: file.build == current_build,
         })
     };
     paths.iter().map(load_file).collect()

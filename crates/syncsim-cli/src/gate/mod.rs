@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use syncsim_executor::CargoOptions;
-use syncsim_gate::{GATE_VERSION, GateError};
+use syncsim_gate::{GATE_VERSION, GateError, SavedFailure};
 use syncsim_report::problem::KnownFailures;
 
 use self::baseline::Baseline;
@@ -23,7 +23,7 @@ use self::executor::QueueExecutor;
 pub use self::farm_conclusions::FarmConclusions;
 pub use self::feed::FailureFeed;
 pub use self::input_paths::check_gate_paths;
-use self::known_failures::{SavedFailure, load_known_failures};
+use self::known_failures::load_known_failures;
 use self::progress_file::compute_digest;
 pub use self::run::{GateResult, GateRun};
 use crate::arguments::GateArguments;
@@ -54,7 +54,7 @@ impl Gate {
         let Some(directory) = &arguments.known_failures else {
             return Ok(None);
         };
-        let saved_failures = load_known_failures(directory)?;
+        let saved_failures = load_known_failures(directory, input.build.get_digest())?;
         let baseline = (arguments.baseline.as_deref())
             .map(|path| Baseline::load(path, input, cargo_options))
             .transpose()?;
@@ -83,11 +83,15 @@ impl Gate {
                 .with_deadline(deadline)
         };
         let executor = QueueExecutor::new(
-            input.description.contract.clone(),
             input.spec.limits,
-            create_queue(&input.build, input.spec.environment.containment_level),
-            (self.baseline.as_ref())
-                .map(|baseline| create_queue(&baseline.build, baseline.containment_level)),
+            (
+                create_queue(&input.build, input.spec.environment.containment_level),
+                input.description.contract.clone(),
+            ),
+            self.baseline.as_ref().map(|baseline| {
+                let queue = create_queue(&baseline.build, baseline.containment_level);
+                (queue, baseline.contract.clone())
+            }),
         );
         let known_failures = KnownFailures {
             digest: self.digest.clone(),
@@ -95,7 +99,8 @@ impl Gate {
             baseline: (self.baseline.as_ref())
                 .map(|baseline| baseline.build.get_digest().to_string()),
             tally: Default::default(),
-            presumed_failures: Vec::new(),
+            undecided_failures: Vec::new(),
+            masked_harness_errors: Vec::new(),
         };
         let saved_failures = self.saved_failures.clone();
         GateRun::start(

@@ -8,17 +8,16 @@ use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
 use syncsim_farm::id::Digest;
-use syncsim_gate::{Conclusion, KnownFailure, is_thorough_seed};
+use syncsim_gate::{Conclusion, KnownFailure, SavedFailure, is_thorough_seed};
 use syncsim_report::problem::{KnownFailureFile, KnownFailures};
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 use syncsim_runner::failure::Failure;
 
 use super::executor::QueueExecutor;
 use super::farm_conclusions::FarmConclusions;
-use super::known_failures::SavedFailure;
 use super::progress_file::compute_digest;
 use super::threads::{FileCheck, GateEvent, GateThreads, SeedJob};
-use crate::campaign::ProgressLine;
+use crate::campaign::{InterruptiblePhase, ProgressLine};
 use crate::error::CliResult;
 use crate::input::visit_failure_files;
 use crate::task::Dispatcher;
@@ -28,12 +27,14 @@ const MAX_PRINTED_ERROR_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct GateResult {
-    /// It has no `presumed_failures` yet, and its files have no `problem`.
+    /// It lists no undecided failure or harness error yet, and its files have no `problem`.
     pub known_failures: KnownFailures,
     /// By index in the `files` of `known_failures`.
     pub failing_files: BTreeMap<usize, KnownFailure>,
     /// For each failing seed. It is `None` if the deadline or an error came first.
     pub conclusions: BTreeMap<Seed, Option<Conclusion>>,
+    /// A signal has ended the wait.
+    pub is_interrupted: bool,
 }
 
 /// Dropping it ends its tasks.
@@ -47,6 +48,7 @@ pub struct GateRun {
     conclusions: BTreeMap<Digest, Conclusion>,
     saved_conclusion_count: usize,
     deadline: Option<Instant>,
+    phase: InterruptiblePhase,
 }
 
 impl GateRun {
@@ -70,6 +72,7 @@ impl GateRun {
             saved_conclusion_count: conclusions.len(),
             conclusions,
             deadline,
+            phase: InterruptiblePhase::start(),
         })
     }
 
@@ -116,6 +119,7 @@ impl GateRun {
         let mut result = GateResult {
             conclusions: BTreeMap::new(),
             failing_files: BTreeMap::new(),
+            is_interrupted: self.phase.is_interrupted(),
             known_failures: self.known_failures,
         };
         let KnownFailures { files, tally, .. } = &mut result.known_failures;
@@ -185,7 +189,8 @@ impl GateRun {
     }
 
     fn is_past_deadline(&self) -> bool {
-        (self.deadline).is_some_and(|deadline| Instant::now() >= deadline)
+        self.phase.is_interrupted()
+            || (self.deadline).is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     fn handle_event(&mut self, event: GateEvent) {

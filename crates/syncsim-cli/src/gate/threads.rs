@@ -9,14 +9,13 @@ use syncsim_core::id::Seed;
 use syncsim_executor::PlanSource;
 use syncsim_farm::id::Digest;
 use syncsim_gate::{
-    Conclusion, FailingSeed, GateError, KnownFailure, SavedPlanStatus, check_saved_failure,
-    judge_seed,
+    Conclusion, FailingSeed, GateError, KnownFailure, SavedFailure, SavedPlanStatus,
+    check_saved_failure, judge_seed,
 };
 use syncsim_runner::failure::Failure;
 
 use super::executor::QueueExecutor;
 use super::farm_conclusions::FarmConclusions;
-use super::known_failures::SavedFailure;
 use super::progress_file::ProgressFile;
 use crate::error::CliResult;
 use crate::task::map_concurrently;
@@ -153,7 +152,7 @@ impl Coordinator {
         let executor = &self.executor;
         let check_file = |saved: &SavedFailure| {
             let executor = &mut executor.create_sibling();
-            check_saved_failure(executor, &saved.failure, &saved.problem_members)
+            check_saved_failure(executor, saved)
         };
         let batches = saved_failures.chunks(FILE_BATCH_COUNT);
         let checks = Vec::from_iter(batches.flat_map(|batch| map_concurrently(batch, check_file)));
@@ -173,6 +172,7 @@ impl Coordinator {
             let failure = &job.failure;
             let source = PlanSource::Seed(&failure.scenario, failure.seed);
             let seed = FailingSeed {
+                key: failure.into(),
                 plan: &executor.resolve_plan(source)?,
                 violation: &failure.violation,
                 shrunk_failure: failure.shrunk_failure.as_ref(),

@@ -12,14 +12,12 @@ use super::directory::OutputDirectory;
 use super::export::export_campaign;
 use super::integrity::SavedResults;
 use super::paths::GATE_PROGRESS_FILE_NAME;
-use super::results::ResultWriter;
+use super::results::{ANALYSIS_GRACE_PERIOD, ResultWriter};
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
 use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
 use crate::task::{DispatchOptions, Fallback, OwnedQueue};
 
-/// For this long after `--timeout`, shrunk plans are still executed for the problems and their diagrams.
-const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const CONCLUSIONS_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Analysis<'a> {

@@ -40,7 +40,7 @@ pub use self::paths::{
     HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, VERDICTS_FILE_NAME,
 };
 pub use self::plan_details::create_plan_details;
-pub use self::problems::ProblemAnalyzer;
+pub use self::problems::{ProblemAnalyzer, list_masked_files};
 pub use self::protection::check_output_path;
 pub use self::provenance::has_unsaved_changes;
 pub use self::record::CampaignRecord;

@@ -1,7 +1,7 @@
 //! Finds the problems of an output directory's failures. All failures of a problem have one status.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
@@ -12,17 +12,20 @@ use syncsim_problems::{
     EvidenceCollector, FailureSet, FoundProblem, Origin, create_problem_id, create_title,
     find_problems, make_ids_unique,
 };
-use syncsim_report::problem::{FailureStatus, KnownFailures, PresumedFailure, Problem};
+use syncsim_report::problem::{
+    FailureStatus, KnownFailures, MaskedHarnessError, Problem, UndecidedFailure,
+};
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
 use syncsim_task::TaskQueue;
 
 use super::file::AtomicFile;
-use super::paths::{get_relative_failure_path, get_relative_masked_path};
+use super::paths::{MASKED_DIRECTORY_NAME, get_relative_failure_path, get_relative_masked_path};
+use super::record::CampaignRecord;
 use crate::error::CliResult;
 use crate::gate::GateResult;
-use crate::input::{load_failure, visit_failure_files};
+use crate::input::{list_saved_failures, load_failure, visit_failure_files};
 use crate::task::run_with_progress;
 use crate::terminal::quote_path;
 
@@ -37,17 +40,19 @@ pub struct ProblemAnalysis {
     pub problems: Vec<Problem>,
     /// For each shrunk failure, the index of its problem.
     pub problem_indexes: BTreeMap<Seed, usize>,
+    /// For each seed whose known failure masks another, the index of the most urgent such problem.
+    pub masked_problem_indexes: BTreeMap<Seed, usize>,
     /// `None` without a gate.
     pub known_failures: Option<KnownFailures>,
     /// The first elements of `problems`, which are those with a shrunk failure.
     found: Vec<(FailureStatus, FoundProblem)>,
-    /// The masked failures that `presumed_failures` names.
-    presumed_examples: Vec<(Seed, ShrunkFailure)>,
+    /// The masked failures that `known_failures` names.
+    masked_examples: Vec<(Seed, ShrunkFailure)>,
 }
 
 impl ProblemAnalysis {
     /// Writes each problem's failure file with the signatures of its members, so that committing it covers them. It
-    /// also writes the files of presumed failures.
+    /// also writes the masked failures that `known_failures` names.
     pub fn write_problem_files(&self, directory: &Path) -> CliResult<()> {
         let write_file = |seed, path: &str, shrunk_failure: &ShrunkFailure, problem_members| {
             let failure = Failure {
@@ -59,7 +64,7 @@ impl ProblemAnalysis {
             file.write_bytes(failure.to_json().as_bytes())?;
             file.commit()
         };
-        for (seed, failure) in &self.presumed_examples {
+        for (seed, failure) in &self.masked_examples {
             let path = get_relative_masked_path(*seed, 1);
             write_file(*seed, &path, failure, [failure.get_signature()].into())?;
         }
@@ -74,33 +79,62 @@ impl ProblemAnalysis {
     }
 }
 
-/// Groups the presumptions of `conclusions`. Also returns each group's first failure, if that is a masked one.
-fn group_presumptions(
+/// Returns the files in `masked_failures/` if `directory` is an output directory.
+pub fn list_masked_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
+    let path = directory.join(MASKED_DIRECTORY_NAME);
+    match path.is_dir() && CampaignRecord::load(directory)?.is_some() {
+        true => list_saved_failures(&path),
+        false => Ok(Vec::new()),
+    }
+}
+
+/// Adds the undecided failures and the harness errors of `conclusions` to `known_failures`. Returns the first failure of
+/// each group, if that is a masked one.
+fn group_rejections(
+    known_failures: &mut KnownFailures,
     conclusions: &BTreeMap<Seed, Option<Conclusion>>,
-) -> (Vec<PresumedFailure>, Vec<(Seed, ShrunkFailure)>) {
-    let mut groups = BTreeMap::new();
+    directory: &Path,
+) -> CliResult<Vec<(Seed, ShrunkFailure)>> {
+    let mut undecided_groups = BTreeMap::new();
+    let mut error_groups = BTreeMap::new();
     let mut examples = Vec::new();
     for (&seed, conclusion) in conclusions {
-        let Some(presumption) = conclusion.as_ref().and_then(Conclusion::get_presumption) else {
-            continue;
+        let mut add_example = |failure: &ShrunkFailure| {
+            examples.push((seed, failure.clone()));
+            get_relative_masked_path(seed, 1)
         };
-        let create_group = || PresumedFailure {
-            rule: presumption.rule,
-            oracle: presumption.oracle,
-            kind: presumption.kind.clone(),
-            seeds: Vec::new(),
-            failure_file: match &presumption.masked_failure {
-                Some(failure) => {
-                    examples.push((seed, (**failure).clone()));
-                    get_relative_masked_path(seed, 1)
-                }
-                None => get_relative_failure_path(seed),
-            },
-        };
-        let key = (presumption.rule, presumption.oracle, &presumption.kind);
-        (groups.entry(key).or_insert_with(create_group).seeds).push(seed);
+        match conclusion {
+            Some(Conclusion::Undecided(reason, masked_failure)) => {
+                let own_file = get_relative_failure_path(seed);
+                let Violation { oracle, kind, .. } = match masked_failure {
+                    Some(failure) => failure.violation.clone(),
+                    None => load_failure(&directory.join(&own_file))?.violation,
+                };
+                let group = undecided_groups.entry((*reason, oracle, kind.clone()));
+                let group = group.or_insert_with(|| UndecidedFailure {
+                    reason: *reason,
+                    oracle,
+                    kind,
+                    seeds: Vec::new(),
+                    failure_file: masked_failure.as_deref().map_or(own_file, add_example),
+                });
+                group.seeds.push(seed);
+            }
+            Some(Conclusion::MaskedHarnessError(reason, failure)) => {
+                let group = (error_groups.entry(*reason)).or_insert_with(|| MaskedHarnessError {
+                    reason: *reason,
+                    message: failure.violation.message.clone(),
+                    seeds: Vec::new(),
+                    failure_file: add_example(failure),
+                });
+                group.seeds.push(seed);
+            }
+            _ => {}
+        }
     }
-    (groups.into_values().collect(), examples)
+    known_failures.undecided_failures = undecided_groups.into_values().collect();
+    known_failures.masked_harness_errors = error_groups.into_values().collect();
+    Ok(examples)
 }
 
 pub struct ProblemAnalyzer<'a> {
@@ -133,15 +167,16 @@ impl ProblemAnalyzer<'_> {
                 let status = conclusion.map_or(FailureStatus::New, Conclusion::get_status);
                 (sets.entry(status).or_default()).add_failure(Origin::Seed(failure.seed), shrunk);
             }
-            if let Some((status, masked)) = conclusion.and_then(Conclusion::get_masked_failure) {
+            let masked_failures = conclusion.map(Conclusion::list_masked_failures);
+            for (number, (status, masked)) in (1..).zip(masked_failures.unwrap_or_default()) {
                 (sets.entry(status).or_default())
-                    .add_failure(Origin::Remainder(failure.seed, 1), masked);
+                    .add_failure(Origin::Remainder(failure.seed, number), masked);
             }
         })?;
         let mut analysis = self.analyze_failure_sets(&sets)?;
         let known_failures = analysis.known_failures.insert(gate.known_failures);
-        (known_failures.presumed_failures, analysis.presumed_examples) =
-            group_presumptions(&gate.conclusions);
+        analysis.masked_examples =
+            group_rejections(known_failures, &gate.conclusions, self.directory)?;
         for (_, problem) in &analysis.found {
             for origin in &problem.origins {
                 if let Origin::Saved(index) = origin {
@@ -177,6 +212,7 @@ impl ProblemAnalyzer<'_> {
         make_ids_unique(found.iter_mut().map(|(_, problem)| problem));
         let mut problems = Vec::new();
         let mut problem_indexes = BTreeMap::new();
+        let mut masked_problem_indexes = BTreeMap::new();
         for (index, (status, problem)) in found.iter().enumerate() {
             let is_parent = |other: &&(FailureStatus, FoundProblem)| {
                 other.0 == *status && Some(other.1.example.0) == problem.parent_example
@@ -189,8 +225,12 @@ impl ProblemAnalyzer<'_> {
                 ..self.describe_problem(problem, *status)
             });
             for origin in &problem.origins {
-                if let Origin::Seed(seed) = origin {
-                    problem_indexes.insert(*seed, index);
+                match *origin {
+                    Origin::Seed(seed) => _ = problem_indexes.insert(seed, index),
+                    Origin::Remainder(seed, _) => {
+                        _ = masked_problem_indexes.entry(seed).or_insert(index)
+                    }
+                    Origin::Saved(_) => {}
                 }
             }
         }
@@ -198,9 +238,10 @@ impl ProblemAnalyzer<'_> {
         Ok(ProblemAnalysis {
             problems,
             problem_indexes,
+            masked_problem_indexes,
             known_failures: None,
             found,
-            presumed_examples: Vec::new(),
+            masked_examples: Vec::new(),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
 use syncsim_problems::{FailureSet, Origin};
@@ -29,6 +29,9 @@ use crate::campaign::CampaignInput;
 use crate::error::{CliError, CliResult};
 use crate::gate::GateRun;
 use crate::input::visit_failure_files;
+
+/// For this long after `--timeout` or a signal, shrunk plans are still executed for the problems and their diagrams.
+pub(super) const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What the analysis keeps of a stream of failures.
 #[derive(Default)]
@@ -105,6 +108,11 @@ impl ResultWriter<'_> {
         if gate_result.is_some() {
             summary.total_seconds += start.elapsed().as_secs_f64();
         }
+        let is_interrupted = (gate_result.as_ref()).is_some_and(|result| result.is_interrupted);
+        let queue = &queue.with_deadline(match is_interrupted {
+            true => Some(Instant::now() + ANALYSIS_GRACE_PERIOD),
+            false => queue.get_deadline(),
+        });
         let (groups, group_details) = GroupAnalyzer::new(input, directory, queue)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
         let analyzer = ProblemAnalyzer {

@@ -104,7 +104,7 @@ fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String 
     let heading = format!(
         "{} ({})",
         apply_style(BOLD, escape_control_characters(&title)),
-        format_quantity(problem.failure_count, "seed")
+        summary.describe_seed_count(problem)
     );
     let command = escape_control_characters(&problem.replay_command);
     if problem.variant_of.is_some() {

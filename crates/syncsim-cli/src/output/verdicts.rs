@@ -177,7 +177,8 @@ pub fn copy_verdicts_with_problems(
             let mut verdict: VerdictLine<'_> = serde_json::from_str(&line)?;
             let index = analysis.problem_indexes.get(&verdict.seed).copied();
             verdict.problem = index.map(|index| analysis.problems[index].id.as_str());
-            let class = (index.map(VerdictClass::Problem))
+            let masked_index = analysis.masked_problem_indexes.get(&verdict.seed).copied();
+            let class = (masked_index.or(index).map(VerdictClass::Problem))
                 .or(verdict.oracle.map(VerdictClass::Unshrunk))
                 .or(verdict.reason.map(VerdictClass::HarnessError));
             verdict_index.add_verdict(class.unwrap_or(VerdictClass::Pending));

@@ -8,9 +8,11 @@ use syncsim_core::trace::TraceRecord;
 use syncsim_executor::{
     Build, Executor, ExecutorError, PlanSource, ShrinkControl, locate_divergence,
 };
+use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{
     Attempt, ContainmentLevel, Divergence, EngineDescription, ExecutionLimits, FailedAttempt,
 };
+use syncsim_runner::{ExecutionReport, create_error_result};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 use syncsim_task::resume_shrink_on_queue;
 use tokio::runtime::Runtime;
@@ -92,6 +94,20 @@ impl SubjectEngine {
         }
     }
 
+    /// Returns the harness error `invalid_plan` for a plan that uses what the contract does not declare.
+    fn refuse_undeclared_steps(&self, source: PlanSource<'_>) -> Option<Attempt> {
+        let PlanSource::Plan(plan) = source else {
+            return None;
+        };
+        let mismatch = check_plan_contract(plan, &self.description.contract).err()?;
+        Some(Attempt::Completed(Box::new(ExecutionReport {
+            result: create_error_result(mismatch.into()),
+            checkpoints: Default::default(),
+            cpu_micros: 0,
+            peak_memory_bytes: 0,
+        })))
+    }
+
     /// `shows_output` copies what the engine prints to stderr, which a worker does not.
     pub fn execute_plan(
         &self,
@@ -99,6 +115,9 @@ impl SubjectEngine {
         limits: ExecutionLimits,
         shows_output: bool,
     ) -> CliResult<Attempt> {
+        if let Some(attempt) = self.refuse_undeclared_steps(source) {
+            return Ok(attempt);
+        }
         match &self.site {
             Site::Local(engine) => engine.use_executor_with_output(shows_output, |executor| {
                 executor.execute(source, limits)
@@ -114,6 +133,9 @@ impl SubjectEngine {
         limits: ExecutionLimits,
         visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
     ) -> CliResult<Option<Attempt>> {
+        if let Some(attempt) = self.refuse_undeclared_steps(source) {
+            return Ok(Some(attempt));
+        }
         match &self.site {
             Site::Local(engine) => engine.use_executor_with_output(true, |executor| {
                 executor.trace(source, limits, visit_record)

@@ -51,13 +51,20 @@ impl ReplaySubject {
         }
     }
 
-    /// Returns what the plan gave on the build that it was saved with. A hang gave no result.
+    /// Returns what the plan gave on the build that it was saved with. A hang gave no result, and the whole plan
+    /// has none if only the file's own plan failed.
     pub fn get_saved_result(&self) -> Option<(&Violation, TraceHash)> {
         let (_, failure) = self.saved_failure.as_ref().filter(|_| !self.is_hang())?;
-        Some(match self.get_shrunk_failure() {
-            Some(shrunk) => (&shrunk.violation, shrunk.trace_hash),
-            None => (&failure.violation, failure.trace_hash),
-        })
+        match self.get_shrunk_failure() {
+            Some(shrunk) => Some((&shrunk.violation, shrunk.trace_hash)),
+            None => (failure.trace_hash != TraceHash::default())
+                .then_some((&failure.violation, failure.trace_hash)),
+        }
+    }
+
+    /// Selects the seed's whole plan, or the shrunk plan of the file.
+    pub fn select_original(&mut self, is_original: bool) {
+        self.is_original = is_original;
     }
 
     /// Returns the subject of the shrunk plan of `failure`, on the same engine.

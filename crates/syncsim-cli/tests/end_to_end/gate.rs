@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::problems::{KNOWN_BUG, create_known_failures, format_run, list_problems};
-use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
+use crate::problems::{
+    KNOWN_BUG, commit_masked_failures, commit_new_problems, create_known_failures, format_run,
+    list_problems,
+};
+use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
 
 /// It has the oracle and the kind of `KNOWN_BUG`.
 const SIMILAR_BUG: &str = "long_insertion_dropped";
@@ -22,6 +25,7 @@ fn list_statuses(summary: &Value) -> BTreeSet<&str> {
 fn new_bug_with_a_known_symptom_is_a_regression() {
     let workspace = Workspace::new();
     let first_summary = create_known_failures(&workspace);
+    commit_masked_failures(&workspace);
     let run = format_run(&format!("{KNOWN_BUG},{SIMILAR_BUG}"), "both");
     let summary = workspace.run_json_command(&format!("{run} {GATE_OPTIONS}"), 1);
     assert_eq!(summary["problems"][0]["status"], "regression");
@@ -59,45 +63,190 @@ fn new_bug_with_the_trigger_of_a_known_assertion_is_a_regression() {
 }
 
 #[test]
-fn known_bug_stays_known_after_a_change_of_the_protocol() {
+fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
     let workspace = Workspace::new();
     // Its plans select a message by position.
     let bug = "stale_connection_state";
     workspace.run_command(&format_run(bug, "first"), 1);
-    let summary = workspace.run_json_command(
-        &format!(
-            "run --scenario quick --first-seed 1000 --seed-count 20 --jobs 2 --engine-option bug={bug} \
-             --engine-option protocol_change=initial_heartbeat --known-failures first --baseline first"
-        ),
-        0,
+    let run = format!(
+        "run --scenario quick --first-seed 1000 --seed-count 20 --jobs 2 --engine-option bug={bug} \
+         --engine-option protocol_change=initial_heartbeat --known-failures first --output-directory changed"
     );
+    let summary = workspace.run_json_command(&format!("{run} --baseline first"), 1);
+    let tally = &summary["known_failures"];
+    assert_eq!(tally["regression_seed_count"], 0);
+    // The heartbeat gives the bug triggers that the baseline lacks, in two of the 13 failing seeds.
+    let undecided = &tally["undecided_failures"][0];
+    assert_eq!(undecided["reason"], "exact_timing");
+    assert_eq!(
+        tally["new_seed_count"],
+        undecided["seeds"].as_array().unwrap().len()
+    );
+    assert!(tally["new_seed_count"].as_u64().unwrap() <= 2, "{tally:#}");
+
+    // This is how docs/ci.md accepts a night.
+    let summary = workspace.run_json_command(&format!("{run} --baseline changed"), 0);
     assert_eq!(list_statuses(&summary), ["known"].into());
 }
 
 #[test]
-fn presumed_failures_are_counted_and_have_files() {
+fn same_build_and_seeds_pass_once_the_masked_files_are_committed() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);
-    let run = format!("{} {GATE_OPTIONS}", format_run(KNOWN_BUG, "first"));
-    let output = workspace.run_command(&run, 0);
-    let known_failures = &workspace.read_json("first/summary.json")["known_failures"];
-    let failures = known_failures["presumed_failures"].as_array().unwrap();
-    let mut seed_count = 0;
-    for (index, failure) in failures.iter().enumerate() {
-        let path = failure["failure_file"].as_str().unwrap();
-        assert_contains(&output.stdout, path);
-        assert_contains(&workspace.read_text("first/report.html"), "Presumed known");
-        let replay = workspace.run_json_command(&format!("replay first/{path}"), 1);
-        assert_eq!(replay["oracle"], failure["oracle"]);
-        seed_count += failure["seeds"].as_array().unwrap().len();
-        let text = workspace.read_text(&format!("first/{path}"));
-        workspace.write_file(&format!("known/presumed-{index}.json"), text);
+    let run = format!("{} --known-failures known", format_run(KNOWN_BUG, "first"));
+    let summary = workspace.run_json_command(&run, 1);
+    for path in commit_new_problems(&workspace, "first", &summary) {
+        assert!(path.starts_with("masked_failures/"), "{path}");
     }
-    assert!(seed_count > 0);
-    assert_eq!(known_failures["presumed_seed_count"], seed_count);
+    for options in ["", "--baseline first"] {
+        let summary = workspace.run_json_command(&format!("{run} {options}"), 0);
+        assert_eq!(list_statuses(&summary), ["known"].into());
+    }
+}
 
-    let summary = workspace.run_json_command(&run, 0);
-    assert_eq!(summary["known_failures"]["presumed_seed_count"], 0);
+#[test]
+fn without_a_baseline_another_build_knows_only_the_seeds_of_the_files() {
+    let workspace = Workspace::new();
+    let first_summary = create_known_failures(&workspace);
+    let run = format_run(&format!("{KNOWN_BUG},{SIMILAR_BUG}"), "both");
+    let output = workspace.run_command(&format!("{run} --known-failures known"), 1);
+    assert_contains(&output.stdout, "pass --baseline");
+    let summary = workspace.read_json("both/summary.json");
+    let undecided = &summary["known_failures"]["undecided_failures"][0];
+    assert_eq!(undecided["reason"], "no_baseline");
+    let file_seeds = Vec::from_iter(list_problems(&first_summary).iter().map(|it| &it["seed"]));
+    let is_known = |verdict: &&Value| {
+        (list_problems(&summary).iter())
+            .any(|problem| problem["id"] == verdict["problem"] && problem["is_known"] == true)
+    };
+    let verdicts = workspace.read_verdicts("both");
+    let known_seeds = Vec::from_iter(verdicts.iter().filter(is_known).map(|it| &it["seed"]));
+    assert!(
+        !known_seeds.is_empty() && known_seeds.iter().all(|seed| file_seeds.contains(seed)),
+        "{known_seeds:?}"
+    );
+}
+
+#[test]
+fn many_files_of_one_shape_leave_a_seed_as_the_example() {
+    let workspace = Workspace::new();
+    let run = "run --scenario quick --seed-count 1 --jobs 2 --engine-option bug=status_stays_syncing \
+               --output-directory out";
+    workspace.run_command(run, 1);
+    for index in 0..12 {
+        let text = workspace.read_text("out/failures/0.json");
+        workspace.write_file(&format!("known/{index}.json"), text);
+    }
+    let summary = workspace.query_json(&format!("{run} --known-failures known"));
+    assert_eq!(
+        summary["problems"].as_array().unwrap().last().unwrap()["status"],
+        "known"
+    );
+}
+
+#[test]
+fn undeclared_fault_point_is_an_invalid_plan_and_covers_nothing() {
+    let workspace = Workspace::new();
+    let mut failure = workspace.read_json(&workspace.create_failure_file());
+    let step = json!({
+        "id": 1_000_000,
+        "at": "0s",
+        "action": { "fault_point": { "name": "renamed", "probability": 1.0 } },
+    });
+    let steps = failure["shrunk_failure"]["steps"].as_array_mut().unwrap();
+    steps.insert(0, step);
+    workspace.write_file("known/renamed.json", failure.to_string());
+    let replay = "replay known/renamed.json --engine reference --ignore-saved-options";
+    let replay = workspace.run_json_command(replay, 3);
+    assert_eq!(replay["reason"], "invalid_plan");
+    assert_contains(replay["message"].as_str().unwrap(), "\"renamed\"");
+
+    let summary = workspace.run_json_command(&format!("{FAILING_RUN} --known-failures known"), 1);
+    assert_eq!(summary["known_failures"]["files"][0]["status"], "changed");
+}
+
+#[test]
+fn shrink_keeps_the_failure_of_a_masked_file() {
+    let workspace = Workspace::new();
+    let run = "run --scenario quick --seed-count 20 --jobs 2 --engine-option bug=retry_after_close";
+    workspace.run_command(&format!("{run} --output-directory first"), 1);
+    let summary = workspace.run_json_command(
+        &format!(
+            "{run},{KNOWN_BUG} --known-failures first --baseline first --output-directory both"
+        ),
+        1,
+    );
+    let mut paths = list_problems(&summary)
+        .iter()
+        .map(|it| it["failure_file"].as_str().unwrap());
+    let path = format!(
+        "both/{}",
+        paths.find(|path| path.starts_with("masked_")).unwrap()
+    );
+    let saved = workspace.read_json(&path);
+    // The page's list of seeds names the regression, which is no seed's own failure.
+    assert_contains(
+        &workspace.read_text("both/report.html"),
+        ">fail: problem 1,",
+    );
+    assert_ne!(saved["oracle"], saved["shrunk_failure"]["oracle"]);
+    let shrunk = workspace.run_json_command(&format!("shrink {path} --jobs 2"), 0);
+    assert_eq!(
+        shrunk["shrunk_failure"]["kind"],
+        saved["shrunk_failure"]["kind"]
+    );
+    assert_eq!(shrunk["trace_hash"], saved["trace_hash"]);
+    assert_contains(&workspace.run_command("replay both", 1).stdout, &path);
+}
+
+#[test]
+fn shrink_on_another_build_starts_from_the_plan_of_the_file() {
+    let workspace = Workspace::new();
+    let summary = create_known_failures(&workspace);
+    let path = format!(
+        "first/{}",
+        summary["problems"][0]["failure_file"].as_str().unwrap()
+    );
+    let other_build = format!("--engine-option bug={KNOWN_BUG},move_cycle");
+    workspace.run_command(&format!("shrink {path} {other_build} --output {path}"), 2);
+    workspace.run_command(
+        &format!("shrink {path} --output first/failures/100.json"),
+        2,
+    );
+
+    // Another generator derives a plan without the trigger from the seed.
+    let mut failure = workspace.read_json(&path);
+    failure["scenario"] = workspace.read_json(&workspace.create_failure_file())["scenario"].take();
+    failure["scenario"]["crashes"]["client_crash_count"] = 0.into();
+    workspace.write_file("saved.json", failure.to_string());
+    let replay = format!("replay saved.json --engine reference {other_build} --original");
+    workspace.run_command(&replay, 0);
+    let shrink = format!("shrink saved.json --engine reference {other_build} --output new.json");
+    let shrunk = workspace.run_json_command(&shrink, 0);
+    assert_eq!(shrunk["problem_members"], failure["problem_members"]);
+    workspace.run_command("replay new.json", 1);
+    workspace.run_command("replay new.json --original", 0);
+}
+
+#[test]
+fn signal_during_the_gate_writes_the_results() {
+    let workspace = Workspace::new();
+    create_known_failures(&workspace);
+    let run = format_run(&format!("{KNOWN_BUG},{SIMILAR_BUG}"), "both");
+    workspace.run_command(&run, 1);
+    let run = run.replace("--jobs 2", "--jobs 1");
+    let mut command = workspace.start_command(&format!("{run} {GATE_OPTIONS}"));
+    // The gate's first conclusion is far from its last.
+    let progress_path = workspace.get_path("both/gate_progress.jsonl");
+    wait_until(|| {
+        std::fs::metadata(&progress_path)
+            .ok()
+            .filter(|file| file.len() > 0)
+    });
+    send_signal(command.get_process_id(), Signal::TERM);
+    command.wait_for_exit(Some(4));
+    let known_failures = &workspace.read_json("both/summary.json")["known_failures"];
+    assert!(known_failures["pending_seed_count"].as_u64().unwrap() > 0);
 }
 
 #[test]
@@ -132,6 +281,13 @@ fn unfinished_gate_is_incomplete_and_resumes_with_equal_results() {
         expected["fail_count"]
     );
     assert_eq!(list_statuses(&summary), ["new"].into());
+    workspace.run_command("compare first both", 4);
+    workspace.run_command("replay both", 4);
+    assert_contains(
+        &workspace.read_text("both/junit.xml"),
+        "type=\"incomplete\"",
+    );
+    assert_contains(&workspace.read_text("both/report.html"), "INCOMPLETE");
 
     let single_job_run = run.replace("--jobs 2", "--jobs 1");
     let mut command = workspace.start_command(&single_job_run);
@@ -174,6 +330,7 @@ fn failure_that_was_not_shrunk_is_not_known() {
 fn every_file_of_the_directory_is_read_or_reported() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);
+    commit_masked_failures(&workspace);
     let names = workspace.list_directory("known");
     std::fs::create_dir(workspace.get_path("known/upstream")).unwrap();
     for name in &names {
@@ -200,4 +357,16 @@ fn every_file_of_the_directory_is_read_or_reported() {
     );
     assert_contains(&output.stderr, "--baseline missing");
     workspace.run_command(&format!("{run} --baseline first"), 2);
+
+    workspace.run_command(FAILING_RUN, 1);
+    let get_build_path = |directory| {
+        let name = workspace
+            .list_directory(&format!("{directory}/builds"))
+            .remove(0);
+        format!("{directory}/builds/{name}")
+    };
+    let other_build = std::fs::read(workspace.get_path(&get_build_path("first"))).unwrap();
+    workspace.write_file(&get_build_path("out"), other_build);
+    let output = workspace.run_command(&format!("{run} --known-failures known --baseline out"), 2);
+    assert_contains(&output.stderr, "altered");
 }

@@ -133,7 +133,9 @@ fn repeated_command_never_judges_a_campaign_by_its_own_results() {
 
     workspace.run_command(&format!("{passing_run} --output-directory out"), 0);
     let summary = workspace.read_text("out/summary.json");
-    for inputs in ["known --baseline out", "out", "out/failures"] {
+    let build_name = workspace.list_directory("out/builds").remove(0);
+    let build_input = format!("known --baseline out/builds/{build_name}");
+    for inputs in ["known --baseline out", &build_input, "out", "out/failures"] {
         let options = format!("--output-directory out --overwrite --known-failures {inputs}");
         assert_refused(&options, "--overwrite replaces it");
     }

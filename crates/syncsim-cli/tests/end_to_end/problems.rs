@@ -28,18 +28,29 @@ pub fn list_problems(summary: &Value) -> &[Value] {
 /// Copies the file of each problem of `KNOWN_BUG` to `known/`.
 pub fn create_known_failures(workspace: &Workspace) -> Value {
     let summary = workspace.run_json_command(&format_run(KNOWN_BUG, "first"), 1);
-    std::fs::create_dir(workspace.get_path("known")).unwrap();
-    for problem in list_problems(&summary) {
-        let text = workspace.read_text(&format!(
-            "first/{}",
-            problem["failure_file"].as_str().unwrap()
-        ));
-        workspace.write_file(
-            &format!("known/{}.json", problem["id"].as_str().unwrap()),
-            text,
-        );
-    }
+    commit_new_problems(workspace, "first", &summary);
     summary
+}
+
+/// Copies the file of each problem that is not known to `known/`, and returns its paths in `directory`.
+pub fn commit_new_problems(workspace: &Workspace, directory: &str, summary: &Value) -> Vec<String> {
+    let commit_problem = |problem: &Value| {
+        let path = problem["failure_file"].as_str().unwrap();
+        let text = workspace.read_text(&format!("{directory}/{path}"));
+        workspace.write_file(&format!("known/{}", path.replace('/', "-")), text);
+        path.to_owned()
+    };
+    let problems = list_problems(summary).iter();
+    (problems
+        .filter(|problem| problem["is_known"] == false)
+        .map(commit_problem))
+    .collect()
+}
+
+/// Adds the files of the failures that those of `create_known_failures` mask.
+pub fn commit_masked_failures(workspace: &Workspace) {
+    let run = format!("{} --known-failures known", format_run(KNOWN_BUG, "first"));
+    commit_new_problems(workspace, "first", &workspace.query_json(&run));
 }
 
 #[test]
@@ -119,6 +130,7 @@ fn suspects_and_coverage_show_the_code_of_the_bug() {
 fn known_failures_are_a_success_only_with_their_option() {
     let workspace = Workspace::new();
     let first_summary = create_known_failures(&workspace);
+    commit_masked_failures(&workspace);
     let run = format_run(KNOWN_BUG, "first");
     workspace.run_command(&format!("{run} --known-failures known --baseline first"), 0);
     let output = workspace.run_command(&format!("{run} --known-failures known"), 0);
@@ -147,7 +159,8 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);
     let run = format_run(&format!("{KNOWN_BUG},{NEW_BUG}"), "both");
-    let summary = workspace.run_json_command(&format!("{run} --known-failures known"), 1);
+    let summary =
+        workspace.run_json_command(&format!("{run} --known-failures known --baseline first"), 1);
     let problems = list_problems(&summary);
     assert_eq!(problems[0]["is_known"], false);
     assert_eq!(problems.last().unwrap()["is_known"], true);
@@ -171,22 +184,19 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
         .filter(|(alone, mixed)| alone["oracle"] == "model" && mixed["oracle"] == "engine_error")
         .map(|(verdict, _)| verdict["seed"].as_str().unwrap().to_owned());
     let seeds = Vec::from_iter(seeds.take(5));
-    let find_masked_oracle = |seed: &str, options: &str| {
+    let find_masked_oracle = |seed: &str| {
         let summary = workspace.query_json(&format!(
             "run --scenario quick --seed-count 1 --first-seed {seed} --engine-option bug={bugs} \
-             --known-failures known {options} --output-directory seed-{seed} --jobs 1"
+             --known-failures known --baseline masking --output-directory seed-{seed} --jobs 1"
         ));
         let path = summary["problems"][0]["failure_file"].as_str().unwrap();
         path.starts_with("masked_failures/").then(|| {
             workspace.run_json_command(&format!("replay seed-{seed}/{path}"), 1)["oracle"].clone()
         })
     };
-    for options in ["--baseline masking", ""] {
-        let oracles =
-            Vec::from_iter((seeds.iter()).filter_map(|seed| find_masked_oracle(seed, options)));
-        assert!(
-            !oracles.is_empty() && oracles.iter().all(|oracle| oracle == "model"),
-            "{oracles:?} with the options {options:?}"
-        );
-    }
+    let oracles = Vec::from_iter((seeds.iter()).filter_map(|seed| find_masked_oracle(seed)));
+    assert!(
+        !oracles.is_empty() && oracles.iter().all(|oracle| oracle == "model"),
+        "{oracles:?}"
+    );
 }

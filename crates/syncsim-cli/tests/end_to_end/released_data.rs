@@ -127,14 +127,11 @@ fn released_build_refuses_a_plan_with_a_later_step_kind() {
 #[test]
 fn released_build_shrinks_to_a_failure_that_replays() {
     let workspace = create_released_workspace();
-    workspace.run_command(
-        "shrink out/failures/0.json --output out/failures/new.json",
-        0,
-    );
-    let shrunk = &workspace.read_json("out/failures/new.json")["shrunk_failure"];
+    workspace.run_command("shrink out/failures/0.json --output out/new.json", 0);
+    let shrunk = &workspace.read_json("out/new.json")["shrunk_failure"];
     assert_eq!(shrunk["oracle"], "durability");
     assert!(shrunk["steps"].as_array().unwrap().len() < 10, "{shrunk}");
-    let replay = workspace.run_json_command("replay out/failures/new.json", 1);
+    let replay = workspace.run_json_command("replay out/new.json", 1);
     assert_eq!(replay["trace_hash"], shrunk["trace_hash"]);
 }
 

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::problems::{KNOWN_BUG, create_known_failures, format_run};
+use crate::problems::{KNOWN_BUG, commit_masked_failures, create_known_failures, format_run};
 use crate::workers::{start_store, start_worker};
 use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 
@@ -101,6 +101,7 @@ fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
 fn export_from_a_farm_without_workers_judges_on_this_machine() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);
+    commit_masked_failures(&workspace);
     let _guard = start_store(&workspace);
     let worker = start_worker(&workspace, "a");
     let run = format_run(KNOWN_BUG, "out").replace("--jobs 2", "--farm farm");

@@ -76,8 +76,10 @@ impl ReportPage<'_> {
         let summary = self.summary;
         let outcome = summary.get_outcome();
         let is_known = outcome == CampaignOutcome::KnownFailures;
-        let has_harness_error = summary.harness_error_count > 0 || summary.is_vacuous();
-        let is_stopped = !summary.complete && !self.is_running();
+        let has_harness_error = summary.harness_error_count + summary.count_masked_harness_errors()
+            > 0
+            || summary.is_vacuous();
+        let is_stopped = !summary.is_finished() && !self.is_running();
         let candidates = [
             (
                 has_harness_error,
@@ -124,7 +126,7 @@ impl ReportPage<'_> {
         let new_count = summary
             .problems
             .iter()
-            .filter(|problem| !problem.is_known)
+            .filter(|problem| !problem.is_known && problem.variant_of.is_none())
             .count();
         match (
             summary.fail_count,
@@ -139,7 +141,7 @@ impl ReportPage<'_> {
         match parts.is_empty() {
             false => parts.join(" and "),
             true if summary.is_vacuous() => "Nothing was checked".to_owned(),
-            true if summary.complete => {
+            true if summary.is_finished() => {
                 format!("{} passed", format_quantity(summary.pass_count, "seed"))
             }
             true => "No failure so far".to_owned(),
@@ -150,6 +152,9 @@ impl ReportPage<'_> {
         let summary = self.summary;
         let seeds = format_quantity(summary.seed_count, "seed");
         match summary.pending_count {
+            0 if summary.complete => {
+                "the comparison with the known failures is unfinished".to_owned()
+            }
             0 => format!(
                 "every seed has a verdict, and {} of {} shrunk",
                 format_count(summary.shrunk_count),

@@ -60,8 +60,18 @@ impl ComparisonPage<'_> {
 
     fn describe_counts(&self, entry: &ComparedProblem) -> String {
         let seeds = text::format_quantity(entry.problem.failure_count, "seed");
+        let shares_old_problem = |other: &ComparedProblem| {
+            !std::ptr::eq(other, entry)
+                && (other.old_ids.iter()).any(|id| entry.old_ids.contains(id))
+        };
         match entry.status {
             ProblemStatus::New => seeds,
+            // The old count is that of several entries together.
+            ProblemStatus::Persisting
+                if self.comparison.problems.iter().any(shares_old_problem) =>
+            {
+                seeds
+            }
             ProblemStatus::Persisting => {
                 format!(
                     "{seeds}, before {}",
