@@ -365,10 +365,15 @@ impl Judgement<'_> {
 
     /// Judges `plan`, which fails with `violation` and which the baseline passes.
     fn judge_difference(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
+        // Without a file the failure is reported whatever the evidence, and a report needs a short plan.
+        if !self.is_covered_or_listed(violation) {
+            let failure = shrink_difference(self.executor, plan, violation, u64::MAX)?;
+            let evidence = search_baseline(self.executor, &failure.plan, &failure.violation)?;
+            return self.record_masked_failure(failure, evidence);
+        }
         let timing_evidence = compare_timings(self.executor, plan, violation)?;
         if timing_evidence == BaselineEvidence::Present
             && self.difference_shrink_count >= MAX_DIFFERENCE_SHRINK_COUNT
-            && self.is_covered_or_listed(violation)
         {
             return Ok(());
         }
@@ -379,14 +384,10 @@ impl Judgement<'_> {
             BaselineEvidence::Absent => BaselineEvidence::Absent,
             _ => search_baseline(self.executor, &failure.plan, &failure.violation)?,
         };
-        let is_reported =
-            evidence != BaselineEvidence::Present || !self.is_covered_or_listed(violation);
-        if is_reported && failure.status == ShrinkStatus::Partial {
+        if evidence != BaselineEvidence::Present && failure.status == ShrinkStatus::Partial {
             failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
         }
-        if is_covered(self.known_failures, violation) {
-            add_difference_note(&mut failure);
-        }
+        add_difference_note(&mut failure);
         self.record_masked_failure(failure, evidence)
     }
 

@@ -230,28 +230,7 @@ fn render_version(problem_count: u64, former_ids: &[(&str, &str)]) -> String {
 
 #[test]
 fn running_report_updates_in_place_while_the_reader_filters_and_selects() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("report.html");
-    let script = format!("<script>{}</script>", include_str!("live_probe.js"));
-    std::fs::write(&path, render_version(3, &[]) + &script).unwrap();
-    let mut command = create_chromium_command(directory.path(), SCREENS[0]);
-    // Without this option the browser stays open.
-    let arguments = Vec::from_iter(
-        command
-            .get_args()
-            .filter(|word| *word != "--dump-dom")
-            .map(OsString::from),
-    );
-    command = Command::new(command.get_program());
-    command.args(arguments).arg(&path).stderr(Stdio::piped());
-    let mut browser = Browser(command.spawn().unwrap());
-    let lines = BufReader::new(browser.0.stderr.take().unwrap())
-        .lines()
-        .map_while(Result::ok);
-    let mut observations = lines.filter_map(|line| {
-        let text = line.split_once("observations:")?.1.split(';').next()?;
-        serde_json::from_str::<Value>(&decode_percent_escapes(text)).ok()
-    });
+    let mut page = LivePage::open(&render_version(3, &[]), include_str!("live_probe.js"));
     let mut expected = json!({
         "is_running": true,
         "problem_count": 3,
@@ -261,21 +240,72 @@ fn running_report_updates_in_place_while_the_reader_filters_and_selects() {
         "has_focus": true,
         "is_reloaded": false,
     });
-    assert_eq!(observations.next().as_ref(), Some(&expected));
+    assert_eq!(page.observations.next().as_ref(), Some(&expected));
 
-    let replace_page = |page: String| {
-        std::fs::write(path.with_extension("new"), page).unwrap();
-        std::fs::rename(path.with_extension("new"), &path).unwrap();
-    };
-    replace_page(render_version(5, &[]));
+    page.replace_page(render_version(5, &[]));
     expected["problem_count"] = json!(5);
-    assert_eq!(observations.next().as_ref(), Some(&expected));
+    assert_eq!(page.observations.next().as_ref(), Some(&expected));
 
-    replace_page(render_version(5, &[("00000001", "00000004")]));
-    let observed = observations.next().unwrap();
+    page.replace_page(render_version(5, &[("00000001", "00000004")]));
+    let observed = page.observations.next().unwrap();
     assert_eq!(observed["is_running"], false);
     assert_eq!(observed["open_ids"], json!(["problem-00000004"]));
     assert_eq!(observed["is_reloaded"], false);
+}
+
+#[test]
+fn last_update_keeps_the_open_problem_where_the_reader_has_it() {
+    let mut page = LivePage::open(&render_version(60, &[]), include_str!("scroll_probe.js"));
+    let expected_top = page.observations.next().unwrap();
+    page.replace_page(render_version(60, &[("0000001e", "00000005")]));
+    let top = page.observations.next().unwrap();
+    let distance = top.as_f64().unwrap() - expected_top.as_f64().unwrap();
+    assert!(distance.abs() < 2.0, "{top} instead of {expected_top}");
+}
+
+/// The page of a running campaign, open in Chromium.
+struct LivePage {
+    /// What the probe has logged.
+    observations: Box<dyn Iterator<Item = Value>>,
+    _browser: Browser,
+    directory: tempfile::TempDir,
+}
+
+impl LivePage {
+    fn open(page: &str, probe_script: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("report.html");
+        std::fs::write(&path, format!("{page}<script>{probe_script}</script>")).unwrap();
+        let mut command = create_chromium_command(directory.path(), SCREENS[0]);
+        // Without this option the browser stays open.
+        let arguments = Vec::from_iter(
+            command
+                .get_args()
+                .filter(|word| *word != "--dump-dom")
+                .map(OsString::from),
+        );
+        command = Command::new(command.get_program());
+        command.args(arguments).arg(&path).stderr(Stdio::piped());
+        let mut browser = Browser(command.spawn().unwrap());
+        let lines = BufReader::new(browser.0.stderr.take().unwrap())
+            .lines()
+            .map_while(Result::ok);
+        let observations = lines.filter_map(|line| {
+            let text = line.split_once("observations:")?.1.split(';').next()?;
+            serde_json::from_str::<Value>(&decode_percent_escapes(text)).ok()
+        });
+        Self {
+            observations: Box::new(observations),
+            _browser: browser,
+            directory,
+        }
+    }
+
+    fn replace_page(&self, page: String) {
+        let path = self.directory.path().join("report.html");
+        std::fs::write(path.with_extension("new"), page).unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
+    }
 }
 
 /// It ends the browser when the test ends.

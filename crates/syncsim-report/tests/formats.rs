@@ -7,9 +7,10 @@ use syncsim_core::contract::EditKind;
 use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId};
 use syncsim_core::result::{HarnessErrorReason, Oracle, Violation};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
+use syncsim_report::comparison::ProblemStatus;
 use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::junit::write_junit_report;
-use syncsim_report::problem::MaskedHarnessError;
+use syncsim_report::problem::{FailureStatus, MaskedHarnessError};
 use syncsim_report::summary::{CampaignOutcome, Summary};
 use syncsim_report::text::escape_control_characters;
 use syncsim_report::trace_text::EventText;
@@ -439,4 +440,19 @@ fn headline_counts_no_variant_as_a_new_problem() {
     summary.problems[2].variant_of = Some(summary.problems[1].id.clone());
     let page = render_html(&summary, &create_details(&summary, "text"));
     assert!(page.contains("2 problems with 1 variant, 1 new"));
+}
+
+#[test]
+fn regression_has_the_text_that_the_filter_for_new_problems_matches() {
+    let mut summary = create_summary("text", 2);
+    add_known_failures(&mut summary, "text");
+    summary.problems[1].status = Some(FailureStatus::Regression);
+    let page = render_html(&summary, &create_details(&summary, "text"));
+    assert!(page.contains(">new regression<"));
+}
+
+#[test]
+fn comparison_shows_an_old_count_only_for_the_single_problem_that_continues_it() {
+    assert!(render_statuses("text", [ProblemStatus::Persisting]).contains("before 343"));
+    assert!(!render_statuses("text", [ProblemStatus::Persisting; 2]).contains("before 343"));
 }

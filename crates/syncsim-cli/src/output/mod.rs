@@ -37,7 +37,7 @@ pub use self::integrity::{IntegrityError, SavedResults};
 pub use self::live_report::LiveReport;
 pub use self::paths::{
     BUILDS_DIRECTORY_NAME, COMPARISON_FILE_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
-    HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, VERDICTS_FILE_NAME,
+    HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, RESULT_DIRECTORY_NAMES, VERDICTS_FILE_NAME,
 };
 pub use self::plan_details::create_plan_details;
 pub use self::problems::{ProblemAnalyzer, list_masked_files};

@@ -92,7 +92,7 @@ fn saved_failure_passes_only_after_the_fix() {
         broken.assert_saved_failures_pass(directory.path().join("the masked.json"))
     });
     let step = Step {
-        id: StepId(u32::MAX),
+        id: StepId(1_000_000),
         at: Default::default(),
         action: Action::FaultPoint(FaultPoint {
             name: "renamed".to_owned(),
