@@ -67,10 +67,17 @@ fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
     let workspace = Workspace::new();
     // Its plans select a message by position.
     let bug = "stale_connection_state";
-    workspace.run_command(&format_run(bug, "first"), 1);
+    let first_run = format_run(bug, "first");
+    commit_new_problems(
+        &workspace,
+        "first",
+        &workspace.run_json_command(&first_run, 1),
+    );
+    let summary = workspace.query_json(&format!("{first_run} --known-failures known"));
+    commit_new_problems(&workspace, "first", &summary);
     let run = format!(
         "run --scenario quick --first-seed 1000 --seed-count 20 --jobs 2 --engine-option bug={bug} \
-         --engine-option protocol_change=initial_heartbeat --known-failures first --output-directory changed"
+         --engine-option protocol_change=initial_heartbeat --known-failures known --output-directory changed"
     );
     let summary = workspace.run_json_command(&format!("{run} --baseline first"), 1);
     let tally = &summary["known_failures"];
