@@ -29,7 +29,7 @@ const MAX_SEARCH_ROUND_COUNT: u64 = 4;
 const CHANGED_PROTOCOL_ROUND_COUNT: u64 = 2;
 /// A regression has at most this many of the conclusive failures on both builds, where a known bug is close to it.
 const MAX_SHARED_FAILURE_COUNT: u32 = 10;
-/// How many other timings of a plan that is not shrunk are executed, at most.
+/// How many other timings of a plan `compare_timings` executes, at most.
 const TIMING_COUNT: usize = 48;
 /// If both builds fail equally often, so many timings fail only on the current build with a probability of 2 to the -16.
 const CONCLUSIVE_TIMING_COUNT: u32 = 16;
@@ -141,7 +141,10 @@ pub(crate) fn search_baseline(
 }
 
 /// Returns true if the builds have different traces even for the first edit of `plan` alone.
-fn has_protocol_changed(executor: &mut dyn PlanExecutor, plan: &Plan) -> Result<bool, GateError> {
+pub(crate) fn has_protocol_changed(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+) -> Result<bool, GateError> {
     let first_edit = (plan.steps.iter()).find(|step| step.action.get_edit().is_some());
     let mut plan = Plan {
         steps: Vec::from_iter(first_edit.cloned()),
@@ -153,8 +156,8 @@ fn has_protocol_changed(executor: &mut dyn PlanExecutor, plan: &Plan) -> Result<
     Ok(current.map(|result| result.trace_hash) != baseline.map(|result| result.trace_hash))
 }
 
-/// Executes other timings of the whole `plan`, which fails with `violation` only on the current build, on both builds.
-/// No shrink has changed the bug that it triggers.
+/// Executes other timings of `plan`, which fails with `violation` only on the current build, on both builds. Unlike a
+/// shrink, that does not change which bug a whole plan triggers.
 pub(crate) fn compare_timings(
     executor: &mut dyn PlanExecutor,
     plan: &Plan,

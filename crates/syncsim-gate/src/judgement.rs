@@ -13,7 +13,9 @@ use syncsim_core::result::{
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom};
 
-use crate::classification::{BaselineEvidence, compare_timings, search_baseline};
+use crate::classification::{
+    BaselineEvidence, compare_timings, has_protocol_changed, search_baseline,
+};
 use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
@@ -192,10 +194,20 @@ impl Judgement<'_> {
         Ok(match compare_result(result.as_ref(), violation) {
             Comparison::SameFailure => BaselineEvidence::Present,
             Comparison::NoResult => BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
-            Comparison::OtherFailure | Comparison::NoFailure => {
-                search_baseline(self.executor, plan, violation)?
-            }
+            Comparison::OtherFailure | Comparison::NoFailure => self.search_variants(failure)?,
         })
+    }
+
+    /// A failure without a file is not known whatever the evidence, so a few timings may show that it is a regression.
+    fn search_variants(&mut self, failure: &ShrunkFailure) -> Result<BaselineEvidence, GateError> {
+        let (plan, violation) = (&failure.plan, &failure.violation);
+        if !is_covered(self.known_failures, violation)
+            && !has_protocol_changed(self.executor, plan)?
+            && compare_timings(self.executor, plan, violation)? == BaselineEvidence::Absent
+        {
+            return Ok(BaselineEvidence::Absent);
+        }
+        search_baseline(self.executor, plan, violation)
     }
 
     /// The campaign's shrink may have moved from a new bug to a known one.
@@ -368,7 +380,7 @@ impl Judgement<'_> {
         // Without a file the failure is reported whatever the evidence, and a report needs a short plan.
         if !self.is_covered_or_listed(violation) {
             let failure = shrink_difference(self.executor, plan, violation, u64::MAX)?;
-            let evidence = search_baseline(self.executor, &failure.plan, &failure.violation)?;
+            let evidence = self.search_variants(&failure)?;
             return self.record_masked_failure(failure, evidence);
         }
         let timing_evidence = compare_timings(self.executor, plan, violation)?;
@@ -382,7 +394,7 @@ impl Judgement<'_> {
         let mut failure = shrink_difference(self.executor, plan, violation, budget)?;
         let evidence = match timing_evidence {
             BaselineEvidence::Absent => BaselineEvidence::Absent,
-            _ => search_baseline(self.executor, &failure.plan, &failure.violation)?,
+            _ => self.search_variants(&failure)?,
         };
         if evidence != BaselineEvidence::Present && failure.status == ShrinkStatus::Partial {
             failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
