@@ -104,7 +104,12 @@ pub(crate) fn search_baseline(
                 Ok(counts.baseline_count > 0)
             };
         if VariantSearch::with_timed_crashes(executor, &plan)?
-            .find_variant(executor, BuildRole::Baseline, fails_only_on_baseline)?
+            .find_variant(
+                executor,
+                BuildRole::Baseline,
+                violation,
+                fails_only_on_baseline,
+            )?
             .is_some()
         {
             match round_index {
@@ -128,7 +133,7 @@ pub(crate) fn search_baseline(
             .derive_named("walk")
             .derive(round_index);
         if VariantSearch::with_random_walk(&plan, &latest_plan, key)
-            .find_variant(executor, BuildRole::Current, is_conclusive)?
+            .find_variant(executor, BuildRole::Current, violation, is_conclusive)?
             .is_some()
         {
             match counts.shared_count {
@@ -173,7 +178,7 @@ pub(crate) fn compare_timings(
         Ok(counts.baseline_count > 0 || counts.current_count == CONCLUSIVE_TIMING_COUNT)
     };
     let mut search = VariantSearch::with_random_variants(plan, TIMING_COUNT);
-    search.find_variant(executor, BuildRole::Current, is_decided)?;
+    search.find_variant(executor, BuildRole::Current, violation, is_decided)?;
     Ok(if counts.baseline_count > 0 {
         BaselineEvidence::Present
     } else if counts.current_count == CONCLUSIVE_TIMING_COUNT && counts.shared_count == 0 {

@@ -12,6 +12,7 @@ use syncsim_core::result::{
     ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom};
+use syncsim_shrink::depends_on_event_limit;
 
 use crate::classification::{
     BaselineEvidence, compare_timings, has_protocol_changed, search_baseline,
@@ -248,7 +249,12 @@ impl Judgement<'_> {
             }
         };
         let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
-        match search.find_variant(self.executor, BuildRole::Current, is_suspect)? {
+        match search.find_variant(
+            self.executor,
+            BuildRole::Current,
+            &failure.violation,
+            is_suspect,
+        )? {
             Some((plan, result)) => self.judge_result(&plan, &result),
             None => Ok(()),
         }
@@ -314,13 +320,19 @@ impl Judgement<'_> {
                 ..plan.clone()
             };
             let result = (self.executor).execute_plan(BuildRole::Current, &bounded_plan, None)?;
-            let outcome = result.as_ref().map(|result| &result.outcome);
-            if !matches!(outcome, Some(Outcome::HarnessError(error)) if error.reason == HarnessErrorReason::EventLimit)
-            {
-                self.count_work(result.as_ref());
-                return Ok(result);
+            match result.as_ref().map(|result| &result.outcome) {
+                Some(Outcome::HarnessError(error))
+                    if error.reason == HarnessErrorReason::EventLimit =>
+                {
+                    *plan = shortened_plan;
+                }
+                Some(Outcome::Fail(violation)) if !depends_on_event_limit(&violation.kind) => {
+                    self.count_work(result.as_ref());
+                    return Ok(result);
+                }
+                // The lower limit may have added or hidden a leak.
+                _ => {}
             }
-            *plan = shortened_plan;
         }
         self.prefetch_on_baseline(plan);
         self.execute_counted(BuildRole::Current, plan)

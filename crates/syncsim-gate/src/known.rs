@@ -100,9 +100,14 @@ pub fn check_saved_failure(
     let failing = match compare_result(result.as_ref(), &saved.violation) {
         Comparison::SameFailure => result.map(|result| (saved.plan.clone(), result)),
         Comparison::OtherFailure | Comparison::NoFailure => VariantSearch::new(&saved.plan)
-            .find_variant(executor, BuildRole::Current, |_, _, result| {
-                Ok(compare_result(Some(result), &saved.violation) == Comparison::SameFailure)
-            })?,
+            .find_variant(
+                executor,
+                BuildRole::Current,
+                &saved.violation,
+                |_, _, result| {
+                    Ok(compare_result(Some(result), &saved.violation) == Comparison::SameFailure)
+                },
+            )?,
         Comparison::NoResult => None,
     };
     let Some((

@@ -8,8 +8,9 @@ use std::cell::RefCell;
 use syncsim_core::id::{NodeId, Seed, StepId};
 use syncsim_core::plan::{Action, Plan, Step};
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::ExecutionResult;
+use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::time::VirtualTime;
+use syncsim_shrink::depends_on_event_limit;
 
 use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
 
@@ -105,11 +106,13 @@ impl<'a> VariantSearch<'a> {
         })
     }
 
-    /// Returns the next variant within `SEARCH_BUDGET` whose result on `build` `accept_variant` accepts.
+    /// Returns the next variant within `SEARCH_BUDGET` whose result on `build` `accept_variant` accepts. The
+    /// plan fails with `violation` on the current build, or did.
     pub fn find_variant(
         &mut self,
         executor: &mut dyn PlanExecutor,
         build: BuildRole,
+        violation: &Violation,
         mut accept_variant: impl FnMut(
             &mut dyn PlanExecutor,
             &Plan,
@@ -118,8 +121,12 @@ impl<'a> VariantSearch<'a> {
     ) -> Result<Option<(Plan, ExecutionResult)>, GateError> {
         let event_count =
             (executor.execute_plan(build, self.plan, None)?).map_or(0, |result| result.event_count);
-        let event_limit =
-            (self.plan.event_limit).min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * event_count);
+        let event_limit = match depends_on_event_limit(&violation.kind) {
+            true => self.plan.event_limit,
+            false => {
+                (self.plan.event_limit).min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * event_count)
+            }
+        };
         let (mut work, mut batch_size) = (0, 1);
         while work < SEARCH_BUDGET {
             let mut batch = Vec::from_iter(self.variants.by_ref().take(batch_size));
@@ -129,7 +136,17 @@ impl<'a> VariantSearch<'a> {
             }
             executor.prefetch_plans(build, &batch);
             for mut plan in batch {
-                let result = executor.execute_plan(build, &plan, None)?;
+                let mut result = executor.execute_plan(build, &plan, None)?;
+                if plan.event_limit < self.plan.event_limit
+                    && let Some(ExecutionResult {
+                        outcome: Outcome::Fail(violation),
+                        ..
+                    }) = &result
+                    && depends_on_event_limit(&violation.kind)
+                {
+                    plan.event_limit = self.plan.event_limit;
+                    result = executor.execute_plan(build, &plan, None)?;
+                }
                 work += compute_work(result.as_ref());
                 if let Some(result) = result
                     && accept_variant(executor, &plan, &result)?
@@ -390,7 +407,7 @@ mod tests {
     use syncsim_core::plan::{
         ClientPlan, CrashTrigger, EffectKind, PLAN_VERSION, SettlementPlan, UnsyncedWrites,
     };
-    use syncsim_core::result::{Coverage, Outcome};
+    use syncsim_core::result::{Coverage, Oracle};
     use syncsim_core::stage::Stage;
     use syncsim_core::time::VirtualDuration;
     use syncsim_shrink::Recording;
@@ -508,10 +525,11 @@ mod tests {
     #[test]
     fn event_limit_of_variants_follows_the_event_count_of_the_plan() {
         let plan = create_crash_plan(&[10, 20]);
-        for (event_count, expected_limit) in [
-            (500, 25_000),
-            (2_000_000, 20_020_000),
-            (40_000_000, plan.event_limit),
+        for (kind, event_count, expected_limit) in [
+            ("retry_loop", 500, 25_000),
+            ("retry_loop", 2_000_000, 20_020_000),
+            ("retry_loop", 40_000_000, plan.event_limit),
+            ("storage_leak", 500, plan.event_limit),
         ] {
             let mut executor = PassingExecutor {
                 event_count,
@@ -520,6 +538,7 @@ mod tests {
             let variant = VariantSearch::new(&plan).find_variant(
                 &mut executor,
                 BuildRole::Current,
+                &Violation::new(Oracle::Settlement, kind, ""),
                 |_, _, _| Ok(false),
             );
             assert_eq!(variant, Ok(None));

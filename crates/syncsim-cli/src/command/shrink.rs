@@ -58,7 +58,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         (Outcome::Fail(_), Some(result)) => {
             shrink_failure(&subject, result, &path, arguments.jobs.get_count())?
         }
-        (Outcome::HarnessError(error), None) => {
+        (Outcome::HarnessError(error), None) if !has_result_on_build(&subject) => {
             print_diagnostic(escape_lines(
                 &format!("{}\nShrinking it as a hang.", error.message),
                 "",
@@ -131,6 +131,12 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     })
 }
 
+/// Returns true if the plan has ended on the subject's build before, so that a timeout is this machine's.
+fn has_result_on_build(subject: &ReplaySubject) -> bool {
+    subject.is_saved_build() == Some(true)
+        && (subject.get_saved_result()).is_some_and(|(_, hash)| hash != TraceHash::default())
+}
+
 /// Selects and executes the plan to shrink. The file's own plan comes first, because the seed's whole plan may trigger
 /// another bug, and another build may generate another plan. The whole plan must fail the file's oracle.
 fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<ExecutionResult>)> {
@@ -160,7 +166,7 @@ fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<
 /// Returns what the seed's whole plan gives on the subject's build, for the top level of the new file.
 fn find_whole_plan_result(subject: &mut ReplaySubject) -> CliResult<Option<(Outcome, TraceHash)>> {
     subject.select_original(true);
-    if subject.is_saved_build() == Some(true) {
+    if subject.is_saved_build() == Some(true) && !subject.is_hang() {
         return Ok((subject.get_saved_result())
             .map(|(violation, hash)| (Outcome::Fail(Box::new(violation.clone())), hash)));
     }
@@ -190,8 +196,10 @@ fn shrink_failure(
         &mut progress,
     )?)?;
     progress.remove_state();
-    let shorter_previous =
-        previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
+    let shorter_previous = previous.filter(|previous| {
+        previous.plan.steps.len() < shrunk.plan.steps.len()
+            && is_same_failure(&previous.violation, &shrunk.violation)
+    });
     Ok(shorter_previous.cloned().unwrap_or(shrunk))
 }
 

@@ -29,7 +29,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 pub enum Fallback {
     #[default]
     Never,
-    /// While no worker can run the build.
+    /// While no worker can run the build, or the farm refuses the queue.
     WithoutWorkers,
     /// Also once the workers have taken no task for a while. It suits the few plans that hold back a report.
     WithoutFreeWorkers,
@@ -130,9 +130,11 @@ impl FarmQueue {
 
     /// Returns the backend that replaces the farm now, if any.
     fn find_fallback(&self) -> Option<&Arc<dyn QueueBackend>> {
-        let reason = match self.is_starved.load(Relaxed) {
-            true => "the farm's workers are busy".to_owned(),
-            false => self.find_missing_workers()?,
+        // A command holds its other queues while it waits for this one, so commands could wait for each other.
+        let reason = match self.queue.find_refusal() {
+            Some(refusal) => format!("the farm refuses the task queue: {refusal}"),
+            None if self.is_starved.load(Relaxed) => "the farm's workers are busy".to_owned(),
+            None => self.find_missing_workers()?,
         };
         let consequence = match self.fallback {
             Fallback::Never => "waiting for one",
@@ -177,7 +179,9 @@ impl FarmQueue {
                 let wait = async { tokio::time::timeout_at(end.into(), &mut output).await };
                 let result = block_on(&queue.runtime, wait);
                 queue.check_progress(result.is_ok(), start);
-                if let Ok(result) = result {
+                if let Ok(result) = result
+                    && (result.is_ok() || queue.find_fallback().is_none())
+                {
                     return decode_output(result);
                 } else if Some(end) == deadline {
                     return Err(create_deadline_error());

@@ -40,6 +40,18 @@ fn hang_is_a_located_harness_error_whose_shrunk_plan_replays() {
     assert_eq!(replay["plan"], "shrunk");
     assert_contains(replay["message"].as_str().unwrap(), " at child.py:");
 
+    // A timeout of a plan that has had a result is this machine's, and replaces no saved failure.
+    let mut failure =
+        workspace.read_json(&format!("out/{}", group["failure_file"].as_str().unwrap()));
+    for pointer in ["", "/shrunk_failure"] {
+        let record = failure.pointer_mut(pointer).unwrap();
+        record["kind"] = "outbox_overflow".into();
+        record["trace_hash"] = "1".repeat(32).into();
+    }
+    workspace.write_file("out/saved.json", failure.to_string());
+    workspace.run_command("shrink out/saved.json --handler-timeout 400ms", 3);
+    assert_eq!(workspace.read_json("out/saved.json"), failure);
+
     let stdout = workspace.run_command(&format!("check {engine}"), 3).stdout;
     assert_contains(&stdout, "handler_timeout");
 

@@ -1,10 +1,13 @@
 //! The gate, `replay`, `trace` and `shrink` on a farm's workers.
 
 use rustix::process::Signal;
+use syncsim_farm::client::{FarmClient, QueueClient};
+use syncsim_farm::config::{ClientConfig, ConfigFile};
+use syncsim_farm::message::BuildKey;
 
 use crate::problems::{KNOWN_BUG, commit_masked_failures, create_known_failures, format_run};
 use crate::workers::{start_store, start_worker};
-use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
+use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
 
 const GATE_OPTIONS: &str = "--known-failures known --baseline first";
 const FALLBACK_WARNING: &str = "plans run on this machine";
@@ -110,6 +113,41 @@ fn export_from_a_farm_without_workers_judges_on_this_machine() {
     let campaign = summary["campaign_id"].as_str().unwrap();
     let export = format!("campaign export {campaign} --farm farm --output-directory export");
     workspace.run_command(&format!("{export} {GATE_OPTIONS}"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gate_judges_on_this_machine_while_the_team_has_too_many_queues() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let _worker = start_worker(&workspace, "a");
+    let run = FAILING_RUN.replace("--jobs 2", "--farm farm");
+    let summary = workspace.run_json_command(&run, 1);
+    let config_path = workspace.get_path("farm/clients/default/client.toml");
+    let client = FarmClient::from_config(&ClientConfig::load(&config_path).unwrap()).unwrap();
+    let campaign = summary["campaign_id"].as_str().unwrap();
+    let status = client
+        .get_campaign(campaign.parse().unwrap())
+        .await
+        .unwrap();
+    for key in 0.. {
+        let queue = QueueClient::new(client.clone(), BuildKey::from(&status.spec), key);
+        let exchanges = queue.clone();
+        tokio::spawn(async move { exchanges.run_exchanges().await });
+        let find_answer = || {
+            queue
+                .find_refusal()
+                .map(Some)
+                .or(queue.get_status().map(|_| None))
+        };
+        if wait_until(find_answer).is_some() {
+            break;
+        }
+    }
+    let output = workspace.run_command(
+        &format!("campaign export {campaign} --farm farm --output-directory export --known-failures out --baseline out"),
+        0,
+    );
+    assert_contains(&output.stderr, "the farm refuses the task queue");
 }
 
 #[test]

@@ -47,6 +47,8 @@ struct State {
     /// That of the latest reply.
     generation: Option<u64>,
     status: Option<QueueStatus>,
+    /// The message of the latest `Busy`.
+    refusal: Option<String>,
     error: Option<QueueError>,
 }
 
@@ -125,6 +127,18 @@ impl QueueClient {
     /// Returns `None` until the leader has answered. The idle count is less the tasks added since.
     pub fn get_status(&self) -> Option<QueueStatus> {
         self.lock_state().status.clone()
+    }
+
+    /// Returns why the farm has not created the queue: the team has too many, or the store is of a release without them.
+    pub fn find_refusal(&self) -> Option<String> {
+        let state = self.lock_state();
+        let refusal = match &state.error {
+            Some(QueueError::Farm(ClientError::Farm(FarmError::InvalidRequest(message)))) => {
+                Some(message)
+            }
+            _ => state.refusal.as_ref(),
+        };
+        refusal.filter(|_| state.generation.is_none()).cloned()
     }
 
     /// Ends every pending and later task with `error`, unless an earlier error has.
@@ -248,7 +262,10 @@ impl QueueClient {
             match self.client.call_leader(&request).await {
                 Ok(Response::Tasks(response)) => return Ok(response),
                 Ok(_) => return Err(create_mismatch_error()),
-                Err(ClientError::Farm(FarmError::Busy(_))) => sleep(REFUSAL_DELAY).await,
+                Err(ClientError::Farm(FarmError::Busy(message))) => {
+                    self.lock_state().refusal = Some(message);
+                    sleep(REFUSAL_DELAY).await;
+                }
                 Err(ClientError::Farm(FarmError::NotFound(_))) if !blobs.is_empty() => {
                     self.client.upload_blobs(blobs).await?;
                 }

@@ -151,10 +151,10 @@ impl BuildHolders {
             .collect()
     }
 
-    /// Returns the status without its lease count.
-    pub fn get_status(&self) -> SchedulingStatus {
+    /// Returns the status of the workers that `is_eligible` accepts, without its lease count.
+    pub fn get_status(&self, is_eligible: impl Fn(&WorkerId) -> bool) -> SchedulingStatus {
         let mut status = SchedulingStatus::default();
-        for holder in self.holders.values() {
+        for (_, holder) in self.holders.iter().filter(|(id, _)| is_eligible(id)) {
             match &holder.state {
                 BuildState::Preparing => status.preparing_worker_count += 1,
                 BuildState::Ready => status.ready_worker_count += 1,

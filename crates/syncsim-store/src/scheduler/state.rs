@@ -264,20 +264,23 @@ impl Scheduler {
 
     pub fn get_scheduling_status(&self, id: CampaignId) -> Option<SchedulingStatus> {
         let campaign = self.campaigns.get(&id)?;
-        let status = self
-            .builds
-            .get(&campaign.build_key)
-            .map(BuildHolders::get_status);
-        let mut status = status.unwrap_or_default();
-        status.lease_count = campaign.lease_count;
         let is_too_old = |worker: &&Worker| !worker.has_version_of(campaign);
+        let is_discarded =
+            |worker: &&Worker| campaign.discarded_machines.contains(&worker.state.machine);
+        // Such a worker may hold the build for another campaign.
+        let is_eligible = |id: &WorkerId| {
+            (self.workers.get(id))
+                .is_none_or(|worker| !is_too_old(&worker) && !is_discarded(&worker))
+        };
+        let holders = self.builds.get(&campaign.build_key);
+        let mut status =
+            (holders.map(|holders| holders.get_status(is_eligible))).unwrap_or_default();
+        status.lease_count = campaign.lease_count;
         if let old_worker_count @ 1.. = self.workers.values().filter(is_too_old).count() {
             status.rejecting_worker_count += old_worker_count as u64;
             let reason = "their version of syncsim is older than the submitter's; upgrade them";
             status.rejection_reason.get_or_insert(reason.to_owned());
         }
-        let is_discarded =
-            |worker: &&Worker| campaign.discarded_machines.contains(&worker.state.machine);
         if let worker_count @ 1.. = self.workers.values().filter(is_discarded).count() {
             status.rejecting_worker_count += worker_count as u64;
             let reason = "the operator has discarded their machine's results";

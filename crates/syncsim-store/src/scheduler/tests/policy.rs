@@ -246,6 +246,10 @@ fn older_worker_gets_only_campaigns_of_its_version() {
     let campaign = fixture.scheduler.campaigns.get_mut(&older).unwrap();
     campaign.definition.spec.protocol_version = ProtocolVersion::FIRST;
     assert_eq!(fixture.take_leases(&mut worker)[0].campaign, older);
+    // It now holds the build of both campaigns.
+    let count_ready_workers =
+        |id| (fixture.scheduler.get_scheduling_status(id).unwrap()).ready_worker_count;
+    assert_eq!([older, newer].map(count_ready_workers), [1, 0]);
 }
 
 #[test]
