@@ -3,7 +3,8 @@
 Found by an independent test of the reports. One comment line changed `error at open_database` to `error at install`. The lookup took every frame whose path ends with `src/lib.rs:47`, in any crate, and chose
 the alphabetically first name. Names such as `map_err` had a second cause: for an inlined closure it took the next frame, which is the library's.
 
-A path outside the engine must now be equal, the engine's frames come first, and a closure gets the name of the next frame of its own origin. A file that an earlier release saved with a wrong name
-is `changed` and must be committed again.
+Our first fix preferred the engine's frames with an equal path, and still chose `install`: a path dependency counts as the engine, and its frames are relative to its own directory. A relative location
+now matches the line below a directory of the workspace, which the compilation units with a relative name reveal. A closure gets the name of the next frame of its own origin. A file that an earlier release
+saved with a wrong name is `changed` and must be committed again.
 
-Test: `returned_errors_of_one_file_have_different_symptoms` has the closure. The collision of two crates depends on their line numbers, and was checked only with the original case.
+Tests: `line_of_the_workspace_comes_before_that_line_of_other_crates` and `returned_errors_of_one_file_have_different_symptoms`.

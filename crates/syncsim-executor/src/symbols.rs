@@ -3,6 +3,7 @@
 //! The frames become part of a result, so they may depend only on the build and the plan.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use syncsim_runner::composition::{Composition, get_part_runner_path};
@@ -210,30 +211,24 @@ impl Tables {
     /// A closure counts as part of the function around it, and the name has no path, which inlining would change.
     fn find_function(&self, location: &str) -> Option<String> {
         let location = shorten_locations(location);
-        // Many crates have a `src/lib.rs`, so only a path of the engine may differ from `location` in its prefix.
-        let is_equal = |frame: &SourceFrame| {
-            (frame.location.as_deref()).is_some_and(|other| shorten_locations(other) == location)
-        };
-        let is_at_location = |frame: &SourceFrame| {
-            let has_same_suffix = |other: String| {
-                Path::new(&other).ends_with(&location) || Path::new(&location).ends_with(&other)
-            };
-            is_equal(frame)
-                || frame.is_engine_code
-                    && (frame.location.as_deref().map(shorten_locations))
-                        .is_some_and(has_same_suffix)
-        };
+        let directories = self.0.list_workspace_directories();
         let find_name = |address| {
+            let (index, rank) =
+                (0..)
+                    .zip(self.0.list_source_lines(address))
+                    .find_map(|(index, source)| {
+                        let other = format!("{}:{}", source.path?, source.line?);
+                        Some((index, rank_location(&location, &other, &directories)?))
+                    })?;
             let frames = self.resolve_address(address);
-            let index = frames.iter().position(|(_, frame)| is_at_location(frame))?;
-            let (origin, innermost) = &frames[index];
+            let (origin, _) = frames.get(index)?;
             // The caller of an inlined closure is a library function such as `map_err`.
             let name = (frames[index..].iter().filter(|(other, _)| other == origin))
                 .find_map(|(_, frame)| find_unqualified_name(&frame.function))?;
-            Some((!innermost.is_engine_code, !is_equal(innermost), name))
+            Some((rank, name))
         };
         let addresses = self.list_engine_statement_addresses().into_iter();
-        let (.., name) = addresses.filter_map(find_name).min()?;
+        let (_, name) = addresses.filter_map(find_name).min()?;
         Some(name)
     }
 
@@ -294,6 +289,24 @@ impl Tables {
     }
 }
 
+/// Returns how well `other`, from the line tables, matches the `location` of an error; 0 is best. A suffix is the last
+/// resort, for a build whose paths are remapped, because many crates have a `src/lib.rs`.
+fn rank_location(
+    location: &str,
+    other: &str,
+    workspace_directories: &BTreeSet<String>,
+) -> Option<u8> {
+    let is_in_directory = |directory| Path::new(directory).join(location) == Path::new(other);
+    let shortened = shorten_locations(other);
+    if workspace_directories.iter().any(is_in_directory) || shortened == location {
+        Some(0)
+    } else {
+        let has_same_suffix =
+            Path::new(&shortened).ends_with(location) || Path::new(location).ends_with(&shortened);
+        (has_same_suffix && classify_frame("", Some(other)) == Origin::Engine).then_some(1)
+    }
+}
+
 fn append_statement_addresses(
     dwarf: &gimli::Dwarf<Reader>,
     header: gimli::UnitHeader<Reader>,
@@ -344,5 +357,23 @@ fn classify_frame(function: &str, location: Option<&str>) -> Origin {
         // Unmangled names are libc overrides and the C runtime's entry points.
         None if starts_with_any(&HARNESS_PATTERNS) || !function.contains("::") => Origin::Harness,
         None => Origin::Engine,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn line_of_the_workspace_comes_before_that_line_of_other_crates() {
+        let directories = ["/home/engine".to_owned()].into();
+        let ranks = [
+            "/home/engine/src/lib.rs:47",
+            "/home/library/src/lib.rs:47",
+            "/home/.cargo/registry/src/index/serde-1.0.0/src/lib.rs:47",
+            "/home/engine/src/lib.rs:46",
+        ]
+        .map(|other| rank_location("src/lib.rs:47", other, &directories));
+        assert_eq!(ranks, [Some(0), Some(1), None, None]);
     }
 }

@@ -1,5 +1,6 @@
 //! Resolves the addresses of an executable or a library to functions and source lines.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
@@ -89,6 +90,20 @@ impl SymbolTable {
             line: frame.location.and_then(|location| location.line),
         });
         source_lines.collect()
+    }
+
+    /// Returns the directories that the relative paths of a program's own locations start from. Cargo gives the compiler
+    /// a relative path only for a member of the workspace.
+    pub fn list_workspace_directories(&self) -> BTreeSet<String> {
+        let Some(dwarf) = self.get_dwarf() else {
+            return BTreeSet::new();
+        };
+        let mut headers = dwarf.units();
+        let units = std::iter::from_fn(|| headers.next().ok()?)
+            .filter_map(|header| dwarf.unit(header).ok());
+        (units.filter(|unit| (unit.name.as_ref()).is_some_and(|name| !name.starts_with(b"/"))))
+            .filter_map(|unit| Some(String::from_utf8_lossy(&unit.comp_dir?).into_owned()))
+            .collect()
     }
 
     /// Returns the directory in which the code at `address` was compiled.
