@@ -117,6 +117,12 @@ pub(crate) fn search_baseline(
                 _ => break,
             }
         }
+        if round_index == 0
+            && counts.shared_count == 0
+            && is_plain_regression(executor, &plan, violation)?
+        {
+            return Ok(BaselineEvidence::Absent);
+        }
         let is_conclusive =
             |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
                 let previous_count = counts.current_count;
@@ -145,11 +151,18 @@ pub(crate) fn search_baseline(
     Ok(BaselineEvidence::Undecided(UndecidedReason::ExactTiming))
 }
 
-/// Returns true if the builds have different traces even for the first edit of `plan` alone.
-pub(crate) fn has_protocol_changed(
+/// Returns true if the protocol is unchanged, and other timings of `plan` fail only on the current build too.
+pub(crate) fn is_plain_regression(
     executor: &mut dyn PlanExecutor,
     plan: &Plan,
+    violation: &Violation,
 ) -> Result<bool, GateError> {
+    Ok(!has_protocol_changed(executor, plan)?
+        && compare_timings(executor, plan, violation)? == BaselineEvidence::Absent)
+}
+
+/// Returns true if the builds have different traces even for the first edit of `plan` alone.
+fn has_protocol_changed(executor: &mut dyn PlanExecutor, plan: &Plan) -> Result<bool, GateError> {
     let first_edit = (plan.steps.iter()).find(|step| step.action.get_edit().is_some());
     let mut plan = Plan {
         steps: Vec::from_iter(first_edit.cloned()),

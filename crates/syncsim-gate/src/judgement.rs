@@ -15,7 +15,7 @@ use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom};
 use syncsim_shrink::depends_on_event_limit;
 
 use crate::classification::{
-    BaselineEvidence, compare_timings, has_protocol_changed, search_baseline,
+    BaselineEvidence, compare_timings, is_plain_regression, search_baseline,
 };
 use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
 use crate::execution::{
@@ -203,8 +203,7 @@ impl Judgement<'_> {
     fn search_variants(&mut self, failure: &ShrunkFailure) -> Result<BaselineEvidence, GateError> {
         let (plan, violation) = (&failure.plan, &failure.violation);
         if !is_covered(self.known_failures, violation)
-            && !has_protocol_changed(self.executor, plan)?
-            && compare_timings(self.executor, plan, violation)? == BaselineEvidence::Absent
+            && is_plain_regression(self.executor, plan, violation)?
         {
             return Ok(BaselineEvidence::Absent);
         }
