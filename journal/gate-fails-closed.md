@@ -1,0 +1,50 @@
+# The gate fails closed
+
+[The first gate](gate.md) was tuned until 95% of the campaigns with a known bug exited with 0, and each false alarm gained a rule. Independent tests then made it exit with 0 for a defective
+build in six ways. That target is withdrawn. A failure is known only on evidence that the baseline has it, and the false alarms are the price.
+
+## What counts as evidence
+
+The old evidence was any variant that fails alike on the baseline with another trace. A 241-step plan of a new bug had 175 such variants among 253, because it contained a known bug's trigger too.
+
+| Evidence, if the baseline passes the plan itself | Result |
+| --- | --- |
+| A variant fails on both builds (old) | It accepts the new bug above. |
+| Most variants fail on both builds | Not built. Plans of a known bug after a harmless change had 149 of 150, but so would a fragile new bug beside a known one. |
+| A variant fails on the baseline and passes on the current build (chosen) | A change that only adds a bug has no such variant. A change of timing mostly has one among the first few. |
+| The same, with a random walk on the baseline to find one | Not built. After any change of timing it would find one near every known bug. |
+
+This is no proof. If one commit changes the timing and adds a bug with a known symptom whose plans are close to the known bug's, some of its seeds can be accepted. For a whole plan, other timings
+on both builds are a second test that no shrink influences.
+
+A harmless change can also widen a bug's window, as a longer backoff does. Then no variant fails only on the baseline, and the failure is undecided. That is most of the cost.
+
+## No presumptions
+
+`related_plan` with a baseline accepted only old bugs, so it could have stayed. We removed it too: it hid old bugs that nobody had seen, and symptoms are few, so committing their files ends.
+
+That needs one judgement to list every masked symptom, and the next to take the same path. So the files no longer choose which steps are removed. Where they did, the remainder is now shrunk for its
+own trigger, up to four times.
+
+`problem_members` still lets the file of a merged problem cover a second old bug. It cannot cover a new one unless that build is made the baseline.
+
+## Measurements
+
+All are from `scripts/benchmark-gate` with a development build at a load near 110, with `--seed 202` unless they say otherwise.
+
+| Campaigns | Exit status 1 |
+| --- | --- |
+| Reference engine, the known bug alone, unchanged | 5 of 60 |
+| The same after a harmless change | 31 of 60; 9 of 16 with `--seed 101` and files of 300 seeds. The first gate had 2 of 60, on other seeds. |
+| Reference engine, pairs | PAIRS; 24 of 24 with `--seed 101` |
+| The engine of the independent test, 12 of its bugs, pairs of 60 seeds | 60 of 60. In 58 the added bug fails a seed that passes without it. |
+
+These runs precede two small changes: the early end of the search for a plain regression, which only chooses between `regression` and `new`, and the real event limit for leaks.
+The parts `large`, `old` and `disturbed` were not run again, so the manual no longer has their figures.
+
+## `move_cycle` behind `retry_after_close`
+
+Seed 632929106181 had no passing remainder, because its trigger's kinds were removed only once. With a shrink for each further trigger, all 15 failing seeds of its campaign have one. The gate still exits
+with 0 there. The seed's cycle comes from two moves that stay concurrent because one author is disconnected with a pending edit, which is the known bug's trigger. With both bugs the plan ends in the known
+assertion after 11 of 154 edits, 21 minutes before the first of those moves. So the seed's own plan shows nothing of the new bug, and a remainder without disconnections lacks that concurrency. Only other seeds can
+find it. A seed that has no passing remainder is reported as not tested; this one now counts as cleared.
