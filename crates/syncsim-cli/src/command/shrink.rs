@@ -143,6 +143,11 @@ fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<
     let Replay {
         outcome, result, ..
     } = Replay::execute(subject, false)?;
+    // The plan of a hang that has ended is no reduction of the seed's failure.
+    if subject.is_hang() && result.is_some() {
+        subject.select_original(true);
+        return Replay::execute(subject, false).map(|replay| (replay.outcome, replay.result));
+    }
     let saved_oracle = (subject.get_shrunk_failure()).map(|saved| saved.violation.oracle);
     let Some(saved_oracle) = saved_oracle.filter(|_| outcome == Outcome::Pass) else {
         return Ok((outcome, result));
@@ -166,7 +171,7 @@ fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<
 /// Returns what the seed's whole plan gives on the subject's build, for the top level of the new file.
 fn find_whole_plan_result(subject: &mut ReplaySubject) -> CliResult<Option<(Outcome, TraceHash)>> {
     subject.select_original(true);
-    if subject.is_saved_build() == Some(true) && !subject.is_hang() {
+    if subject.is_saved_build() == Some(true) {
         return Ok((subject.get_saved_result())
             .map(|(violation, hash)| (Outcome::Fail(Box::new(violation.clone())), hash)));
     }

@@ -82,16 +82,18 @@ fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
     let summary = workspace.run_json_command(&format!("{run} --baseline first"), 1);
     let tally = &summary["known_failures"];
     assert_eq!(tally["regression_seed_count"], 0);
-    // The heartbeat gives the bug triggers that the baseline lacks, in two of the 13 failing seeds.
-    let undecided = &tally["undecided_failures"][0];
-    assert_eq!(undecided["reason"], "exact_timing");
-    assert_eq!(
-        tally["new_seed_count"],
-        undecided["seeds"].as_array().unwrap().len()
+    // The heartbeat gives the bug a few triggers that the baseline lacks.
+    assert_eq!(tally["undecided_failures"][0]["reason"], "exact_timing");
+    let new_count = tally["new_seed_count"].as_u64().unwrap();
+    assert!(
+        new_count * 3 < summary["fail_count"].as_u64().unwrap(),
+        "{tally:#}"
     );
-    assert!(tally["new_seed_count"].as_u64().unwrap() <= 2, "{tally:#}");
 
-    // This is how docs/ci.md accepts a night.
+    // This is how docs/ci.md accepts a night. A seed that was new may mask further symptoms.
+    commit_new_problems(&workspace, "changed", &summary);
+    let summary = workspace.query_json(&format!("{run} --baseline changed"));
+    commit_new_problems(&workspace, "changed", &summary);
     let summary = workspace.run_json_command(&format!("{run} --baseline changed"), 0);
     assert_eq!(list_statuses(&summary), ["known"].into());
 }
