@@ -11,7 +11,7 @@ fn main() {
     for directory in ["src", "bundler", "addon"] {
         println!("cargo::rerun-if-changed={HOST_DIRECTORY}/{directory}");
     }
-    let addon_path = Path::new(&read_variable("OUT_DIR")).join("fork-server.node");
+    let addon_path = Path::new(&read_variable("OUT_DIR")).join("huge-pages.so");
     let has_addon = read_variable("CARGO_CFG_TARGET_OS") == "linux"
         && read_variable("CARGO_CFG_TARGET_ENV") == "gnu"
         && ["x86_64", "aarch64"]
@@ -34,7 +34,7 @@ fn compile_addon(output_path: &Path) {
     command.args([
         "--edition=2024",
         "--crate-type=cdylib",
-        "--crate-name=fork_server",
+        "--crate-name=huge_pages",
     ]);
     command.args(["-Copt-level=s", "-Cpanic=abort", "-Cstrip=symbols"]);
     command.arg("--target").arg(read_variable("TARGET"));

@@ -21,7 +21,6 @@ pub mod source_path;
 pub mod stack;
 pub mod termination;
 pub mod text_file;
-pub mod warm_up;
 pub mod watchdog;
 
 use std::fmt;
@@ -197,3 +196,7 @@ impl AttemptFailureCause {
         matches!(self, Self::CpuTimeout | Self::HandlerTimeout)
     }
 }
+
+/// The key of a build's metadata whose value is the file name of a library that its child process
+/// preloads. Saved builds have this text, although no runner forks that process any more.
+pub const PRELOAD_LIBRARY_KEY: &str = "fork_server";

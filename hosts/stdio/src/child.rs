@@ -6,10 +6,10 @@ use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
 
-use syncsim::runner::{ChildSource, RunnerError, Task, take_child_source};
+use syncsim::runner::{RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
-use syncsim_runner::warm_up::FORK_SERVER_KEY;
+use syncsim_runner::PRELOAD_LIBRARY_KEY;
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
@@ -20,7 +20,6 @@ use crate::protocol::{
 };
 use crate::session::{Session, SharedSession};
 use crate::spawn::spawn_with_raised_data_limit;
-use crate::warm_up::{WARM_UP_VARIABLE, WarmUp};
 
 /// A child that has answered `configure`.
 pub struct ChildSession {
@@ -42,20 +41,13 @@ impl ChildSession {
     ) -> Result<Self, RunnerError> {
         let coverage = CoverageSchedule::new(task, directory);
         let directory = std::path::absolute(directory).unwrap_or_default();
-        let source = match metadata.contains_key(FORK_SERVER_KEY) {
-            true => take_child_source(),
-            false => ChildSource::NewProcess,
-        };
-        let process = spawn_process(task, metadata, &directory, coverage.is_some(), &source)?;
+        let process = spawn_process(task, metadata, &directory, coverage.is_some())?;
         let mut session = Session::new(process, directory.clone());
         session.coverage = coverage;
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
         };
-        if let ChildSource::WarmUp(socket) = source {
-            session.warm_up = Some(WarmUp::new(socket, &request));
-        }
         let configuration: Configuration =
             session
                 .send_query(&request)
@@ -149,7 +141,6 @@ impl Drop for ChildSession {
     fn drop(&mut self) {
         if let Ok(mut session) = self.session.try_borrow_mut() {
             session.report_coverage();
-            session.finish_warm_up();
         }
     }
 }
@@ -159,7 +150,6 @@ fn spawn_process(
     metadata: &BTreeMap<String, String>,
     directory: &Path,
     measures_coverage: bool,
-    source: &ChildSource,
 ) -> Result<ChildProcess, RunnerError> {
     let words = metadata.get("command");
     let words: Vec<String> =
@@ -175,18 +165,15 @@ fn spawn_process(
     command.args(arguments).env("PYTHONHASHSEED", "0");
     // This makes Python print its stack when it is aborted at a hang.
     command.env("PYTHONFAULTHANDLER", "1");
-    if let Some(library) = metadata.get(FORK_SERVER_KEY) {
+    if let Some(library) = metadata.get(PRELOAD_LIBRARY_KEY) {
         // The variable cannot quote the spaces of an absolute path.
         command.env("LD_PRELOAD", format!("./{library}"));
-    }
-    if let ChildSource::WarmUp(_) = source {
-        command.env(WARM_UP_VARIABLE, "1");
     }
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }
-    let spawn = || ChildProcess::spawn(command, task, source);
-    let result = match metadata.contains_key(FORK_SERVER_KEY) {
+    let spawn = || ChildProcess::spawn(command, task);
+    let result = match metadata.contains_key(PRELOAD_LIBRARY_KEY) {
         true => spawn_with_raised_data_limit(spawn),
         false => spawn(),
     };

@@ -20,7 +20,6 @@ mod session;
 mod spawn;
 mod streams;
 mod usage;
-mod warm_up;
 
 use std::path::Path;
 

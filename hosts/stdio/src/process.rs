@@ -1,17 +1,17 @@
 //! The child process: its pipes, and what happens when it exits, blocks or grows too large.
 
 use std::io::{ErrorKind, PipeReader, PipeWriter, Read, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::ExitStatusExt;
-use std::process::Command;
+use std::process::{Child, Command};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
-use syncsim::runner::{ChildSource, Task, is_stack_requested};
+use syncsim::runner::{Task, is_stack_requested};
 
 use crate::protocol::binary;
-use crate::spawn::ProcessHandle;
+use crate::spawn::spawn_with_pipes;
 use crate::usage::{find_innermost_process, read_usage};
 
 /// A line may have this length under any memory limit.
@@ -58,7 +58,7 @@ pub enum ProcessError {
 }
 
 pub struct ChildProcess {
-    child: ProcessHandle,
+    child: Child,
     stdin: PipeWriter,
     stdout: PipeReader,
     /// `None` after its end of file.
@@ -73,14 +73,12 @@ pub struct ChildProcess {
     is_configured: bool,
     /// From the result of `configure`.
     pub uses_binary_messages: bool,
-    /// Whether the child has become a fork server, which outlives the task.
-    is_detached: bool,
     /// A line on it asks the child for its stack.
     stack_requests: Option<PipeWriter>,
 }
 
 impl ChildProcess {
-    pub fn spawn(mut command: Command, task: &Task, source: &ChildSource) -> std::io::Result<Self> {
+    pub fn spawn(mut command: Command, task: &Task) -> std::io::Result<Self> {
         // A hung child is aborted, once for each candidate while it is shrunk.
         let no_core_file = Rlimit {
             current: Some(0),
@@ -92,8 +90,7 @@ impl ChildProcess {
             fcntl_setfd(reader, FdFlags::empty())?;
             command.env(STACK_DESCRIPTOR_VARIABLE, reader.as_raw_fd().to_string());
         }
-        let stack_reader = stack_pipe.as_ref().map(|(reader, _)| reader.as_fd());
-        let (child, pipes) = ProcessHandle::start(command, source, stack_reader)?;
+        let (child, pipes) = spawn_with_pipes(command)?;
         // A child that does not read must not block the runner where it cannot time out.
         rustix::io::ioctl_fionbio(&pipes.stdin, true)?;
         Ok(Self {
@@ -109,7 +106,6 @@ impl ChildProcess {
             memory_limit_bytes: task.get_memory_limit_bytes(),
             is_configured: false,
             uses_binary_messages: false,
-            is_detached: false,
             stack_requests: stack_pipe.map(|(_, writer)| writer),
         })
     }
@@ -137,7 +133,7 @@ impl ChildProcess {
     /// Aborts a hung child, and returns what its runtime then writes to stderr.
     pub fn abort_for_dump(&mut self) -> String {
         // The engine's command may be a script that starts the engine.
-        let process_id = Pid::from_raw(find_innermost_process(self.child.get_id()) as i32);
+        let process_id = Pid::from_raw(find_innermost_process(self.child.id()) as i32);
         let (Some(process_id), Some(stderr)) = (process_id, &mut self.stderr) else {
             return String::new();
         };
@@ -195,14 +191,6 @@ impl ChildProcess {
                 Readiness::Timeout => self.check_usage(&mut idle_detector)?,
             }
         }
-    }
-
-    /// Writes a short `line`, and waits until the child closes stdout to become a fork server.
-    pub fn send_last_line(&mut self, line: &[u8]) -> std::io::Result<()> {
-        self.stdin.write_all(line)?;
-        self.stdout.read_to_end(&mut self.output)?;
-        self.is_detached = true;
-        Ok(())
     }
 
     /// Returns the last lines that the child wrote to stderr.
@@ -291,13 +279,13 @@ impl ChildProcess {
                 .map(|stderr| PollFd::new(stderr, PollFlags::IN))
                 .collect();
             match wait_for_descriptors(&mut descriptors)? {
-                0 if self.child.poll_exit_status()?.is_some() => break,
+                0 if self.child.try_wait()?.is_some() => break,
                 0 => self.check_usage(&mut idle_detector)?,
                 _ => self.read_stderr(),
             }
         }
         loop {
-            if let Some(status) = self.child.poll_exit_status()? {
+            if let Some(status) = self.child.try_wait()? {
                 return Ok(match (status.code(), status.signal()) {
                     (Some(code), _) => ProcessError::Exited(code),
                     (None, signal) => ProcessError::Signaled(signal.unwrap_or(0)),
@@ -312,7 +300,7 @@ impl ChildProcess {
         if is_stack_requested() {
             return Err(ProcessError::Hung);
         }
-        let Some(usage) = read_usage(self.child.get_id()) else {
+        let Some(usage) = read_usage(self.child.id()) else {
             return Ok(());
         };
         if usage.resident_bytes > self.memory_limit_bytes {
@@ -335,9 +323,9 @@ impl ChildProcess {
 
 impl Drop for ChildProcess {
     fn drop(&mut self) {
-        if !self.is_detached {
-            self.child.end_process();
-        }
+        // Reaping a child adds its CPU time and peak memory to the runner's.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }
 

@@ -20,7 +20,6 @@ use crate::coverage::CoverageSchedule;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::call::CallAnswer;
 use crate::protocol::{Configuration, Envelope, Failure, Frame, Request, Response, binary};
-use crate::warm_up::WarmUp;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
@@ -51,8 +50,6 @@ pub struct Session {
     pub transport_timeout: Duration,
     /// `None` unless coverage is measured, and after the child has failed.
     pub coverage: Option<CoverageSchedule>,
-    /// Set if the child is to become a fork server after this execution.
-    pub warm_up: Option<WarmUp>,
 }
 
 impl Session {
@@ -70,7 +67,6 @@ impl Session {
             reports_state: false,
             transport_timeout: Duration::MAX,
             coverage: None,
-            warm_up: None,
         }
     }
 
@@ -126,14 +122,6 @@ impl Session {
         {
             schedule.report_lines(&line_indexes);
             self.coverage = Some(schedule);
-        }
-    }
-
-    /// Makes the child a fork server if this execution was its warm-up. It then answers no request.
-    pub fn finish_warm_up(&mut self) {
-        if let Some(warm_up) = self.warm_up.take().filter(|_| self.is_between_requests) {
-            // After an error, the runner finds no server and starts new processes.
-            let _ = warm_up.start_server(&mut self.process);
         }
     }
 

@@ -1,19 +1,10 @@
-//! Starts a child as a new process, or as a fork of a warm one.
+//! Starts a child with its pipes, its core and its data limit.
 
 use std::io::{self, PipeReader, PipeWriter};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::process::{Child, Command, ExitStatus};
-use std::sync::Arc;
+use std::process::{Child, Command};
 
-use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use syncsim::runner::{ChildServer, ChildSource, spawn_child_process};
-
-pub enum ProcessHandle {
-    Spawned(Child),
-    /// The runner ends it after the task.
-    Forked(Arc<ChildServer>, u32),
-}
+use syncsim::runner::spawn_child_process;
 
 /// The runner's ends of a child's standard streams.
 pub struct Pipes {
@@ -22,69 +13,21 @@ pub struct Pipes {
     pub stderr: PipeReader,
 }
 
-impl ProcessHandle {
-    /// `command` must already name `stack_pipe` in its environment.
-    pub fn start(
-        mut command: Command,
-        source: &ChildSource,
-        stack_pipe: Option<BorrowedFd<'_>>,
-    ) -> io::Result<(Self, Pipes)> {
-        let core_index = pin_to_current_core();
-        let (child_stdin, stdin) = io::pipe()?;
-        let (stdout, child_stdout) = io::pipe()?;
-        let (stderr, child_stderr) = io::pipe()?;
-        let pipes = Pipes {
-            stdin,
-            stdout,
-            stderr,
-        };
-        let streams = [
-            child_stdin.as_fd(),
-            child_stdout.as_fd(),
-            child_stderr.as_fd(),
-        ];
-        let streams = Vec::from_iter(streams.into_iter().chain(stack_pipe));
-        if let ChildSource::Fork(server) = source
-            && let Ok(process_id) = server.start_fork(&streams, core_index as u32)
-        {
-            return Ok((Self::Forked(server.clone(), process_id), pipes));
-        }
-        let set_socket_flags = |flags| match source {
-            ChildSource::WarmUp(socket) => fcntl_setfd(socket, flags),
-            _ => Ok(()),
-        };
-        command
-            .stdin(child_stdin)
-            .stdout(child_stdout)
-            .stderr(child_stderr);
-        set_socket_flags(FdFlags::empty())?;
-        let child = spawn_child_process(&mut command)?;
-        set_socket_flags(FdFlags::CLOEXEC)?;
-        Ok((Self::Spawned(child), pipes))
-    }
-
-    pub fn get_id(&self) -> u32 {
-        match self {
-            Self::Spawned(child) => child.id(),
-            Self::Forked(_, process_id) => *process_id,
-        }
-    }
-
-    /// Call it after the end of stdout, which a fork reaches only by exiting.
-    pub fn poll_exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
-        match self {
-            Self::Spawned(child) => child.try_wait(),
-            Self::Forked(server, _) => server.end_fork().map(Some),
-        }
-    }
-
-    /// Reaping a child adds its CPU time and peak memory to the runner's.
-    pub fn end_process(&mut self) {
-        if let Self::Spawned(child) = self {
-            let _ = child.kill();
-            let _ = child.wait();
-        }
-    }
+pub fn spawn_with_pipes(mut command: Command) -> io::Result<(Child, Pipes)> {
+    pin_to_current_core();
+    let (child_stdin, stdin) = io::pipe()?;
+    let (stdout, child_stdout) = io::pipe()?;
+    let (stderr, child_stderr) = io::pipe()?;
+    let pipes = Pipes {
+        stdin,
+        stdout,
+        stderr,
+    };
+    command
+        .stdin(child_stdin)
+        .stdout(child_stdout)
+        .stderr(child_stderr);
+    Ok((spawn_child_process(&mut command)?, pipes))
 }
 
 /// `RLIMIT_DATA` also counts untouched pages, such as most of a wasm instance's memory. Use this for a child

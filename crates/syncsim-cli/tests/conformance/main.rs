@@ -30,8 +30,6 @@ mod storage_faults;
 mod typescript;
 mod typescript_browser_defects;
 mod typescript_coverage;
-#[cfg(target_os = "linux")]
-mod typescript_fork_server;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;

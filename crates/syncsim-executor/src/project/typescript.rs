@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use include_dir::{Dir, include_dir};
-use syncsim_runner::warm_up::FORK_SERVER_KEY;
+use syncsim_runner::PRELOAD_LIBRARY_KEY;
 
 use super::command::{create_stdio_build, run_tool};
 use super::npm_packages::install_declared_packages;
@@ -19,8 +19,8 @@ static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascri
 const MANIFEST: &str = include_str!("../../../../hosts/javascript/package.json");
 const LOCK_FILE: &str = include_str!("../../../../hosts/javascript/package-lock.json");
 /// The name of the addon in a build, and its content, which is empty on a platform without it.
-const ADDON_FILE_NAME: &str = "fork-server.node";
-const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fork-server.node"));
+const ADDON_FILE_NAME: &str = "huge-pages.so";
+const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/huge-pages.so"));
 
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
@@ -35,11 +35,11 @@ const NODE_COMMAND: [&str; 9] = [
     "--initial-old-space-size=192",
     // The default of Node 20. A larger one costs memory and saves no time.
     "--max-semi-space-size=16",
-    // V8 would take a fork for a page that has become idle, and collect to return memory.
+    // Its collections follow real time.
     "--no-memory-reducer",
-    // A fork has no other thread, and the process is pinned to one core anyway.
+    // With a compiler thread, the depth of a stack overflow would depend on a race.
     "--single-threaded",
-    // Signaling several absent workers of a fork would block.
+    // The process is pinned to one core.
     "--v8-pool-size=1",
     "host.cjs",
 ];
@@ -61,7 +61,7 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     if !ADDON.is_empty() {
         fs::write(output_directory.path().join(ADDON_FILE_NAME), ADDON)
             .map_err(|error| Host(format!("cannot write {ADDON_FILE_NAME}: {error}")))?;
-        metadata.insert(FORK_SERVER_KEY.into(), ADDON_FILE_NAME.into());
+        metadata.insert(PRELOAD_LIBRARY_KEY.into(), ADDON_FILE_NAME.into());
     }
     create_stdio_build(
         &command,

@@ -2,7 +2,6 @@
 
 mod allocator;
 mod breakpoints;
-mod child_server;
 mod crash;
 mod debugger;
 mod interception;
@@ -24,12 +23,10 @@ mod shared;
 mod stack_sampling;
 mod supervisor;
 mod task;
-mod warm_up;
 
 use std::process::exit;
 
 pub use self::allocator::{Allocator, run_on_observer_heap};
-pub use self::child_server::ChildServer;
 pub use self::crash::{terminate_task, terminate_task_with_backtrace};
 pub use self::debugger::DEBUG_ARGUMENT;
 pub use self::platform::advise_huge_pages;
@@ -51,7 +48,6 @@ pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugg
 pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};
 pub use self::task::spawn_child_process;
-pub use self::warm_up::{ChildSource, take_child_source};
 use crate::RunnerDefinition;
 
 const SERVE_ARGUMENT: &str = "serve";

@@ -12,7 +12,6 @@ use syncsim_runner::protocol::{
 };
 
 use super::supervisor::Supervisor;
-use super::warm_up::ChildServers;
 use super::{check_status, crash, platform, self_test, shared};
 use crate::{RunnerDefinition, TaskBytes};
 
@@ -23,7 +22,6 @@ struct Server {
     definition: RunnerDefinition,
     supervisor: Supervisor,
     reuse: platform::ProcessReuse,
-    child_servers: ChildServers,
     socket: File,
     responses: Vec<u8>,
 }
@@ -39,7 +37,6 @@ pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
         definition,
         supervisor: Supervisor::new(socket.as_raw_fd()),
         reuse,
-        child_servers: ChildServers::default(),
         socket,
         responses: Vec::new(),
     };
@@ -174,10 +171,7 @@ impl Server {
         };
         let supervisor = &mut self.supervisor;
         supervisor.breakpoints = request.breakpoints.to_vec();
-        let result = match request.breakpoints.is_empty() {
-            true if self.definition.has_child_process => {
-                (self.child_servers).run_task(supervisor, run_task, task, &mut forward_output)
-            }
+        let result = match request.breakpoints.is_empty() && !self.definition.has_child_process {
             true => (self.reuse).run_task(supervisor, run_task, task, &mut forward_output),
             false => supervisor.run_engine_task(run_task, task, &mut forward_output),
         };

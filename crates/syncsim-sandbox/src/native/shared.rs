@@ -29,8 +29,6 @@ pub struct SharedState {
     pub progress: Progress,
     /// The processes that the task spawned, followed by zeros.
     child_process_ids: [AtomicI32; MAX_PART_COUNT],
-    /// How many of them can become fork servers, or are forks.
-    pub forkable_child_count: AtomicUsize,
     /// The CPU time of the task's forks in the process host, or 0 if it has none.
     pub guest_cpu_micros: AtomicU64,
     /// The most private memory that those forks have had together.
@@ -99,7 +97,6 @@ impl SharedState {
         self.guest_memory_bytes.store(0, Relaxed);
         self.is_stack_requested.store(false, Relaxed);
         for length in [
-            &self.forkable_child_count,
             &self.heap_bytes,
             &self.running_part_number,
             &self.written_bytes,

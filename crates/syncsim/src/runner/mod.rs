@@ -19,9 +19,6 @@ pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
 use syncsim_runner::remote::RemoteSetup;
 pub use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::TerminationCause;
-#[cfg(unix)]
-#[doc(hidden)]
-pub use syncsim_sandbox::{ChildServer, ChildSource, take_child_source};
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};
 use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};

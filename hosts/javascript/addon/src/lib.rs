@@ -1,81 +1,174 @@
-//! A Node addon that turns its process into a fork server. Loading it returns only in a fork.
+//! Places V8's heap in huge pages, when this library is preloaded. That saves a tenth of an execution.
 //!
-//! The module `child_server` of `syncsim-sandbox` is the other end, and describes the requests.
-//! Node must run with `--single-threaded --v8-pool-size=1`, because a fork has no other thread.
+//! V8 maps each 256 KiB page of its heap by itself at a random address, so the kernel never uses a huge
+//! page. To align one, it maps almost twice that size and unmaps the excess. Such mappings are taken
+//! from one region here, and the next one reuses the excess. Any other use of them still works, and
+//! another version of V8 may only lose the gain.
 #![cfg(all(
     target_os = "linux",
     any(target_arch = "x86_64", target_arch = "aarch64")
 ))]
 #![allow(unsafe_code)]
 
-mod huge_pages;
-mod system;
+use std::ffi::{c_int, c_long, c_void};
+use std::ptr;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use std::ffi::c_void;
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd};
+const V8_PAGE_BYTES: usize = 256 << 10;
+const EXCESS_BYTES: usize = V8_PAGE_BYTES - (4 << 10);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Addresses are not reused. After this many, V8 gets ordinary mappings.
+const REGION_BYTES: usize = 1 << 39;
 
-use self::system::{Request, Usage};
+const PROT_NONE: c_int = 0;
+const PROT_READ_WRITE: c_int = 3;
+/// `MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE`.
+const RESERVATION_FLAGS: c_int = 0x4022;
+const MADV_DONTFORK: c_int = 10;
+const MADV_HUGEPAGE: c_int = 14;
 
-const DESCRIPTOR_VARIABLE: &str = "SYNCSIM_FORK_DESCRIPTOR";
-const STACK_DESCRIPTOR_VARIABLE: &str = "SYNCSIM_STACK_DESCRIPTOR";
+/// The numbers of `mmap`, `munmap` and `madvise`.
+#[cfg(target_arch = "x86_64")]
+const CALL_NUMBERS: [c_long; 3] = [9, 11, 28];
+#[cfg(target_arch = "aarch64")]
+const CALL_NUMBERS: [c_long; 3] = [222, 215, 233];
+const MAP_CALL: c_long = CALL_NUMBERS[0];
+const UNMAP_CALL: c_long = CALL_NUMBERS[1];
+const ADVISE_CALL: c_long = CALL_NUMBERS[2];
 
-/// The entry point that Node calls when it loads the addon.
-#[unsafe(no_mangle)]
-pub extern "C" fn napi_register_module_v1(_: *mut c_void, exports: *mut c_void) -> *mut c_void {
-    // An error usually means that the runner has ended. Otherwise it starts new processes again.
-    if serve_forks().is_err() {
-        system::exit_immediately();
-    }
-    exports
+unsafe extern "C" {
+    fn mprotect(start: *mut c_void, length: usize, protection: c_int) -> c_int;
+    fn syscall(number: c_long, ...) -> c_long;
 }
 
-fn serve_forks() -> io::Result<()> {
-    let descriptor = std::env::var(DESCRIPTOR_VARIABLE).map_err(io::Error::other)?;
-    // SAFETY: the runner has passed this descriptor to the process, and nothing else in it uses it.
-    let socket = unsafe { OwnedFd::from_raw_fd(descriptor.parse().map_err(io::Error::other)?) };
-    let writable_mappings = system::allow_fork_of_all_mappings()?;
-    system::detach_from_task()?;
-    // The end of stdout tells the task that this process will outlive it.
-    let null_device = OwnedFd::from(File::open("/dev/null")?);
-    system::replace_standard_streams([&null_device; 3])?;
-    drop(null_device);
+struct Region {
+    /// The start of the part that nobody has got.
+    next_address: usize,
+    /// The end of the huge page that is being handed out.
+    writable_end: usize,
+    /// 0 before the first use.
+    end: usize,
+}
 
-    let mut fork_id = None;
-    let mut last_fork = Usage::default();
-    loop {
-        let Request {
-            core_index,
-            mut descriptors,
-        } = system::receive_request(&socket)?;
-        let mut reply = File::from(descriptors.pop().ok_or(io::ErrorKind::InvalidData)?);
-        if let Some(process_id) = fork_id.take() {
-            last_fork = system::end_process(process_id)?;
-        }
-        if let [stdin, stdout, stderr, ..] = descriptors.as_slice() {
-            system::pin_to_core(core_index);
-            last_fork = Usage::default();
-            fork_id = system::fork_node()?;
-            if fork_id.is_none() {
-                // SAFETY: a fork has one thread, and V8 has not run since the mappings were listed.
-                unsafe { huge_pages::copy_shared_heap(&writable_mappings) };
-                system::replace_standard_streams([stdin, stdout, stderr])?;
-                if let Some(stack_pipe) = descriptors.into_iter().nth(3) {
-                    let number = stack_pipe.into_raw_fd().to_string();
-                    // SAFETY: a fork has one thread.
-                    unsafe { std::env::set_var(STACK_DESCRIPTOR_VARIABLE, number) };
-                }
-                return Ok(());
-            }
-        }
-        let words = [
-            fork_id.unwrap_or(0) as u64,
-            last_fork.wait_status as u64,
-            last_fork.peak_memory_bytes,
-            system::read_total_cpu_micros(),
-        ];
-        // The task that asked may have been killed. Node ignores `SIGPIPE`.
-        let _ = reply.write_all(words.map(u64::to_ne_bytes).as_flattened());
+static REGION: Mutex<Region> = Mutex::new(Region {
+    next_address: 0,
+    writable_end: 0,
+    end: 0,
+});
+
+fn lock_region() -> MutexGuard<'static, Region> {
+    REGION.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Region {
+    fn reserve_addresses(&mut self) -> Option<()> {
+        let [protection, flags] = [PROT_NONE, RESERVATION_FLAGS].map(c_long::from);
+        // SAFETY: a new anonymous mapping replaces no other, and the advice changes no content.
+        let start = unsafe {
+            let start = syscall(
+                MAP_CALL,
+                0_usize,
+                REGION_BYTES,
+                protection,
+                flags,
+                -1_isize,
+                0_usize,
+            );
+            let start = usize::try_from(start).ok()?;
+            syscall(
+                ADVISE_CALL,
+                start,
+                REGION_BYTES,
+                c_long::from(MADV_HUGEPAGE),
+            );
+            start
+        };
+        self.next_address = start;
+        self.end = start + REGION_BYTES;
+        Some(())
     }
+
+    /// Returns the address of `V8_PAGE_BYTES + EXCESS_BYTES` unused bytes.
+    fn allocate_page(&mut self) -> Option<usize> {
+        if self.end == 0 {
+            self.reserve_addresses()?;
+        }
+        if self.next_address >= self.writable_end {
+            let start = self.next_address.next_multiple_of(HUGE_PAGE_BYTES);
+            let pointer = ptr::with_exposed_provenance_mut(start);
+            if start + 2 * HUGE_PAGE_BYTES > self.end {
+                return None;
+            }
+            // The first write gets a huge page only if all of it is writable.
+            // SAFETY: the range is in the unused part of the region.
+            if unsafe { mprotect(pointer, HUGE_PAGE_BYTES, PROT_READ_WRITE) } != 0 {
+                return None;
+            }
+            self.next_address = start;
+            self.writable_end = start + HUGE_PAGE_BYTES;
+        }
+        let address = self.next_address;
+        self.next_address += 2 * V8_PAGE_BYTES;
+        Some(address)
+    }
+
+    /// Returns false unless the range is the excess of the latest page.
+    fn reclaim_excess(&mut self, address: usize, length: usize) -> bool {
+        let is_excess = length == EXCESS_BYTES && address + V8_PAGE_BYTES == self.next_address;
+        if is_excess {
+            self.next_address = address;
+        }
+        is_excess
+    }
+}
+
+/// # Safety
+///
+/// As for the function of libc that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn mmap64(
+    hint: *mut c_void,
+    length: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: i64,
+) -> *mut c_void {
+    let is_page = length == V8_PAGE_BYTES + EXCESS_BYTES
+        && (protection, flags) == (PROT_NONE, RESERVATION_FLAGS);
+    let address = is_page.then(|| lock_region().allocate_page()).flatten();
+    let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
+    // SAFETY: guaranteed by the caller.
+    let map = || unsafe {
+        syscall(
+            MAP_CALL, hint, length, protection, flags, descriptor, offset,
+        )
+    };
+    ptr::with_exposed_provenance_mut(address.unwrap_or_else(|| map() as usize))
+}
+
+/// # Safety
+///
+/// As for the function of libc that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn munmap(start: *mut c_void, length: usize) -> c_int {
+    if length == EXCESS_BYTES && lock_region().reclaim_excess(start.addr(), length) {
+        return 0;
+    }
+    // SAFETY: guaranteed by the caller.
+    unsafe { syscall(UNMAP_CALL, start, length) as c_int }
+}
+
+/// Ignores `MADV_DONTFORK`, which would split a huge page.
+///
+/// # Safety
+///
+/// As for the function of libc that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn madvise(start: *mut c_void, length: usize, advice: c_int) -> c_int {
+    if advice == MADV_DONTFORK {
+        return 0;
+    }
+    // SAFETY: guaranteed by the caller.
+    unsafe { syscall(ADVISE_CALL, start, length, c_long::from(advice)) as c_int }
 }

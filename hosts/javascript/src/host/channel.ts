@@ -9,7 +9,6 @@ import { decodeMessage, encodeCall, encodeEffect } from "./binary-messages.js";
 import { MessageReader, MessageWriter } from "./message-buffers.js";
 import { END_TAG, HEADER_BYTES, JSON_TAG, MARKER } from "./messages.js";
 import type { Call, CallAnswer, Effect, Response } from "./protocol.js";
-import { transcript } from "./transcript.js";
 
 const STDIN = 0;
 const STDOUT = 1;
@@ -32,7 +31,7 @@ function formatResponse(response: Response): string {
 }
 
 function writeBytes(bytes: Buffer, length: number): void {
-  let offset = transcript.interceptOutput(bytes, length);
+  let offset = 0;
   while (offset < length) offset += writeSync(STDOUT, bytes, offset, length - offset);
 }
 
@@ -128,10 +127,7 @@ class Channel {
     for (;;) {
       reader.reserveBytes(1);
       const { bytes, offset } = reader;
-      const byteCount =
-        transcript.replayInput(bytes, offset) ||
-        readSync(STDIN, bytes, offset, bytes.length - offset, null);
-      transcript.recordChunk(bytes, offset, byteCount);
+      const byteCount = readSync(STDIN, bytes, offset, bytes.length - offset, null);
       if (byteCount === 0) process.exit(0);
       reader.offset += byteCount;
       if (bytes[0] === MARKER) {

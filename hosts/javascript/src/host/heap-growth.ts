@@ -14,11 +14,6 @@ const MIN_GROWTH_BYTES = 2 ** 26;
 /** 0 selects V8's own factor. */
 let growthPercent = 0;
 
-/** Returns what the last call of `limitHeapGrowth` has found. */
-export function isHeapLarge(): boolean {
-  return growthPercent > 0;
-}
-
 /** Sets the growth that V8 allows after its next full collection. Call it regularly. */
 export function limitHeapGrowth(): void {
   const usedBytes = getHeapStatistics().used_heap_size;

@@ -11,7 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
-import { takeContext } from "./contexts.js";
+import { createContext } from "./contexts.js";
 import {
   loadCompressionStreams,
   loadCookieJar,
@@ -48,7 +48,7 @@ interface BundleImports {
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
 
 export class Realm implements RealmServices {
-  readonly global = takeContext();
+  readonly global = createContext();
   readonly lifetime = new Lifetime();
   readonly timers: Timers;
   readonly disk: Disk;

@@ -5,14 +5,10 @@
 
 import { channel } from "./channel.js";
 import { Execution } from "./execution.js";
-import { finishWarmUp, type ForkRequest, serveForks } from "./fork-server.js";
-import { createFinishedHandler, type Handler } from "./handler.js";
-import { startWatchdog } from "./hang.js";
+import type { Handler } from "./handler.js";
 import { limitHeapGrowth } from "./heap-growth.js";
-import { loadProfile } from "./lazy-modules.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Envelope } from "./protocol.js";
-import { updateTiering } from "./tiering.js";
 
 /** V8 runs finalizers, which free Node's own objects, only in a turn of the event loop. */
 const REQUESTS_PER_TURN = 1024;
@@ -31,20 +27,8 @@ function runHostCode<Value>(callback: () => Value): Value {
 }
 
 function startNextHandler(): Handler {
-  const request = channel.readRequest() as Envelope | ForkRequest;
-  switch (request.type) {
-    case "reset_host":
-      loadProfile().discardProfiles();
-      execution = undefined;
-      // A replay ends with this request.
-      return finishWarmUp() ? startNextHandler() : createFinishedHandler({ id: request.id });
-    case "serve_forks":
-      serveForks(request.descriptor);
-      startWatchdog();
-      return startNextHandler();
-    default:
-      return (execution ??= new Execution()).startHandler(request);
-  }
+  const request = channel.readRequest() as Envelope;
+  return (execution ??= new Execution()).startHandler(request);
 }
 
 function finishHandler(): void {
@@ -55,7 +39,6 @@ function finishHandler(): void {
 function runTurn(): void {
   let prerequisite: Promise<unknown> | undefined;
   limitHeapGrowth();
-  updateTiering();
   try {
     // These remain after an exception in a tick, which Node has passed to `uncaughtException`.
     runMicrotasks();

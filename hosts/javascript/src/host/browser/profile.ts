@@ -133,11 +133,6 @@ export class Tab {
 const profiles = new Map<string, Profile>();
 const tabs = new WeakMap<Runtime, Tab>();
 
-/** Call it before another execution in this process. */
-export function discardProfiles(): void {
-  profiles.clear();
-}
-
 /** Returns the tab in which `realm` runs. The first call of a process adds it to the profile. */
 export function getTab(realm: RealmServices): Tab {
   const { runtime, identity } = realm;
