@@ -15,6 +15,7 @@ use syncsim_core::model::{Difference, Model, NotebookState, StateReader};
 use syncsim_core::plan::{EditIntent, Plan};
 use syncsim_core::result::{Coverage, Oracle, Violation};
 
+use crate::exact_json::{ExactJson, find_large_integer, parse_exact_json};
 use crate::protocol::{Check, EditSummary, Finding, Request};
 use crate::session::SharedSession;
 
@@ -49,7 +50,8 @@ impl<'de> Deserialize<'de> for JsonState {
         let mut value: Value = if deserializer.is_human_readable() {
             Value::deserialize(deserializer)?
         } else {
-            (String::deserialize(deserializer)?.parse()).map_err(serde::de::Error::custom)?
+            parse_exact_json(String::deserialize(deserializer)?.as_bytes())
+                .map_err(serde::de::Error::custom)?
         };
         value.sort_all_objects();
         Ok(Self(value))
@@ -89,9 +91,8 @@ impl CustomModel {
         let request = Request::Check {
             oracle: check,
             notebook,
-            state: state
-                .get(&STATE_ITEM)
-                .map_or(Value::Null, |item| item.0.clone()),
+            state: ExactJson(state.get(&STATE_ITEM).map_or(&Value::Null, |item| &item.0))
+                .to_raw_value(),
             edits: list_records(ledger, notebook)
                 .map(|record| {
                     self.summarize_edit(record, session.edit_data.borrow().get(&record.id))
@@ -128,7 +129,7 @@ impl CustomModel {
                 Requirement::Rejected => "rejected",
             },
             acknowledgement: record.find_highest_acknowledgement(),
-            data: data.cloned(),
+            data: data.map(|data| ExactJson(data).to_raw_value()),
         }
     }
 }
@@ -214,8 +215,10 @@ fn append_differences(path: &str, values: [Option<&Value>; 2], lines: &mut Vec<S
     if values[0] == values[1] || lines.len() >= 2 * MAX_DIFFERENCE_COUNT {
         return;
     }
+    let has_large_integer =
+        (values.iter().flatten()).any(|value| find_large_integer(value).is_some());
     match values {
-        [Some(Value::Object(first)), Some(Value::Object(second))] => {
+        [Some(Value::Object(first)), Some(Value::Object(second))] if !has_large_integer => {
             let added_keys = second.keys().filter(|key| !first.contains_key(*key));
             for key in first.keys().chain(added_keys) {
                 let children = [first.get(key), second.get(key)];
@@ -230,7 +233,10 @@ fn append_differences(path: &str, values: [Option<&Value>; 2], lines: &mut Vec<S
         }
         _ => {
             for (sign, value) in ['-', '+'].into_iter().zip(values) {
-                let text = value.map_or_else(|| "(absent)".to_owned(), Value::to_string);
+                let text = value.map_or_else(
+                    || "(absent)".to_owned(),
+                    |value| ExactJson(value).to_string(),
+                );
                 lines.push(format!("{sign} {path}: {text:.MAX_DIFFERENCE_CHARS$}"));
             }
         }

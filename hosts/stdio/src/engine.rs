@@ -17,6 +17,7 @@ use syncsim_core::model::schema::SchemaModel;
 use syncsim_core::plan::Plan;
 
 use crate::custom_model::CustomModel;
+use crate::exact_json::ExactJson;
 use crate::node::ChildNode;
 use crate::protocol::{ModelName, Request};
 use crate::schema::load_schema;
@@ -81,7 +82,7 @@ impl<M: Model> Engine for ChildEngine<M> {
     fn list_invariants(&self) -> Vec<Invariant<'_>> {
         let invariants = self.invariant_names.iter().map(|name| {
             Invariant::new(name, move |system: &SystemState| {
-                let system = json!(system);
+                let system = ExactJson(&json!(system)).to_raw_value();
                 let request = Request::CheckInvariant { name, system };
                 (self.session.borrow_mut().send_query(&request)).unwrap_or_else(|error| {
                     report_model_error(&format!("the invariant `{name}` failed to run: {error}"))

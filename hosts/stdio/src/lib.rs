@@ -9,6 +9,7 @@ mod coverage;
 mod custom_model;
 mod declared_calls;
 mod engine;
+mod exact_json;
 mod file_times;
 mod node;
 mod overlay;

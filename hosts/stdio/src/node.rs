@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::value::RawValue;
 use syncsim_core::boundary::ClientRequest;
 use syncsim_core::engine::invariant::JsonValue;
 use syncsim_core::engine::stream::StreamEvent;
@@ -19,7 +20,7 @@ use crate::calls::{CallTarget, HandleTable, borrow_batch};
 use crate::protocol::call::AssetPaths;
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
-use crate::session::{SharedSession, create_protocol_error, parse_result};
+use crate::session::{SharedSession, create_protocol_error, parse_result, parse_state};
 use crate::streams::{Ending, StreamTable};
 
 pub struct ChildNode {
@@ -86,6 +87,13 @@ impl ChildNode {
             if response.is_partial {
                 response = self.session.borrow_mut().receive_next_part(&response)?;
                 continue;
+            }
+            if response.error.is_some()
+                && (response.call.is_some() || response.fault_point.is_some())
+            {
+                return Err(create_protocol_error(
+                    "a response with `error` is the last one, so it may have no `call` or `fault_point`",
+                ));
             }
             if let Some(call) = response.call.take() {
                 let target = CallTarget {
@@ -287,7 +295,8 @@ impl Node for ChildNode {
         if !self.session.borrow().reports_state {
             return Ok(JsonValue::Null);
         }
-        Ok((self.run_handler(context, &Request::ReportState)?).unwrap_or_default())
+        let state: Option<Box<RawValue>> = self.run_handler(context, &Request::ReportState)?;
+        state.map_or(Ok(JsonValue::Null), |state| parse_state(state.get()))
     }
 
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {

@@ -13,7 +13,8 @@ use syncsim_core::model::notebook::{NotebookModel, collect_tags};
 use syncsim_core::model::rows::RowModel;
 use syncsim_core::model::{Model, NotebookState};
 
-use crate::session::parse_json;
+use crate::custom_model::CustomModel;
+use crate::session::{parse_json, parse_state};
 
 /// The entries of a JSON object, with those whose key is repeated.
 pub struct Entries<K, V>(Vec<(K, V)>);
@@ -66,6 +67,7 @@ pub fn parse_item<M: Model>(item: RawItem) -> EngineResult<Option<M::Item>> {
                 return Err(InvalidRead::DuplicatedColumn(name).into());
             }
         }
+        CustomModel::NAME => return parse_state(text).map(Some),
         _ => {}
     }
     parse_json(text).map(Some)
@@ -84,7 +86,6 @@ pub fn parse_notebook<M: Model>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::custom_model::CustomModel;
 
     /// Returns the number of items, or the failure kind.
     fn get_outcome<M: Model>(text: &str) -> String {
@@ -122,6 +123,21 @@ mod tests {
             ),
         ] {
             assert_eq!(get_outcome::<RowModel>(text), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn custom_states_with_adjacent_numbers_differ() {
+        let parse = |text| parse_item::<CustomModel>(parse_json(text).unwrap()).unwrap();
+        for [first, second] in [
+            ["103.88999999999999", "103.89"],
+            ["103.88999999999999", "103.89000000000001"],
+            [
+                "1267650600228229401496703205376",
+                "1267650600228229401496703205377",
+            ],
+        ] {
+            assert_ne!(parse(first), parse(second));
         }
     }
 

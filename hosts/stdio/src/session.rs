@@ -17,9 +17,10 @@ use syncsim_core::id::EditId;
 use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
+use crate::exact_json::{ExactJsonError, parse_exact_json};
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::call::CallAnswer;
-use crate::protocol::{Configuration, Envelope, Failure, Frame, Request, Response, binary};
+use crate::protocol::{Configuration, Effect, Envelope, Failure, Frame, Request, Response, binary};
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
@@ -172,7 +173,7 @@ impl Session {
         };
         let decoded = match line {
             [binary::MARKER, ..] if uses_binary_messages => binary::decode_response(line),
-            _ => serde_json::from_slice(line).map_err(Into::into),
+            _ => parse_response(line).map_err(Into::into),
         };
         let problem = match decoded {
             Ok(response) if response.id == self.request_id => {
@@ -277,11 +278,32 @@ pub fn parse_result<T: DeserializeOwned>(response: Response) -> EngineResult<T> 
     parse_json(response.result.as_ref().map_or("null", |raw| raw.get()))
 }
 
+/// Only the data of an edit needs the slower parser, because a result stays text.
+fn parse_response(line: &[u8]) -> Result<Response, ExactJsonError> {
+    let has_edit_data = |effect: &Effect| matches!(effect, Effect::RecordEdit { .. });
+    match serde_json::from_slice::<Response>(line) {
+        Ok(response) if !response.effects.iter().any(has_edit_data) => Ok(response),
+        _ => parse_exact_json(line),
+    }
+}
+
 /// Parses a result or a part of one.
 pub fn parse_json<T: DeserializeOwned>(text: &str) -> EngineResult<T> {
-    serde_json::from_str(text).map_err(|error| {
-        create_protocol_error(format!("invalid result ({error}): {}", quote_text(text)))
+    serde_json::from_str(text).map_err(|error| create_result_error(error, text))
+}
+
+/// Parses a state that may be any JSON value.
+pub fn parse_state<T: DeserializeOwned>(text: &str) -> EngineResult<T> {
+    parse_exact_json(text.as_bytes()).map_err(|error| match error {
+        ExactJsonError::TooDeep => {
+            report_unsupported_call(&format!("{error}; report a flatter state"))
+        }
+        ExactJsonError::Malformed(error) => create_result_error(error, text),
     })
+}
+
+fn create_result_error(error: serde_json::Error, text: &str) -> EngineError {
+    create_protocol_error(format!("invalid result ({error}): {}", quote_text(text)))
 }
 
 fn convert_failure(failure: Failure) -> EngineError {

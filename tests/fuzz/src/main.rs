@@ -19,6 +19,9 @@ mod build;
 #[path = "../../../hosts/stdio/src/declared_calls.rs"]
 #[allow(dead_code)]
 mod declared_calls;
+#[path = "../../../hosts/stdio/src/exact_json.rs"]
+#[allow(dead_code)]
+mod exact_json;
 #[path = "../../../crates/syncsim-executor/src/fixed_address.rs"]
 #[allow(dead_code)]
 mod fixed_address;

@@ -30,6 +30,7 @@ mod storage_faults;
 mod typescript;
 mod typescript_browser_defects;
 mod typescript_coverage;
+mod typescript_isolation;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;

@@ -19,7 +19,7 @@ use crate::project::{
 
 pub static SDK_TEST: Project = Project::new("hosts/javascript/test", BuildTarget::Native);
 
-fn execute_misuse(misuse: &str) -> Outcome {
+pub fn execute_misuse(misuse: &str) -> Outcome {
     let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
     execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome
 }

@@ -24,6 +24,9 @@ const TESTS = {
   ...LOCK_TESTS,
 };
 
+const nestValue = (value: unknown, depth: number): unknown =>
+  depth === 0 ? value : [nestValue(value, depth - 1)];
+
 /** Counts the starts that saw this module. It must be 1 on every node. */
 let startCount = 0;
 
@@ -71,6 +74,10 @@ export default defineEngine({
       async readState() {
         if (misuse === "remote_read") await fetch("/empty");
         if (misuse === "blocked_read") await new Promise(() => undefined);
+        if (misuse === "adjacent_floats")
+          return { isTouched, sum: node.id === 0 ? 103.88999999999999 : 103.89 };
+        if (misuse === "deep_state") return nestValue(isTouched, 1000);
+        if (misuse === "too_deep_state") return nestValue(isTouched, 1001);
         if (misuse === "map_in_state") return { cards: new Map() };
         if (misuse === "iterator_in_state")
           return { isTouched, cards: new Set([node.id]).values() };

@@ -33,11 +33,24 @@ async function awaitForever(): Promise<void> {
   for (;;) await Promise.resolve();
 }
 
-/** Counts its calls in an object that all nodes take from Node. */
-function countInSharedClass(): void {
-  const shared = URL as { callCount?: number };
-  shared.callCount = (shared.callCount ?? 0) + 1;
-  setTimeout(() => undefined, shared.callCount);
+/** Marks an object that all nodes take from Node. Only a long execution reveals an earlier mark. */
+function markSharedClass(): void {
+  const wasMarked = "isMarked" in URL;
+  Reflect.set(URL, "isMarked", true);
+  setTimeout(() => wasMarked && process.exit(1), 86_400_000);
+}
+
+/** Puts the depth at which a hot function overflows the stack into the trace. */
+function measureStackDepth(): void {
+  let maxDepth = 0;
+  const descend = (depth: number, limit: number): number =>
+    (maxDepth = depth) < limit ? descend(depth + 1, limit) + 1 : 0;
+  for (let round = 0; round < 2000; round++) descend(0, 1000);
+  try {
+    descend(0, Infinity);
+  } catch {
+    setTimeout(() => undefined, maxDepth);
+  }
 }
 
 export const MISUSES: Partial<Record<string, () => unknown>> = {
@@ -71,7 +84,7 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   exception_in_timer: () => setTimeout(() => JSON.parse("{") as unknown, 5),
   unhandled_rejection: () => void Promise.reject(new RangeError("nobody waits for this")),
   lone_surrogate: () => void Promise.reject(new RangeError("😀".slice(0, 1))),
-  shared_state: countInSharedClass,
-  late_busy_loop: () => setTimeout(spin, 86_400_000),
+  shared_state: markSharedClass,
+  stack_overflow: measureStackDepth,
   exit: () => process.exit(0),
 };

@@ -166,13 +166,13 @@ pub enum Request<'a> {
     Check {
         oracle: Check,
         notebook: NotebookId,
-        state: Value,
+        state: Box<RawValue>,
         edits: Vec<EditSummary<'a>>,
     },
     ReportState,
     CheckInvariant {
         name: &'a str,
-        system: Value,
+        system: Box<RawValue>,
     },
     LocateSchema,
     TakeCoverage,
@@ -195,7 +195,7 @@ pub struct EditSummary<'a> {
     pub client: ClientId,
     pub requirement: &'static str,
     pub acknowledgement: Option<AcknowledgementLevel>,
-    pub data: Option<Value>,
+    pub data: Option<Box<RawValue>>,
 }
 
 /// The answer to a response that has a `fault_point`.

@@ -19,6 +19,8 @@ pub enum DecodeError {
     #[error(transparent)]
     Json(#[from] serde_json::Error),
     #[error(transparent)]
+    ExactJson(#[from] crate::exact_json::ExactJsonError),
+    #[error(transparent)]
     Utf8(#[from] std::str::Utf8Error),
 }
 

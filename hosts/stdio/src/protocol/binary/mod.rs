@@ -14,6 +14,7 @@ pub use self::field::DecodeError;
 use self::field::{Decode, Decoded, Encode, take_bytes, take_slice};
 use super::call::{Call, CallAnswer, CallResult};
 use super::{Effect, Envelope, Frame, Response};
+use crate::exact_json::parse_exact_json;
 
 /// No UTF-8 text has this byte.
 pub const MARKER: u8 = 255;
@@ -86,7 +87,7 @@ pub fn decode_response(mut message: &[u8]) -> Decoded<Response> {
                     ..serde_json::from_slice(take_slice(input)?)?
                 });
             }
-            JSON_EFFECT_TAG => effects.push(serde_json::from_slice(take_slice(input)?)?),
+            JSON_EFFECT_TAG => effects.push(parse_exact_json(take_slice(input)?)?),
             END_TAG => break None,
             tag => match Effect::decode_record(tag, input)? {
                 Some(effect) => effects.push(effect),
