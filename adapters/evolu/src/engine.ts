@@ -6,6 +6,8 @@ import { defineEngine, excludeFaults, type FaultKind, type Row } from "syncsim";
 
 /** Evolu rejects timestamps that are more than 5 minutes ahead, and reports that as an error. */
 const FAULTS: FaultKind[] = [...excludeFaults("clock_offset", "clock_drift", "clock_jump"), "tab"];
+/** The first start creates the files of the database, whose names are durable only after this time. */
+const WRITEBACK_MILLIS = 40_000;
 const TEXT = Evolu.nullOr(Evolu.String);
 const COLUMNS = { name: TEXT, status: TEXT, owner: TEXT, comment: TEXT };
 const SCHEMA = { row: { id: Evolu.id("Row"), number: Evolu.nullOr(Evolu.Number), ...COLUMNS } };
@@ -33,6 +35,7 @@ export default defineEngine({
     const query = evolu.createQuery((database) => database.selectFrom("row").selectAll());
     evolu.subscribeQuery(query)(() => undefined);
     await evolu.loadQuery(query);
+    const writeback = new Promise((resolve) => setTimeout(resolve, WRITEBACK_MILLIS));
     let rows: Evolu.QueryRows<typeof query.Row> | undefined;
     let rowsByNumber = new Map<number | null, typeof query.Row>();
     function findRow(notebook: number, number: number | null) {
@@ -46,7 +49,7 @@ export default defineEngine({
     return {
       applyEdit(notebook, edit) {
         const id = Evolu.createIdFromString<"Row">(String(edit.row));
-        const onComplete = () => node.acknowledgeEdit(edit.id, "local");
+        const onComplete = () => void writeback.then(() => node.acknowledgeEdit(edit.id, "local"));
         const options = { ownerId: owners.get(notebook)?.id, onComplete };
         if (edit.kind === "insert_row") {
           evolu.upsert("row", { id, number: edit.row, ...edit.columns }, options);

@@ -14,11 +14,12 @@ import * as esbuild from "esbuild";
 
 import { writeCoverageMap } from "./coverage.js";
 import { bundleIndexedDb } from "./indexed-db.js";
-import { Assets, LOCATION_MARKERS } from "./locations.js";
+import { Assets, decodeUrlPath, LOCATION_MARKERS } from "./locations.js";
 import { createMissingImportPlugin } from "./missing-imports.js";
 import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
+import { defineMainModule, insertStrictFunction, listSloppyModules } from "./strict-mode.js";
 
 /**
  * @typedef {object} Project
@@ -51,17 +52,16 @@ function createLineTable(code, payload) {
 }
 
 /**
- * Writes the bundle `fileName` of the module `entry`, and returns its entry for bundles.json.
+ * Bundles the module `entry` in memory. All code is strict unless `sloppyModules` has paths.
  * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
- * @param {import("esbuild").LogLevel} logLevel
+ * @param {import("esbuild").LogLevel} logLevel @param {string[]} sloppyModules
  */
-async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
-  // Node runs a CommonJS module in sloppy mode, which a function in strict code cannot be in.
-  const directive = fileName === BACKEND_BUNDLE ? "" : '"use strict";';
+function createBundle(project, fileName, entry, platform, logLevel, sloppyModules = []) {
+  const directive = sloppyModules.length > 0 ? "" : '"use strict";';
   const mayRunOnNode =
     platform === "node" || (fileName === "engine.js" && !project.settings.backend);
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
-  const { outputFiles, metafile } = await esbuild.build({
+  return esbuild.build({
     absWorkingDir: project.directory,
     entryPoints: ["syncsim:entry"],
     outfile: fileName,
@@ -82,21 +82,38 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     sourcesContent: false,
     logLevel,
     plugins: [
-      createPlugin(entry, project.outputDirectory, mayRunOnNode),
+      createPlugin(entry, project.outputDirectory, mayRunOnNode, sloppyModules),
       createMissingImportPlugin(resolveToFailure),
     ],
   });
+}
+
+/**
+ * Writes the bundle `fileName` of the module `entry`, and returns its entry for bundles.json.
+ * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
+ * @param {import("esbuild").LogLevel} logLevel
+ */
+async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
+  let bundle = await createBundle(project, fileName, entry, platform, logLevel);
+  const sloppyModules = platform === "node" ? listSloppyModules(bundle.metafile) : [];
+  if (sloppyModules.length > 0)
+    bundle = await createBundle(project, fileName, entry, platform, logLevel, sloppyModules);
+  const { outputFiles, metafile } = bundle;
   const findOutput = (/** @type {string} */ extension) =>
     outputFiles.find((file) => file.path.endsWith(extension))?.text ?? "";
-  const code = findOutput(".js").replace(GLOB_LOOKUP_PATTERN, GLOB_LOOKUP);
+  let code = findOutput(".js").replace(GLOB_LOOKUP_PATTERN, GLOB_LOOKUP);
+  if (sloppyModules.length > 0) code = insertStrictFunction(code);
+  if (fileName === BACKEND_BUNDLE) code = defineMainModule(code, path.posix.normalize(entry));
   /** @type {unknown} */
   const sourceMap = JSON.parse(findOutput(".map"));
   const payload = /** @type {import("node:module").SourceMapPayload} */ (sourceMap);
+  // They are URLs.
+  payload.sources = payload.sources.map(decodeUrlPath);
   const file = path.join(project.outputDirectory, fileName);
   writeFileSync(file, project.assets.resolveLocations(code, new Set(Object.keys(metafile.inputs))));
-  writeFileSync(`${file}.map`, findOutput(".map"));
+  writeFileSync(`${file}.map`, JSON.stringify(payload));
   writeFileSync(`${file}.lines`, createLineTable(code, payload));
-  return { platform, sources: payload.sources };
+  return { platform, entryPath: path.posix.resolve("/", entry), sources: payload.sources };
 }
 
 /**

@@ -96,7 +96,10 @@ export async function bundleIndexedDb(outputDirectory, target) {
     preserveSymlinks: true,
     banner: { js: '(function (syncsimHost, Promise) { "use strict";' },
     footer: { js: "return entry.globals; })" },
-    define: { "globalThis.setImmediate": "syncsimHost.queueTask" },
+    define: {
+      "globalThis.setImmediate": "syncsimHost.queueTask",
+      structuredClone: "syncsimHost.cloneValue",
+    },
     // The library's fields, such as `onsuccess`, are then assigned, and do not hide our accessors.
     loader: { ".js": "ts" },
     tsconfigRaw: { compilerOptions: { strict: true, useDefineForClassFields: false } },

@@ -16,11 +16,40 @@ export const LOCATION_MARKERS = {
 };
 /** Matches the end of a string literal that may be a relative path, unless that is code. */
 const FILE_NAME_PATTERN = /[\w@./-]*\w\.(?![cm]?[jt]sx?\b)\w+(?=["'`])/g;
+/** Matches the content of a string literal, or the end of a template after its last substitution. */
+const LITERAL_PATTERN = /"((?:[^"\\\n]|\\.)*)"|\}(\/[^`$\n]+)`/g;
 /** Matches the string literals of a call such as `join(__dirname, "..", "a.json")`. */
-const PATH_ARGUMENTS_PATTERN = /(?:,\s*"[\w@./-]+"){2,8}(?=\s*\))/g;
+const PATH_ARGUMENTS_PATTERN = /(?:,\s*"[^"\n]+"){2,8}(?=\s*\))/g;
+/** Code is in the bundle, and a hidden file such as `.env` may have secrets. */
+const EXCLUDED_FILE_PATTERN = /\.[cm]?[jt]sx?$|(^|\/)\.[^/]*$/;
+/** Matches the escape sequences that esbuild writes for characters beyond ASCII. */
+const ESCAPE_PATTERN = /\\(?:x[\dA-F]{2}|u[\dA-F]{4}|u\{[\dA-F]{1,5}\})/g;
 /** Matches the relative path of the script in the form that bundlers recognize. */
 const WORKER_PATTERN =
   /(?<=Worker\(\s*(?:\/\*.*\*\/\s*)?new URL\(\s*(?:\/\*.*\*\/\s*)?")[^"]+(?=",\s*syncsimLocation\.url)/g;
+
+/** Returns `text` unchanged if it is no valid percent-encoding. @param {string} text */
+export function decodeUrlPath(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+/** Returns the texts in `code` that may be relative paths or URLs of files. @param {string} code */
+function listFileNames(code) {
+  const literals = Array.from(code.matchAll(LITERAL_PATTERN), ([, text, templateEnd]) =>
+    (text ?? templateEnd ?? "").replace(ESCAPE_PATTERN, (sequence) =>
+      String.fromCodePoint(parseInt(sequence.replace(/[^\dA-F]/g, ""), 16)),
+    ),
+  );
+  const names = [...literals, ...literals.map(decodeUrlPath)];
+  return [
+    ...(code.match(FILE_NAME_PATTERN) ?? []),
+    ...names.filter((name) => !EXCLUDED_FILE_PATTERN.test(name)),
+  ];
+}
 
 export class Assets {
   /** The workers that modules have named so far, relative to the project. @type {Set<string>} */
@@ -87,7 +116,7 @@ export class Assets {
     const joinedPaths = (code.match(PATH_ARGUMENTS_PATTERN) ?? [])
       .join("\n;")
       .replace(/",\s*"/g, "/");
-    for (const name of new Set(`${code}\n${joinedPaths}`.match(FILE_NAME_PATTERN))) {
+    for (const name of new Set(listFileNames(`${code}\n${joinedPaths}`))) {
       const relativePath = path.join(directory, name);
       if (isFile(path.resolve(this.#projectDirectory, relativePath))) this.addPath(relativePath);
     }

@@ -23,6 +23,31 @@ const DEFAULT_SETTINGS = {
   alias: {},
 };
 
+const isText = (/** @type {unknown} */ value) => typeof value === "string";
+const isPathList = (/** @type {unknown} */ value) => Array.isArray(value) && value.every(isText);
+const isObject = (/** @type {unknown} */ value) =>
+  typeof value === "object" && value !== null && !Array.isArray(value);
+
+/** @type {Record<keyof Settings, [description: string, isValid: (value: unknown) => boolean]>} */
+const VALID_VALUES = {
+  entry: ["a path", (value) => isText(value) && value !== ""],
+  platform: ['"browser" or "node"', (value) => value === "browser" || value === "node"],
+  backend: ["a path", isText],
+  files: ["an array of paths", isPathList],
+  workers: ["an array of paths", isPathList],
+  alias: [
+    "an object whose values are strings",
+    (value) => isObject(value) && Object.values(/** @type {object} */ (value)).every(isText),
+  ],
+};
+
+/** @param {string} key @param {unknown} value @param {string} description */
+function createValueError(key, value, description) {
+  return new Error(
+    `package.json has the invalid value ${JSON.stringify(value)} for "${key}"; expected ${description}`,
+  );
+}
+
 /** @param {string} projectDirectory @returns {Settings} */
 export function readSettings(projectDirectory) {
   const bytes = readFileSync(path.join(projectDirectory, "package.json"));
@@ -30,10 +55,15 @@ export function readSettings(projectDirectory) {
   /** @type {unknown} */
   const manifest = JSON.parse(new TextDecoder().decode(bytes));
   const { syncsim: settings = {} } = /** @type {{ syncsim?: Partial<Settings> }} */ (manifest);
-  const unknownKey = Object.keys(settings).find((key) => !(key in DEFAULT_SETTINGS));
+  if (!isObject(settings)) throw createValueError("syncsim", settings, "an object");
+  const unknownKey = Object.keys(settings).find((key) => !Object.hasOwn(DEFAULT_SETTINGS, key));
   if (unknownKey !== undefined) {
     const keys = Object.keys(DEFAULT_SETTINGS).join(", ");
     throw new Error(`package.json has the unknown key "syncsim.${unknownKey}"; expected ${keys}`);
+  }
+  for (const [key, value] of Object.entries(settings)) {
+    const [description, isValid] = VALID_VALUES[/** @type {keyof Settings} */ (key)];
+    if (!isValid(value)) throw createValueError(`syncsim.${key}`, value, description);
   }
   return { ...DEFAULT_SETTINGS, ...settings };
 }

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 use syncsim_core::engine::file_system::{FileHandle, StorageError, StorageResult};
-use syncsim_core::engine::{Context, FileId, SyncId};
+use syncsim_core::engine::{Context, FileId, SyncId, SyncScope};
 
 use crate::file_times;
-use crate::protocol::Bytes;
 use crate::protocol::call::{AssetPaths, Call, CallAnswer, CallResult, Metadata};
+use crate::protocol::{Bytes, Scope};
 use crate::streams::StreamTable;
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -104,6 +104,22 @@ impl CallTarget<'_> {
             Call::WriteBatch { entries } => {
                 context.try_write_batch(&borrow_batch(&entries))?.into()
             }
+            Call::WriteFile { name, offset, data } => {
+                let file = context.try_open_file(&name)?;
+                match offset {
+                    Some(offset) => context.try_write_file(file, offset, &data.0)?.into(),
+                    None => context.try_append_file(file, &data.0)?.into(),
+                }
+            }
+            Call::SetFileLength { name, length } => {
+                let file = context.try_open_file(&name)?;
+                context.try_set_file_length(file, length)?.into()
+            }
+            Call::RenameFile { from, to } => context.try_rename_file(&from, &to)?.into(),
+            Call::DeleteFile { name } => context.try_delete_file(&name)?.into(),
+            Call::SyncBlocking { scope } => context
+                .try_sync_blocking(resolve_scope(context, scope))?
+                .into(),
             Call::OpenPath { path, access, mode } => {
                 let handle = file_times::open_path(context, &path, access, mode)?;
                 handles.insert_handle(handle).into()
@@ -216,4 +232,14 @@ pub fn borrow_batch<'a>(
     (entries.iter())
         .map(|(key, value)| (key.as_bytes(), value.as_ref().map(|value| &*value.0)))
         .collect()
+}
+
+pub fn resolve_scope(context: &Context<'_>, scope: Scope) -> SyncScope {
+    match scope {
+        Scope::All => SyncScope::All,
+        Scope::Values => SyncScope::KeyValueStore,
+        Scope::File(name) => {
+            (context.find_file(&name)).map_or(SyncScope::Directory, SyncScope::File)
+        }
+    }
 }

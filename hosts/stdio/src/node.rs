@@ -11,14 +11,14 @@ use syncsim_core::engine::invariant::JsonValue;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
     AccessChange, Client, ConnectionId, Context, DeviceEvent, EngineResult, ErrorResponse, Event,
-    Node, SyncId, SyncScope, TimerId,
+    Node, SyncId, TimerId,
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
-use crate::calls::{CallTarget, HandleTable, borrow_batch};
+use crate::calls::{CallTarget, HandleTable, borrow_batch, resolve_scope};
 use crate::protocol::call::AssetPaths;
-use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
+use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result, parse_state};
 use crate::streams::{Ending, StreamTable};
@@ -418,16 +418,6 @@ impl<M: Model> Client<M> for ChildNode {
             &Request::Client(ClientRequest::ReadNotebook { notebook }),
         )?;
         result.map_or_else(|| Ok(BTreeMap::new()), parse_notebook::<M>)
-    }
-}
-
-fn resolve_scope(context: &Context<'_>, scope: Scope) -> SyncScope {
-    match scope {
-        Scope::All => SyncScope::All,
-        Scope::Values => SyncScope::KeyValueStore,
-        Scope::File(name) => {
-            (context.find_file(&name)).map_or(SyncScope::Directory, SyncScope::File)
-        }
     }
 }
 

@@ -31,6 +31,7 @@ mod typescript;
 mod typescript_browser_defects;
 mod typescript_coverage;
 mod typescript_isolation;
+mod typescript_node_defects;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;

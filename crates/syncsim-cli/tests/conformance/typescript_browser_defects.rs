@@ -10,6 +10,7 @@ static ENGINE: Project = Project::new("hosts/javascript/test/browser-defects", B
 
 const SEED_COUNT: u64 = 4;
 const CRASH_SETTINGS: &str = "edit_count = 30\ncrashes.client_crash_count = 4";
+const POWER_LOSS_SETTINGS: &str = "edit_count = 30\ncrashes.client_crash_count = 6";
 
 fn find_defect(feature: &str, settings: &str) -> Violation {
     find_defect_in(feature, &format!("duration = '3m'\n{settings}"))
@@ -39,6 +40,52 @@ fn find_defect_in(feature: &str, scenario_text: &str) -> Violation {
 fn closed_writable_stream_is_lost_in_a_power_loss() {
     let violation = find_defect("writable_stream", CRASH_SETTINGS);
     assert_eq!(violation.oracle, Oracle::Durability);
+}
+
+fn assert_power_loss_destroys(feature: &str) {
+    let violation = find_defect(feature, POWER_LOSS_SETTINGS);
+    assert_eq!(violation.oracle, Oracle::Durability, "{feature}");
+}
+
+#[test]
+fn writable_stream_puts_the_old_content_at_risk() {
+    assert_power_loss_destroys("replacement");
+}
+
+#[test]
+fn flush_makes_no_new_name_durable() {
+    assert_power_loss_destroys("new_file");
+}
+
+#[test]
+fn strict_commit_saves_no_large_value_or_blob_of_another() {
+    assert_power_loss_destroys("large_value");
+    assert_power_loss_destroys("blob");
+}
+
+#[test]
+fn default_commit_puts_the_old_large_value_at_risk() {
+    assert_power_loss_destroys("overwrite");
+}
+
+#[test]
+fn listings_are_not_sorted() {
+    for feature in ["local_storage_listing", "opfs_listing"] {
+        let violation = find_defect(feature, "edit_count = 1");
+        assert_contains(&violation.message, "the names ascend");
+    }
+}
+
+#[test]
+fn timer_can_run_between_two_transactions() {
+    let violation = find_defect("transactions", "edit_count = 1");
+    assert_contains(&violation.message, "each increment counts");
+}
+
+#[test]
+fn storage_call_throws_its_error() {
+    let violation = find_defect("retry", "edit_count = 100\nstorage.client_error_count = 8");
+    assert_contains(&violation.message, "each change succeeds");
 }
 
 #[test]

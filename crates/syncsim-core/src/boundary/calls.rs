@@ -223,6 +223,10 @@ macro_rules! with_declared_calls {
                 fn try_write_file(&mut self, file: FileId, offset: u64, data: &[u8]) -> StorageResult<()>;
                 /// Like [`Context::append_file`].
                 fn try_append_file(&mut self, file: FileId, data: &[u8]) -> StorageResult<()>;
+                /// Like [`Context::set_file_length`].
+                fn try_set_file_length(&mut self, file: FileId, length: u64) -> StorageResult<()>;
+                /// Like [`Context::rename_file`], but a missing file or a directory at `to` is an error too.
+                fn try_rename_file(&mut self, from: &str, to: &str) -> StorageResult<()>;
                 /// Like [`Context::sync_blocking`]. After an error, the unsynced writes in `scope` may have been
                 /// undone.
                 fn try_sync_blocking(&mut self, scope: SyncScope) -> StorageResult<()>;

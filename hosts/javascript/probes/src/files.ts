@@ -94,6 +94,29 @@ export const FILE_PROBES: Probes = {
     });
     return [order, await promisify(fs.readFile)("callback", "hex")];
   },
+  async file_handle_with_iterables() {
+    const handle = await promises.open("lines", "w");
+    await handle.writeFile(["a\n", "b\n"] as unknown as string);
+    const sync = handle.sync().then(() => "synced");
+    const first = await Promise.race([sync, handle.close()]);
+    await promises.appendFile("lines", "c\n", { flag: undefined });
+    fs.appendFileSync("lines", "d\n", { flag: undefined });
+    const lines: string[] = [];
+    for await (const line of (await promises.open("lines")).readLines()) lines.push(line);
+    return [first, lines];
+  },
+  invalid_file_arguments() {
+    const descriptor = fs.openSync("arguments", "w+");
+    return [
+      () => fs.writeFileSync("arguments", new ArrayBuffer(1) as unknown as string),
+      () => fs.writeSync(descriptor, Buffer.alloc(2), 3),
+      () => fs.writeSync(descriptor, Buffer.alloc(2), 1, 2),
+      () => fs.readSync(descriptor, Buffer.alloc(2), 0, 3, 0),
+      () => fs.fsync(descriptor, undefined as unknown as () => void),
+      () => fs.writeFile("arguments", "", undefined as unknown as () => void),
+    ].map((operation) => (captureError(operation) as string[])[0]);
+  },
+  stdout_calls_back: () => new Promise((resolve) => process.stdout.write("", () => resolve(true))),
   async file_times() {
     fs.mkdirSync("times");
     fs.writeFileSync("times/file", "a");

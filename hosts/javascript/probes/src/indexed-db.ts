@@ -43,6 +43,28 @@ function reopenDatabase(database: IDBDatabase): Promise<IDBDatabase> {
 }
 
 export const INDEXED_DB_PROBES: Probes = {
+  async indexed_db_upgrade_reads_a_store_that_it_deletes() {
+    const old = await openDatabase("migration");
+    await writeItems(old, (store) => store.put("value", 1));
+    old.close();
+    let values: Promise<unknown> | undefined;
+    await openDatabase("migration", 2, (database, transaction) => {
+      values = waitForRequest(transaction.objectStore("items").getAll());
+      database.deleteObjectStore("items");
+    });
+    return values;
+  },
+  async indexed_db_abort_restores_the_key_generator() {
+    const database = await openDatabase("aborted generator", 1, (created) =>
+      created.createObjectStore("items", { autoIncrement: true }),
+    );
+    await writeItems(
+      database,
+      (store) => (store.put("", 10).onsuccess = () => store.transaction.abort()),
+    );
+    await writeItems(database, (store) => store.put(""));
+    return waitForRequest(getItems(database).getAllKeys());
+  },
   async indexed_db_converts_names_and_key_paths_to_strings() {
     const keyPath = [{ toString: () => "id" }] as string[];
     const database = await reopenDatabase(

@@ -36,6 +36,26 @@ export const TASK_PROBES: Probes = {
       setImmediate(record, "second");
       setImmediate(record, "third");
     }),
+  async order_of_many_immediates() {
+    const indexes: number[] = [];
+    async function pushIndex(index: number): Promise<void> {
+      for (let count = 0; count < 4; count++) await timers.setImmediate();
+      indexes.push(index);
+    }
+    await Promise.all(Array.from({ length: 600 }, (_, index) => pushIndex(index)));
+    return indexes.every((value, index) => value === index);
+  },
+  interval_ends_after_an_abort: () =>
+    captureOutcome(async () => {
+      const controller = new AbortController();
+      let tickCount = 0;
+      for await (const value of timers.setInterval(1, "tick", controller)) {
+        controller.abort();
+        await timers.setTimeout(5);
+        if (++tickCount > 2) return value;
+      }
+      return "ended";
+    }),
   immediate_before_timeout: () =>
     recordOrder(2, (record) => {
       // Only after an I/O callback is the order independent of real time.

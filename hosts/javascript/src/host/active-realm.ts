@@ -2,6 +2,7 @@
 
 import type { Lifetime } from "./browser/lifetime.js";
 import type { Bundle } from "./bundle.js";
+import type { CompletionDelays } from "./completion-delays.js";
 import type { Network, ProcessIdentity } from "./network/network.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
 import type { Disk } from "./storage.js";
@@ -24,6 +25,7 @@ export interface RealmServices {
   /** The realm that the process started with, which is this one unless it is a worker's. */
   readonly page: RealmServices;
   readonly timers: Timers;
+  readonly completionDelays: CompletionDelays;
   readonly disk: Disk;
   readonly network: Network;
   readonly webCrypto: WebCrypto;

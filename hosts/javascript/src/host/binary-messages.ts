@@ -179,6 +179,12 @@ export function encodeCall(writer: MessageWriter, id: number, call: Call): Messa
       if (call.offset === null || call.offset === undefined) writer.writeByte(0); else { writer.writeByte(1); writer.writeNumber(call.offset); }
       writer.writePayload(call.data);
       break;
+    case "write_file":
+      writer.writeByte(32);
+      writer.writePayload(call.name);
+      if (call.offset === null || call.offset === undefined) writer.writeByte(0); else { writer.writeByte(1); writer.writeNumber(call.offset); }
+      writer.writePayload(call.data);
+      break;
     default:
       return writer.writeByte(0).writePayload(JSON.stringify({ id, call }));
   }

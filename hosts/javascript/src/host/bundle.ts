@@ -7,7 +7,7 @@ import { Script } from "node:vm";
 export type Platform = "browser" | "node";
 
 /** What the bundler writes to `bundles.json`, by the file name of each bundle. */
-type BundleIndex = Record<string, { platform: Platform; sources: string[] }>;
+type BundleIndex = Record<string, { platform: Platform; entryPath: string; sources: string[] }>;
 
 /** The entry module, with the definition of the engine. */
 export const ENGINE_BUNDLE = "engine.js";
@@ -33,6 +33,7 @@ export class Bundle {
   constructor(
     readonly fileName: string,
     readonly platform: Platform,
+    readonly entryPath: string,
     sources: string[],
   ) {
     this.#sources = sources;
@@ -93,7 +94,10 @@ const wasmModules = new Map<string, object>();
 export function findBundle(fileName: unknown): Bundle | undefined {
   bundles ??= new Map(
     Object.entries(JSON.parse(readFileSync("bundles.json", "utf8")) as BundleIndex).map(
-      ([name, { platform, sources }]) => [name, new Bundle(name, platform, sources)],
+      ([name, { platform, entryPath, sources }]) => [
+        name,
+        new Bundle(name, platform, entryPath, sources),
+      ],
     ),
   );
   return bundles.get(fileName);

@@ -10,6 +10,7 @@ import { UnsupportedError } from "./failure.js";
 import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
 import { findCallerLine, mapStack } from "./stack.js";
+import { checkGlobalAssignment } from "./undeclared-assignment.js";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
 
@@ -52,6 +53,7 @@ function watchObject(
   runtime: Runtime,
   owner: object,
   findApi: (name: string) => MissingApi | undefined,
+  otherTraps: ProxyHandler<object> = {},
 ): void {
   const createTrap =
     (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
@@ -63,6 +65,7 @@ function watchObject(
       return forward(prototype, name, receiver) as boolean;
     };
   const handler = {
+    ...otherTraps,
     has: createTrap(Reflect.has, isUnguardedIdentifier),
     get: createTrap(Reflect.get, isUnguardedMember),
   };
@@ -81,7 +84,12 @@ export function watchMissingApis(realm: RealmServices): void {
     if (name !== "navigator" || isBrowser)
       watchMembers(realm, Reflect.get(global, name) as object, name);
   }
-  watchObject(runtime, global, (name) =>
-    isBrowser || Object.hasOwn(globalThis, name) ? findMissingGlobal(name) : undefined,
-  );
+  const findGlobal = (name: string) =>
+    isBrowser || Object.hasOwn(globalThis, name) ? findMissingGlobal(name) : undefined;
+  watchObject(runtime, global, findGlobal, {
+    set(prototype, name, value, receiver) {
+      if (typeof name === "string" && !(name in prototype)) checkGlobalAssignment(global, name);
+      return Reflect.set(prototype, name, value, receiver);
+    },
+  });
 }

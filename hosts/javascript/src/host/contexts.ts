@@ -2,6 +2,7 @@
 
 import * as vm from "node:vm";
 
+import { filterCallSites } from "./stack.js";
 import { installPortableBuiltins } from "./web/language.js";
 import { installSharedGlobals } from "./web/shared.js";
 
@@ -11,5 +12,6 @@ export function createContext(): typeof globalThis {
   const global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
   installSharedGlobals(global);
   installPortableBuiltins(global);
+  filterCallSites(global.Error);
   return global;
 }

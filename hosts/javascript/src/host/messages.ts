@@ -118,6 +118,11 @@ export type Call =
   | { type: "get_value"; key: string }
   | { type: "scan_values"; prefix: string }
   | { type: "write_batch"; entries: [string, Payload | null][] }
+  | { type: "write_file"; name: string; offset?: number | null; data: Payload }
+  | { type: "set_file_length"; name: string; length: number }
+  | { type: "rename_file"; from: string; to: string }
+  | { type: "delete_file"; name: string }
+  | { type: "sync_blocking"; scope?: Scope }
   | { type: "read_file"; name: string }
   | { type: "open_path"; path: string; access: Access; mode: OpenMode }
   | { type: "close_handle"; handle: number }

@@ -11,6 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
+import { CompletionDelays } from "./completion-delays.js";
 import { createContext } from "./contexts.js";
 import {
   loadCompressionStreams,
@@ -51,6 +52,7 @@ export class Realm implements RealmServices {
   readonly global = createContext();
   readonly lifetime = new Lifetime();
   readonly timers: Timers;
+  readonly completionDelays: CompletionDelays;
   readonly disk: Disk;
   readonly network: Network;
   readonly webCrypto: WebCrypto;
@@ -68,9 +70,10 @@ export class Realm implements RealmServices {
     if (!page) registerRealm(this);
     this.isBrowser = runtime.platform === "browser";
     this.timers = new Timers(runtime, this.lifetime, page?.timers);
+    this.completionDelays = page?.completionDelays ?? new CompletionDelays(runtime, this.timers);
     this.disk = page?.disk ?? new Disk(runtime);
     this.network = page?.network ?? new Network(runtime, identity);
-    this.webCrypto = createWebCrypto(runtime);
+    this.webCrypto = createWebCrypto(runtime, this.completionDelays);
     replaceLanguageBuiltins(this.global, runtime);
     replaceWallClock(this.global, () => runtime);
     this.#installPortableGlobals();
@@ -136,7 +139,7 @@ export class Realm implements RealmServices {
     Object.assign(global, this.timers.functions, {
       global,
       console: createConsole(runtime),
-      process: createProcess(runtime, clocks, this.bundle.platform, loadBuiltin),
+      process: createProcess(runtime, clocks, this.bundle, loadBuiltin),
       performance: clocks.performance,
       crypto: this.webCrypto,
       CloseEvent,

@@ -31,6 +31,12 @@ export interface Configuration {
 
 type MutableBackendNode = BackendNode & { members: Map<number, readonly number[]> };
 
+/** The result of one of these must not wait for the latency of a call, unless the engine lets it wait. */
+const UNDELAYED_REQUESTS = new Set<NodeRequest["type"]>([
+  ...(["start_client", "start_backend", "apply_edit", "report_state"] as const),
+  ...(["list_items", "read_item", "read_notebook"] as const),
+]);
+
 export class RunningNode {
   readonly #runtime: Runtime;
   readonly #realm: Realm;
@@ -68,6 +74,7 @@ export class RunningNode {
     const runtime = this.#runtime;
     const { timers, disk, network } = this.#realm;
     runtime.setFrame(request);
+    runtime.mayDelayCompletions = !UNDELAYED_REQUESTS.has(request.type);
     switch (request.type) {
       case "message":
       case "connection_opened":
@@ -81,11 +88,13 @@ export class RunningNode {
       case "stream_failed":
         return runtime.startHandler(id, () => network.handleEvent(request));
       case "timer":
-        return runtime.startHandler(id, () => timers.fireTimer(request.timer));
+        return runtime.startHandler(id, () => timers.handleTimerEvent(request.timer));
       case "sync_completed":
         return runtime.startHandler(id, () => disk.completeSync(request.sync));
       case "sync_failed":
         runtime.hasMetStorageFault = true;
+        // The failure may have undone writes.
+        disk.discardValueCopy();
         return runtime.startHandler(id, () => disk.completeSync(request.sync, request.errno));
       case "storage_evicted":
         runtime.hasMetStorageFault = true;
@@ -147,6 +156,7 @@ export class RunningNode {
       key: `${request.type} ${request.edit}`,
       run: () => {
         if (this.#isTab) loadPage().focusTab(this.#realm);
+        this.#realm.completionDelays.completeAll();
         return this.#driver.applyEdit(request);
       },
       describe: () => this.#driver.describeLastCall(),

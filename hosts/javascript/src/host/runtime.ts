@@ -65,6 +65,10 @@ export class Runtime implements Handler {
   wallClockMicros = 0;
   isOnline = true;
   readonly random = new Random();
+  /** For the host's own choices, which must not change the numbers that the engine draws. */
+  readonly hostRandom = new Random();
+  /** Whether a call of the current handler may complete in a later one. See `CompletionDelays`. */
+  mayDelayCompletions = false;
   readonly tasks = new TaskQueue();
   /** The number of handlers that this node start has begun. */
   handlerCount = 0;
@@ -109,6 +113,7 @@ export class Runtime implements Handler {
     this.wallClockMicros = frame.wall_clock_micros;
     this.isOnline = frame.is_online;
     this.random.setKey(frame.random);
+    this.hostRandom.setKey(Number.MAX_SAFE_INTEGER - frame.random);
   }
 
   /** Returns the handler that runs `firstTask`, then every task that becomes ready without virtual time. */
@@ -177,6 +182,8 @@ export class Runtime implements Handler {
     if (this.#query && WAITING_EFFECTS.has(effect.type)) {
       this.#waitError ??= createWaitError(this.#query);
     }
+    // A start takes no time while nothing can interleave with it.
+    if (effect.type === "listen" && !this.#query) this.mayDelayCompletions = true;
     channel.addEffect(effect);
   }
 

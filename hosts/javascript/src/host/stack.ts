@@ -26,6 +26,33 @@ export function formatStack(error: Error, callSites: NodeJS.CallSite[]): string 
   return lines.join("\n");
 }
 
+type StackFormatter = (error: Error, callSites: NodeJS.CallSite[]) => unknown;
+
+/** Gives an engine's own `Error.prepareStackTrace` only the frames that `formatStack` keeps. */
+export function filterCallSites(errorClass: ErrorConstructor): void {
+  const wrappers = new WeakSet<object>();
+  let formatter: unknown;
+  function wrapFormatter(format: StackFormatter): StackFormatter {
+    function formatBundleFrames(this: unknown, error: Error, callSites: NodeJS.CallSite[]) {
+      return format.call(
+        this,
+        error,
+        callSites.filter((callSite) => findBundle(callSite.getFileName())),
+      );
+    }
+    wrappers.add(formatBundleFrames);
+    return formatBundleFrames;
+  }
+  Object.defineProperty(errorClass, "prepareStackTrace", {
+    configurable: true,
+    get: () => formatter,
+    set(value: unknown) {
+      const needsWrapper = typeof value === "function" && !wrappers.has(value);
+      formatter = needsWrapper ? wrapFormatter(value as StackFormatter) : value;
+    },
+  });
+}
+
 type BundleLine = [bundle: Bundle, line: number];
 
 /** Each captured frame costs time, and the engine's is usually among this many. */

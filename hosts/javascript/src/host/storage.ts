@@ -1,12 +1,12 @@
 /**
  * A node's key-value store, files and syncs. The store is read once, so that a read needs no round
- * trip; a write changes the copy here and becomes an effect.
+ * trip; a write changes both the copy here and the disk.
  */
 
 import type { Bytes, FileSystem, KeyValueStore, Syncable } from "../node.js";
 import { copyBytes, replaceLoneSurrogates, toPayload } from "./bytes.js";
 import { createFileError } from "./node/system-error.js";
-import type { Call, Payload, Scope } from "./protocol.js";
+import type { Call, Effect, Payload, Scope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
 import { ValueCopy } from "./value-copy.js";
 
@@ -65,7 +65,15 @@ export class Disk {
   #createSyncable(scope: Scope): Syncable {
     return {
       sync: () => this.startSync(scope),
-      syncBlocking: () => this.#runtime.emitEffect({ type: "sync_blocking", scope }),
+      syncBlocking: () => {
+        try {
+          applyChange(this.#runtime, { type: "sync_blocking", scope });
+        } catch (error) {
+          // The failure may have undone writes.
+          this.discardValueCopy();
+          throw error;
+        }
+      },
     };
   }
 }
@@ -74,6 +82,15 @@ function readFromDisk(runtime: Runtime, call: Call): unknown {
   const { result, errno } = runtime.makeCall(call);
   if (errno) throw createFileError(errno, "read");
   return result;
+}
+
+/** A call costs a round trip, so it is made only if the engine must handle its error. */
+function applyChange(runtime: Runtime, change: Call & Effect): void {
+  const { survivedFaults, exitsOnStorageError } = runtime.contract;
+  if (exitsOnStorageError || !survivedFaults?.includes("storage_error"))
+    return runtime.emitEffect(change);
+  const { errno } = runtime.makeCall(change);
+  if (errno) throw createFileError(errno, change.type === "sync_blocking" ? "fsync" : "write");
 }
 
 function loadValues(runtime: Runtime): ValueCopy {
@@ -109,9 +126,9 @@ function createStore(
       const payload = value === null ? null : toPayload(value);
       entries.push([key, payload instanceof Uint8Array ? copyBytes(payload) : payload]);
     }
+    applyChange(runtime, { type: "write_batch", entries });
     const copy = findCopy();
     if (copy) for (const [key, value] of entries) copy.setValue(key, value);
-    runtime.emitEffect({ type: "write_batch", entries });
   }
   return {
     get: (key) => loadCopy().copyValue(key),
@@ -141,27 +158,27 @@ function createFileSystem(runtime: Runtime): Omit<FileSystem, keyof Syncable> {
     write(name, offset, data) {
       checkName("name", name);
       checkSize("offset", offset);
-      runtime.emitEffect({ type: "write_file", name, offset, data: toPayload(data) });
+      applyChange(runtime, { type: "write_file", name, offset, data: toPayload(data) });
     },
     append(name, data) {
       checkName("name", name);
-      runtime.emitEffect({ type: "write_file", name, data: toPayload(data) });
+      applyChange(runtime, { type: "write_file", name, data: toPayload(data) });
     },
     setLength(name, length) {
       checkName("name", name);
       checkSize("length", length);
-      runtime.emitEffect({ type: "set_file_length", name, length });
+      applyChange(runtime, { type: "set_file_length", name, length });
     },
     rename(from, to) {
       checkName("to", to);
       if (!listFiles().includes(from)) {
         throw new Error(`cannot rename the file "${from}", which does not exist`);
       }
-      runtime.emitEffect({ type: "rename_file", from, to });
+      applyChange(runtime, { type: "rename_file", from, to });
     },
     delete(name) {
       checkName("name", name);
-      runtime.emitEffect({ type: "delete_file", name });
+      applyChange(runtime, { type: "delete_file", name });
     },
   };
 }

@@ -42,22 +42,26 @@ export function createTimerPromises(functions: TimerFunctions) {
   const setImmediate = (value?: unknown, options?: TimerOptions) =>
     waitForTimer((callback) => functions.setImmediate(callback), value, options);
 
-  async function* setInterval(delay?: number, value?: unknown, options?: TimerOptions) {
+  /** As in Node, the ticks from before an abort are still yielded. */
+  async function* setInterval(delay?: number, value?: unknown, { signal }: TimerOptions = {}) {
     let pendingCount = 0;
     let notify: (() => void) | undefined;
     const interval = functions.setInterval(() => {
       pendingCount++;
       notify?.();
     }, delay);
+    const stopInterval = () => functions.clearTimeout(interval);
+    signal?.addEventListener("abort", stopInterval);
     try {
       for (;;) {
         if (pendingCount === 0)
-          await waitForTimer((callback) => void (notify = callback), 0, options);
+          await waitForTimer((callback) => void (notify = callback), 0, { signal });
         pendingCount--;
         yield value;
       }
     } finally {
-      functions.clearTimeout(interval);
+      stopInterval();
+      signal?.removeEventListener("abort", stopInterval);
     }
   }
 

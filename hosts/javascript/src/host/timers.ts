@@ -2,7 +2,7 @@
 
 import { promisify } from "node:util";
 
-import { captureAsyncContext } from "./async-context.js";
+import { bindAsyncContext, captureAsyncContext } from "./async-context.js";
 import type { Lifetime } from "./browser/lifetime.js";
 import type { Runtime } from "./runtime.js";
 import { findCaller } from "./stack.js";
@@ -12,7 +12,7 @@ type Callback = (...parameters: unknown[]) => void;
 
 /** As in Node, a delay outside 1 ms to this value becomes 1 ms. */
 export const MAX_DELAY_MILLIS = 2 ** 31 - 1;
-/** After this many tasks in one handler, `setImmediate` takes 1 ms, so polling loops advance time. */
+/** After this many tasks in one handler, immediates wait for up to 1 ms, so polling loops advance time. */
 const MAX_TASK_COUNT = 1000;
 /** The timers of a hidden page fire only at multiples of this time. */
 const THROTTLING_PERIOD_MICROS = 1_000_000;
@@ -83,11 +83,14 @@ function clampDelay(delay: unknown): number {
 interface TimerTable {
   entries: Map<number, { owner: Timers; timeout: Timeout; fire: () => void }>;
   lastId: number;
+  /** The tasks of the immediates that wait for `timeout`, in the order of their creation. */
+  immediateBacklog?: { tasks: (() => void)[]; timeout: Timeout };
 }
 
 export class Timers {
   readonly #runtime: Runtime;
   readonly #lifetime: Lifetime;
+  readonly #pageTimers: Timers;
   readonly #table: TimerTable;
   readonly #timers: TimerTable["entries"];
   #throttlingStartMicros = Infinity;
@@ -102,9 +105,7 @@ export class Timers {
     setInterval: (callback: Callback, delay?: number, ...parameters: unknown[]): Timeout =>
       this.#startTimer(callback, parameters, delay, true),
     setImmediate: (callback: Callback, ...parameters: unknown[]): Timeout =>
-      this.#runtime.handlerTaskCount < MAX_TASK_COUNT
-        ? this.#queueImmediate(callback, parameters)
-        : this.#startTimer(callback, parameters, 1, false),
+      this.#queueImmediate(callback, parameters),
     clearTimeout: (timer: unknown): void => this.#clearTimer(timer),
     clearInterval: (timer: unknown): void => this.#clearTimer(timer),
     clearImmediate: (timer: unknown): void => this.#clearTimer(timer),
@@ -116,6 +117,7 @@ export class Timers {
   constructor(runtime: Runtime, lifetime: Lifetime, pageTimers?: Timers) {
     this.#runtime = runtime;
     this.#lifetime = lifetime;
+    this.#pageTimers = pageTimers ?? this;
     this.#table = pageTimers ? pageTimers.#table : { entries: new Map(), lastId: 0 };
     this.#timers = this.#table.entries;
     lifetime.addCleanup(() => {
@@ -125,8 +127,10 @@ export class Timers {
     Reflect.set(this.functions.setImmediate, promisify.custom, this.promises.setImmediate);
   }
 
-  fireTimer(id: number): void {
-    this.#timers.get(id)?.fire();
+  /** Fires the timer `id`, after the immediates that were created before it was due. */
+  handleTimerEvent(id: number): void {
+    if (this.#releaseImmediates()) this.#runtime.tasks.queueTask(() => this.#fireTimer(id));
+    else this.#fireTimer(id);
   }
 
   /** Throttles the engine's timers from `micros` on the monotonic clock. */
@@ -138,6 +142,15 @@ export class Timers {
   /** Starts a timeout of the host, which reports and traces call `name`. */
   startNamedTimer(name: string, callback: () => void, delay: number): Timeout {
     return this.#scheduleTimer(name, callback, [], clampDelay(delay), "host");
+  }
+
+  /** Like `startNamedTimer`, but `micros` may be less than a millisecond, or more than `MAX_DELAY_MILLIS`. */
+  startPreciseTimer(name: string, callback: () => void, micros: number): Timeout {
+    return this.#scheduleTimer(name, callback, [], micros / 1000, "host");
+  }
+
+  #fireTimer(id: number): void {
+    this.#timers.get(id)?.fire();
   }
 
   #startTimer(callback: Callback, parameters: unknown[], delay: unknown, repeats: boolean) {
@@ -186,7 +199,8 @@ export class Timers {
       this.#throttledTimeouts.delete(timeout);
       isPending = true;
       this.#timers.set(id, { owner: this, timeout, fire });
-      this.#runtime.emitEffect({ type: "set_timer", timer: id, name, delay_micros: millis * 1000 });
+      const micros = Math.round(millis * 1000);
+      this.#runtime.emitEffect({ type: "set_timer", timer: id, name, delay_micros: micros });
     };
     const clear = (): void => {
       this.#timers.delete(id);
@@ -218,7 +232,7 @@ export class Timers {
     this.#wakeUp = undefined;
     for (const timeout of this.#throttledTimeouts) {
       this.#runtime.tasks.queueTask(() => {
-        if (this.#throttledTimeouts.has(timeout)) this.fireTimer(timeout.id);
+        if (this.#throttledTimeouts.has(timeout)) this.#fireTimer(timeout.id);
         this.#throttledTimeouts.delete(timeout);
       });
     }
@@ -234,8 +248,32 @@ export class Timers {
       callback.apply(timeout, parameters);
     };
     this.#timers.set(id, { owner: this, timeout, fire });
-    this.#runtime.tasks.queueTask(this.#lifetime.guardCallback(() => this.fireTimer(id)));
+    const task = this.#lifetime.guardCallback(() => this.#fireTimer(id));
+    if (this.#runtime.handlerTaskCount < MAX_TASK_COUNT) {
+      this.#releaseImmediates();
+      this.#runtime.tasks.queueTask(task);
+    } else {
+      this.#table.immediateBacklog ??= { tasks: [], timeout: this.#startBacklogTimer() };
+      this.#table.immediateBacklog.tasks.push(bindAsyncContext(task));
+    }
     return timeout;
+  }
+
+  /** Its event releases the backlog, as that of any timer does. A worker may end before it. */
+  #startBacklogTimer(): Timeout {
+    const caller = findCaller();
+    const name = caller ? `setImmediate at ${caller}` : "setImmediate";
+    return this.#pageTimers.startNamedTimer(name, () => undefined, 1);
+  }
+
+  /** Queues the immediates of the backlog. Returns false if there is none. */
+  #releaseImmediates(): boolean {
+    const backlog = this.#table.immediateBacklog;
+    if (!backlog) return false;
+    this.#table.immediateBacklog = undefined;
+    backlog.timeout.close();
+    for (const task of backlog.tasks) this.#runtime.tasks.queueTask(task);
+    return true;
   }
 
   #clearTimer(timer: unknown): void {

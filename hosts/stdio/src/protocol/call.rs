@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use syncsim_core::engine::file_system::{self, Access, LockMode, OpenMode};
 
+use super::Scope;
 use super::bytes::Bytes;
 use crate::define_call_messages;
 
@@ -21,9 +22,29 @@ define_call_messages! {
         ScanValues {
             prefix: String,
         },
-        /// Like the effect, but a storage error is its result.
+        /// It and the next five are like their effects, but a storage error is their result.
         WriteBatch {
             entries: Vec<(String, Option<Bytes<'static>>)>,
+        },
+        WriteFile {
+            name: String,
+            offset: Option<u64>,
+            data: Bytes<'static>,
+        },
+        SetFileLength {
+            name: String,
+            length: u64,
+        },
+        RenameFile {
+            from: String,
+            to: String,
+        },
+        DeleteFile {
+            name: String,
+        },
+        SyncBlocking {
+            #[serde(default)]
+            scope: Scope,
         },
         ReadFile {
             name: String,

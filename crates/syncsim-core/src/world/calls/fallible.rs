@@ -1,7 +1,7 @@
 //! The calls of [`WorldContext`] on named files and the key-value store that report storage errors.
 
 use super::WorldContext;
-use crate::engine::file_system::StorageResult;
+use crate::engine::file_system::{StorageError, StorageResult};
 use crate::engine::{FileId, SyncScope};
 use crate::world::scheduler::pending::SyncCompletion;
 use crate::world::storage::errors::StorageCall;
@@ -40,6 +40,24 @@ impl WorldContext<'_> {
     pub fn try_append_file(&mut self, file: FileId, data: &[u8]) -> StorageResult<()> {
         let length = self.get_disk().read_file(file).len();
         self.try_write_file(file, length as u64, data)
+    }
+
+    pub fn try_set_file_length(&mut self, file: FileId, length: u64) -> StorageResult<()> {
+        if self.check_file(file, length) {
+            self.check_storage_call(StorageCall::Change)?;
+            self.set_inode_length(file, length);
+        }
+        Ok(())
+    }
+
+    pub fn try_rename_file(&mut self, from: &str, to: &str) -> StorageResult<()> {
+        let (source, file) = self.find_named_file(from).ok_or(StorageError::NotFound)?;
+        let rename = self
+            .prepare_rename(source, file, to)
+            .ok_or(StorageError::IsADirectory)?;
+        self.check_storage_call(StorageCall::Change)?;
+        self.rename_entry(rename, to, EntryDurability::AnySync);
+        Ok(())
     }
 
     pub fn try_write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) -> StorageResult<()> {

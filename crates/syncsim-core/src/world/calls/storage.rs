@@ -75,20 +75,27 @@ impl WorldContext<'_> {
                 format_args!("renamed {from:?}, which does not exist"),
             );
         };
-        let disk = self.get_disk();
-        let rename = Rename {
-            file,
-            from: source,
-            to: disk.resolve_name(to),
-        };
-        if (disk.find_entry(rename.to)).is_some_and(|target| disk.is_directory(target)) {
+        let Some(rename) = self.prepare_rename(source, file, to) else {
             return self.report_misuse(
                 "is_a_directory",
                 format_args!("renamed the file {from:?} to the directory {to:?}"),
             );
-        }
+        };
         self.require_storage_call(StorageCall::Change);
         self.rename_entry(rename, to, EntryDurability::AnySync);
+    }
+
+    /// Returns `None` if `to` is a directory.
+    pub(super) fn prepare_rename<'n>(
+        &self,
+        from: EntryName<'n>,
+        file: FileId,
+        to: &'n str,
+    ) -> Option<Rename<'n>> {
+        let disk = self.get_disk();
+        let to = disk.resolve_name(to);
+        let is_directory = (disk.find_entry(to)).is_some_and(|target| disk.is_directory(target));
+        (!is_directory).then_some(Rename { file, from, to })
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {

@@ -45,16 +45,19 @@ export class StorageArea {
 
 export interface StorageBinding {
   getArea(): StorageArea;
+  orderKeys(keys: Iterable<string>): string[];
   onChange?(change: Change): void;
 }
 
 const bindings = new WeakMap<object, StorageBinding>();
 
-function getArea(storage: object): StorageArea {
+function getBinding(storage: object): StorageBinding {
   const binding = bindings.get(storage);
   if (!binding) throw new TypeError("Illegal invocation");
-  return binding.getArea();
+  return binding;
 }
+
+const getArea = (storage: object): StorageArea => getBinding(storage).getArea();
 
 function reportChange(storage: object, change: Change | undefined): void {
   if (change) bindings.get(storage)?.onChange?.(change);
@@ -72,7 +75,8 @@ function readArgument(parameters: unknown[], index: number): string {
   throw new TypeError(`${index + 1} arguments are required, but ${parameters.length} are present`);
 }
 
-const listKeys = (storage: object): string[] => [...getArea(storage).items.keys()].sort();
+const listKeys = (storage: object): string[] =>
+  getBinding(storage).orderKeys(getArea(storage).items.keys());
 
 /** Each realm has its own class, because libraries patch `Storage.prototype`. */
 export function createStorageClass(): { prototype: object } {

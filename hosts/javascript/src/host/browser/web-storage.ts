@@ -10,6 +10,7 @@
 import type { RealmServices } from "../active-realm.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
 import { fireEvent } from "../web/listeners.js";
+import { shuffleNames } from "./listing-order.js";
 import { getTab, type Profile, type Tab } from "./profile.js";
 import { SnapshotStore } from "./snapshot-store.js";
 import { type Change, createStorage, createStorageClass, StorageArea } from "./storage-area.js";
@@ -140,6 +141,7 @@ export function createLocalStorage(realm: RealmServices): object {
   const cache = storage.createCache(tab);
   return createStorage(getStorageClass(realm).prototype, {
     getArea: () => cache.applyArrivedChanges(realm.runtime.monotonicMicros),
+    orderKeys: (keys) => shuffleNames(realm, keys),
     onChange: (change) => storage.publishChange(tab, change),
   });
 }
@@ -149,5 +151,8 @@ export function createSessionStorage(realm: RealmServices): object {
   const areas = getTab(realm).profile.getShared(createSessionAreas);
   const area = areas.get(realm.identity.name) ?? new StorageArea();
   areas.set(realm.identity.name, area);
-  return createStorage(getStorageClass(realm).prototype, { getArea: () => area });
+  return createStorage(getStorageClass(realm).prototype, {
+    getArea: () => area,
+    orderKeys: (keys) => shuffleNames(realm, keys),
+  });
 }

@@ -5,7 +5,11 @@ import { toBuffer } from "../bytes.js";
 
 type SyncFunction = (...parameters: never[]) => unknown;
 
-export function createCryptoExports({ runtime, webCrypto }: RealmServices): object {
+export function createCryptoExports({
+  runtime,
+  webCrypto,
+  completionDelays,
+}: RealmServices): object {
   const { hkdfSync, pbkdf2Sync, scryptSync } = process.getBuiltinModule("node:crypto");
   /** Passes the result of `generate` to a callback if the last argument is one, as Node does. */
   const acceptCallback =
@@ -14,7 +18,10 @@ export function createCryptoExports({ runtime, webCrypto }: RealmServices): obje
       const callback = parameters.at(-1);
       if (typeof callback !== "function") return generate(...(parameters as never[]));
       const result = generate(...(parameters.slice(0, -1) as never[]));
-      return runtime.tasks.queueTask(() => void Reflect.apply(callback, undefined, [null, result]));
+      const runCallback = () => void Reflect.apply(callback, undefined, [null, result]);
+      return completionDelays.delayCallback("node:crypto", () =>
+        runtime.tasks.queueTask(runCallback),
+      );
     };
   function randomFillSync(view: { BYTES_PER_ELEMENT?: number }, offset = 0, size = Infinity) {
     const unitBytes = view.BYTES_PER_ELEMENT ?? 1;

@@ -6,7 +6,7 @@
 import { isBuiltin } from "node:module";
 import { dirname, resolve } from "node:path/posix";
 import { fileURLToPath } from "node:url";
-import { styleText } from "node:util";
+import { parseArgs, type ParseArgsConfig, styleText } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
@@ -102,7 +102,11 @@ const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object
   timers: ({ timers }) => ({ ...timers.functions, promises: timers.promises }),
   tls: () => loadNet().TLS_EXPORTS,
   tty: () => ({ isatty: () => false }),
-  util: () => ({ styleText: styleTextForLog }),
+  util: ({ global }) => ({
+    parseArgs: (config?: ParseArgsConfig) =>
+      parseArgs({ ...config, args: config?.args ?? global.process.argv.slice(2) }),
+    styleText: styleTextForLog,
+  }),
   zlib: () => loadZlib().ZLIB_EXPORTS,
 };
 

@@ -3,7 +3,8 @@
 import { EventEmitter } from "node:events";
 import { constants } from "node:os";
 
-import type { Platform } from "../bundle.js";
+import type { Bundle } from "../bundle.js";
+import { toBuffer } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
 import type { createMonotonicClocks } from "../web/clocks.js";
 import { createSystemError } from "./system-error.js";
@@ -46,11 +47,11 @@ const MEMORY_USAGE = {
 };
 
 /** In a bundle for the browser, libraries must not take the process for Node's. */
-function describePlatform(platform: Platform, getBuiltinModule: unknown): object {
+function describePlatform({ platform, entryPath }: Bundle, getBuiltinModule: unknown): object {
   if (platform === "browser") return { browser: true, argv: [], version: "", versions: {} };
   return {
     arch: "x64",
-    argv: ["/usr/bin/node", "/index.js"],
+    argv: ["/usr/bin/node", entryPath],
     cpuUsage: () => ({ user: 0, system: 0 }),
     execArgv: [],
     execPath: "/usr/bin/node",
@@ -70,16 +71,19 @@ function describePlatform(platform: Platform, getBuiltinModule: unknown): object
 export function createProcess(
   runtime: Runtime,
   { hrtime, uptime }: ReturnType<typeof createMonotonicClocks>,
-  platform: Platform,
+  bundle: Bundle,
   getBuiltinModule: (name: string) => unknown,
 ): object {
   // Each start has another ID, so that a lock file with the ID of a crashed process is stale.
   const pid = 2 + (runtime.monotonicMicros % MAX_PROCESS_ID);
-  const write = (text: unknown): boolean => {
-    runtime.writeLog(String(text).trimEnd());
+  const write = (data?: unknown, ...rest: unknown[]): boolean => {
+    const text = ArrayBuffer.isView(data) ? toBuffer(data).toString() : String(data);
+    runtime.writeLog(text.trimEnd());
+    const callback = rest.at(-1);
+    if (typeof callback === "function") process.nextTick(callback);
     return true;
   };
-  return Object.assign(runtime.processEvents, describePlatform(platform, getBuiltinModule), {
+  return Object.assign(runtime.processEvents, describePlatform(bundle, getBuiltinModule), {
     env: {},
     pid,
     kill(target: number, signal?: number | string): true {
@@ -93,7 +97,7 @@ export function createProcess(
     hrtime,
     uptime,
     cwd: () => "/",
-    emitWarning: write,
+    emitWarning: (warning: unknown) => void write(warning),
     nextTick: process.nextTick.bind(process),
     exit(status = 0): never {
       const error = new Error(`the engine called process.exit(${status})`);

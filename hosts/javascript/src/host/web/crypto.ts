@@ -1,9 +1,10 @@
-/** Web Crypto with seeded randomness and a fixed order of completion. */
+/** Web Crypto with seeded randomness and a seeded order of completion. */
 
 import type * as NodeCrypto from "node:crypto";
 import { types } from "node:util";
 
 import { copyBytes, toBuffer } from "../bytes.js";
+import type { CompletionDelays } from "../completion-delays.js";
 import type { Runtime } from "../runtime.js";
 
 type Method = (typeof METHODS)[number];
@@ -95,8 +96,12 @@ function computeUsualDigest(algorithm: unknown, data: unknown): ArrayBuffer | un
   return copyBytes(loadNodeCrypto().hash(name.replace("-", ""), toBuffer(data), "buffer")).buffer;
 }
 
-function createSubtle(runtime: Runtime): object {
+function createSubtle(runtime: Runtime, delays: CompletionDelays): object {
   const isBrowser = runtime.platform === "browser";
+  const delayOnThread = <Value>(isInCallingTask: boolean, operation: Promise<Value>) =>
+    isInCallingTask ? operation : delays.delayOutcome("crypto.subtle", operation);
+  const sequenceOperation = (operation: Promise<unknown>, isInCallingTask: boolean) =>
+    delayOnThread(isInCallingTask, runtime.tasks.sequenceOperation(operation, isInCallingTask));
   const wrapMethod =
     (method: Method) =>
     (...parameters: unknown[]): Promise<unknown> => {
@@ -113,10 +118,7 @@ function createSubtle(runtime: Runtime): object {
       // Chromium uses a thread only for PBKDF2, and completes everything else within the calling task.
       const usesThread =
         method.startsWith("derive") && normalizeAlgorithm(parameters[0]).name === "PBKDF2";
-      return runtime.tasks.sequenceOperation(
-        subtle[method](...parameters),
-        isBrowser && !usesThread,
-      );
+      return sequenceOperation(subtle[method](...parameters), isBrowser && !usesThread);
     };
   const digestOnThread = wrapMethod("digest");
   return {
@@ -124,11 +126,11 @@ function createSubtle(runtime: Runtime): object {
     digest(algorithm: unknown, data: unknown): Promise<unknown> {
       const digest = computeUsualDigest(algorithm, data);
       return digest
-        ? runtime.tasks.sequenceResult(digest, isBrowser)
+        ? delayOnThread(isBrowser, runtime.tasks.sequenceResult(digest, isBrowser))
         : digestOnThread(algorithm, data);
     },
     generateKey: (algorithm: unknown, isExtractable: boolean, usages: KeyUsage[]) =>
-      runtime.tasks.sequenceOperation(
+      sequenceOperation(
         generateKey(runtime, normalizeAlgorithm(algorithm), isExtractable, usages),
         isBrowser,
       ),
@@ -141,9 +143,9 @@ export interface WebCrypto {
   randomUUID: () => string;
 }
 
-export function createWebCrypto(runtime: Runtime): WebCrypto {
+export function createWebCrypto(runtime: Runtime, delays: CompletionDelays): WebCrypto {
   return {
-    subtle: createSubtle(runtime),
+    subtle: createSubtle(runtime, delays),
     getRandomValues(view) {
       if (!types.isTypedArray(view) || view[Symbol.toStringTag].startsWith("Float")) {
         throw new DOMException("the argument must be an array of integers", "TypeMismatchError");

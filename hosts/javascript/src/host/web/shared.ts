@@ -8,6 +8,8 @@ import { inspect, type InspectOptions } from "node:util";
 
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
+import { MAX_DELAY_MILLIS } from "../timers.js";
+import { blobReadChecks } from "./blob-read-checks.js";
 import { createPooledBufferClass } from "./buffer.js";
 import { replaceWallClock } from "./clocks.js";
 import { patchFile, patchFormData } from "./files.js";
@@ -45,14 +47,15 @@ function patchAbortSignal(): void {
   AbortSignal.timeout = (millis) => {
     const controller = new AbortController();
     const error = new DOMException("The operation was aborted due to timeout", "TimeoutError");
-    getActiveRealm().timers.functions.setTimeout(() => controller.abort(error), millis);
+    const { isBrowser, timers } = getActiveRealm();
+    const abort = () => controller.abort(error);
+    if (!isBrowser || !(millis > MAX_DELAY_MILLIS)) timers.functions.setTimeout(abort, millis);
+    else if (Number.isSafeInteger(millis * 1000))
+      timers.startPreciseTimer("AbortSignal.timeout", abort, millis * 1000);
     return controller.signal;
   };
   AbortSignal.any = followSignals;
 }
-
-/** Each function throws if its `Blob`, which stands for a file, can no longer be read. */
-export const blobReadChecks = new WeakMap<Blob, () => void>();
 
 /** Node's readers of a `Blob` may complete in a later turn of the event loop. */
 function patchBlob(): void {

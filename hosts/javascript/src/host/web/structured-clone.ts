@@ -5,6 +5,8 @@
 
 import { types } from "node:util";
 
+import { blobReadChecks } from "./blob-read-checks.js";
+
 type Global = typeof globalThis;
 type ViewClass = new (buffer: unknown, byteOffset: number, length: number) => object;
 
@@ -71,6 +73,8 @@ class Cloner {
       return copy;
     }
     const leaf = this.#cloneBuiltin(source) ?? clonePlatformObject(source);
+    const checkBlob = blobReadChecks.get(source);
+    if (leaf && checkBlob) blobReadChecks.set(leaf, checkBlob);
     if (leaf) return this.#register(source, leaf);
     if (types.isNativeError(source)) return this.#cloneError(source);
     return this.#copyProperties(source, new global.Object());

@@ -5,35 +5,21 @@
 
 import { ALL_FAULTS, type ClientNode, defineEngine } from "syncsim";
 
-interface Feature {
-  /** The IDs of the edits. */
-  state: number[];
-  applyEdit(id: number): Promise<unknown>;
-}
-
-const sleep = (millis: number) => new Promise((resolve) => setTimeout(resolve, millis));
-const parseState = (text: string | undefined) => JSON.parse(text || "[]") as number[];
-
-async function startWritableStream(node: ClientNode, hasDefect: boolean): Promise<Feature> {
-  const root = await navigator.storage.getDirectory();
-  const file = await root.getFileHandle("state", { create: true });
-  const state = parseState(await (await file.getFile()).text());
-  let lastWrite = Promise.resolve();
-  async function writeState(): Promise<void> {
-    const stream = await file.createWritable();
-    await stream.write(JSON.stringify(state));
-    await stream.close();
-  }
-  return {
-    state,
-    async applyEdit(id) {
-      state.push(id);
-      await (lastWrite = lastWrite.then(writeState));
-      if (!hasDefect) await sleep(40_000);
-      node.acknowledgeEdit(id, "local");
-    },
-  };
-}
+import {
+  type Feature,
+  openDatabase,
+  parseState,
+  putRecord,
+  sleep,
+  startBlob,
+  startLargeValue,
+  startNewFile,
+  startOverwrite,
+  startReplacement,
+  startRetry,
+  startWritableStream,
+  waitForRequest,
+} from "./storage.js";
 
 function startCookie(node: ClientNode, hasDefect: boolean): Feature {
   const state = parseState(document.cookie.split("=")[1]);
@@ -137,13 +123,80 @@ function startFrozenLock(node: ClientNode, hasDefect: boolean): Feature {
   };
 }
 
+/** The defect expects `listNames` to sort the names that `addName` has got. */
+function createListingFeature(
+  addName: (name: string) => unknown,
+  listNames: () => string[] | Promise<string[]>,
+) {
+  return async (node: ClientNode, hasDefect: boolean): Promise<Feature> => {
+    const names = Array.from("abcdefgh");
+    for (const name of names) await addName(name);
+    const listed = await listNames();
+    node.assertAlways("the order is stable", listed.join() === (await listNames()).join());
+    node.assertAlways(
+      "the names ascend",
+      (hasDefect ? listed : listed.sort()).join() === names.join(),
+    );
+    return createTransientState();
+  };
+}
+
+async function listRootNames(): Promise<string[]> {
+  const names: string[] = [];
+  for await (const name of (await navigator.storage.getDirectory()).keys()) names.push(name);
+  return names;
+}
+
+/** Two timers increment a counter 1 ms apart, each in two transactions. The defect has no lock. */
+async function startTransactions(node: ClientNode, hasDefect: boolean): Promise<Feature> {
+  const database = await openDatabase();
+  const readCount = async () =>
+    Number(
+      (await waitForRequest(database.transaction("records").objectStore("records").get(0))) ?? 0,
+    );
+  const increment = async () => putRecord(database, 0, (await readCount()) + 1, "default");
+  async function incrementAfter(millis: number): Promise<void> {
+    await sleep(millis);
+    await (hasDefect ? increment() : navigator.locks.request("counter", increment));
+  }
+  async function incrementInRounds(): Promise<void> {
+    for (let round = 0; round < 50; round++) {
+      const oldCount = await readCount();
+      await Promise.all([incrementAfter(100), incrementAfter(101)]);
+      node.assertAlways("each increment counts", (await readCount()) === oldCount + 2);
+    }
+  }
+  void incrementInRounds();
+  return createTransientState();
+}
+
+/** These features store no edits. */
+const TRANSIENT_FEATURES = {
+  post: startPost,
+  counter: startCounter,
+  transactions: startTransactions,
+  local_storage_listing: createListingFeature(
+    (name) => localStorage.setItem(name, ""),
+    () => Object.keys(localStorage),
+  ),
+  opfs_listing: createListingFeature(
+    async (name) => (await navigator.storage.getDirectory()).getFileHandle(name, { create: true }),
+    listRootNames,
+  ),
+};
+
 const FEATURES = {
+  ...TRANSIENT_FEATURES,
   frozen_lock: startFrozenLock,
   reload: startReload,
   writable_stream: startWritableStream,
+  replacement: startReplacement,
+  new_file: startNewFile,
+  large_value: startLargeValue,
+  blob: startBlob,
+  overwrite: startOverwrite,
+  retry: startRetry,
   cookie: startCookie,
-  post: startPost,
-  counter: startCounter,
 };
 
 export default defineEngine({
@@ -152,8 +205,8 @@ export default defineEngine({
   options: { feature: "cookie", defect: "off" },
   contract: ({ feature }) => ({
     editKinds: ["add"],
-    acknowledgementLevels: feature === "post" || feature === "counter" ? [] : ["local"],
-    survivedFaults: [...ALL_FAULTS, "tab"],
+    acknowledgementLevels: feature in TRANSIENT_FEATURES ? [] : ["local"],
+    survivedFaults: feature === "retry" ? ["storage_error"] : [...ALL_FAULTS, "tab"],
   }),
   startBackend(node) {
     const ids: string[] = [];

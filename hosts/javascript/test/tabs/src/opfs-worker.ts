@@ -2,6 +2,8 @@
 
 import { hasNewRows, type Rows } from "./store.js";
 
+const WRITEBACK_MILLIS = 40_000;
+
 interface AccessHandle {
   read(buffer: Uint8Array): number;
   write(buffer: Uint8Array): number;
@@ -30,8 +32,12 @@ async function mergeRows(rows: Rows, defect: string): Promise<Rows> {
     handle.read(content);
     const lines = new TextDecoder().decode(content).split("\n");
     const stored = Object.assign({}, ...lines.map(parseLine)) as Rows;
-    if (hasNewRows(stored, rows))
+    if (hasNewRows(stored, rows)) {
+      // An empty file may be new, and `flush` does not make its name durable.
+      if (content.length === 0)
+        await new Promise((resolve) => setTimeout(resolve, WRITEBACK_MILLIS));
       handle.write(new TextEncoder().encode(`\n${JSON.stringify(rows)}\n`));
+    }
     if (Object.keys(rows).length > 0 && defect !== "omits_flush") handle.flush();
     return { ...stored, ...rows };
   } finally {

@@ -115,5 +115,6 @@ define_records! {
     Call {
         21 => WriteBatch { entries },
         22 => WriteHandle { handle, offset, data },
+        32 => WriteFile { name, offset, data },
     }
 }

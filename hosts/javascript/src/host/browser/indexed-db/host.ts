@@ -23,12 +23,15 @@ import { getLockClient, type LockClient } from "../lock-table.js";
 import {
   type Batch,
   type BlobContents,
+  checkValueIsReadable,
   copyFlatKey,
   decodeRecord,
   encodeKey,
   encodeRecords,
+  parseHeader,
   type RecordBatch,
 } from "./encoding.js";
+import { RecordFiles } from "./record-files.js";
 import { SortedRecords } from "./sorted-records.js";
 
 const BUNDLE = "indexed-db.js";
@@ -65,12 +68,14 @@ export class IndexedDbHost {
   readonly getListenerCallCount = getListenerCallCount;
   readonly runWithEmptyStack = runWithEmptyStack;
   readonly locks: LockClient;
+  readonly files: RecordFiles;
   readonly #peers: Set<Peer>;
   #ownPeer: Peer | undefined;
   #isWritebackScheduled = false;
 
   constructor(readonly realm: RealmServices) {
     this.locks = getLockClient(realm);
+    this.files = new RecordFiles(realm, (call) => this.#makeCall(call));
     this.#peers = this.locks.tab.profile.getShared(createPeers);
   }
 
@@ -97,9 +102,15 @@ export class IndexedDbHost {
 
   /** Returns a record whose key consists of this realm's objects. The library copies each value that it reads. */
   decodeRecord(text: string): StoredRecord {
-    const { key, value } = decodeRecord(text);
+    const { key, value } = decodeRecord(text, this.files.findDamage(text));
     return { key: cloneValue(this.realm.global, key), value };
   }
+
+  /** The library's `structuredClone`. It throws for a value that a power loss has destroyed. */
+  readonly cloneValue = (value: unknown): unknown => {
+    checkValueIsReadable(value);
+    return this.realm.global.structuredClone(value);
+  };
 
   /** Calls `onEncoded` at once, or as a task if the contents of blobs have to be read first. */
   encodeBatch(records: RecordBatch, onEncoded: (batch: Batch) => void): void {
@@ -107,7 +118,13 @@ export class IndexedDbHost {
     const batch = encodeRecords(records, contents);
     if (contents.size === 0) return onEncoded(batch);
     const readBlob = async (blob: Blob) =>
-      contents.set(blob, new Uint8Array(await blob.arrayBuffer()));
+      contents.set(
+        blob,
+        await blob.arrayBuffer().then(
+          (bytes) => new Uint8Array(bytes),
+          () => null,
+        ),
+      );
     void Promise.all(Array.from(contents.keys(), readBlob)).then(() =>
       this.queueTask(() => onEncoded(encodeRecords(records, contents))),
     );
@@ -130,6 +147,24 @@ export class IndexedDbHost {
       key.slice(KEY_PREFIX.length),
       data.toString(),
     ]);
+  }
+
+  /** Returns the records with a file that `batch` would replace or delete, by their key on the disk. */
+  readReplacedRecords(batch: Batch): Map<string, string> {
+    const records = new Map<string, string>();
+    for (const key of batch.size > 0 && this.files.hasDirectory() ? batch.keys() : []) {
+      const text = this.readValue(key);
+      if (text && parseHeader(text)) records.set(key, text);
+    }
+    return records;
+  }
+
+  /** Calls `onEnd` as a task, with an error if the sync of a file has failed. */
+  syncFiles(names: string[], onEnd: (error?: DOMException) => void): void {
+    this.files.syncFiles(names).then(
+      () => this.queueTask(() => onEnd()),
+      () => this.queueTask(() => onEnd(createStorageException(constants.errno.EIO))),
+    );
   }
 
   /** Writes `batch` atomically, without a sync. */

@@ -88,6 +88,12 @@ export class StoreCache {
     for (const [diskKey, { oldRecord }] of this.#changes) batch.set(diskKey, oldRecord);
   }
 
+  /** The library's rollback does not undo what an explicit key has done to the key generator. */
+  restoreKeyGenerator(): void {
+    const { keyGenerator } = this.store;
+    if (keyGenerator) keyGenerator.num = Number(this.#oldGeneratorText);
+  }
+
   /** Call it at the end of a transaction. */
   discardChanges(): void {
     if (this.#changes.size > 0) this.#changes.clear();
@@ -97,6 +103,10 @@ export class StoreCache {
     const entries: [string, string | undefined][] = this.isLoaded
       ? Array.from(this.staleKeys, (key) => [key, syncsimHost.readValue(key)])
       : syncsimHost.scanValues(this.prefix);
+    // Decoding may meet a storage error, which must leave the store as it is.
+    const records = entries.map(([diskKey, text]) =>
+      text === undefined || diskKey === this.prefix ? text : syncsimHost.decodeRecord(text),
+    );
     this.#isTracking = false;
     if (!this.isLoaded) this.store.clear();
     // All old records go first, so that no unique index sees an old and a new one together.
@@ -105,17 +115,18 @@ export class StoreCache {
       if (key !== undefined) this.store.deleteRecord(key);
       this.#knownKeys.delete(diskKey);
     }
-    for (const [diskKey, text] of entries) if (text !== undefined) this.#loadEntry(diskKey, text);
+    entries.forEach(([diskKey], index) => this.#loadEntry(diskKey, records[index]));
     this.#isTracking = this.isLoaded = true;
     this.staleKeys.clear();
   }
 
-  #loadEntry(diskKey: string, text: string): void {
+  /** A text is the state of the key generator. */
+  #loadEntry(diskKey: string, record: StoredRecord | string | undefined): void {
     const { keyGenerator } = this.store;
-    if (diskKey !== this.prefix) {
-      this.#knownKeys.set(diskKey, this.store.storeRecord(syncsimHost.decodeRecord(text), false));
-    } else if (keyGenerator) {
-      keyGenerator.num = Number(text);
+    if (typeof record === "object") {
+      this.#knownKeys.set(diskKey, this.store.storeRecord(record, false));
+    } else if (keyGenerator && record !== undefined) {
+      keyGenerator.num = Number(record);
     }
   }
 }

@@ -95,6 +95,12 @@ export class StoredDatabase extends Database {
     return caches;
   }
 
+  /** Also returns those of the stores that the running upgrade has deleted, whose requests still run. */
+  listAllCaches(): StoreCache[] {
+    this.listCaches(this.rawObjectStores.keys());
+    return [...this.#caches.values()];
+  }
+
   invalidateKey(key: string): void {
     for (const cache of this.#caches.values()) {
       if (cache.isLoaded && key.startsWith(cache.prefix)) cache.staleKeys.add(key);
@@ -130,7 +136,9 @@ export class StoredDatabase extends Database {
   deleteFromDisk(): void {
     const batch: Batch = new Map([[getSchemaKey(this.name), undefined]]);
     addDeletions(batch, getRecordPrefix(this.name));
+    const replacedRecords = syncsimHost.readReplacedRecords(batch);
     syncsimHost.writeBatch(batch);
+    syncsimHost.files.removeFiles(replacedRecords.values());
   }
 
   #addCache(store: ObjectStore, id: number, isNew: boolean): StoreCache {

@@ -44,7 +44,9 @@ export function patchTransactions(): void {
   };
   // The library aborts again if a listener of a request's error has aborted.
   prototype._abort = function (errorName) {
-    if (this._state !== "finished") original.abort.call(this, errorName);
+    if (this._state === "finished") return;
+    original.abort.call(this, errorName);
+    this._driver?.restoreKeyGenerators();
   };
   prototype._markFinished = function () {
     this._driver?.finish();
@@ -73,8 +75,11 @@ export class TransactionDriver {
     const names: string[] = [];
     for (const store of transaction._scope) names.push(this.#database.getLockName(store));
     const mode = transaction.mode === "readonly" ? "shared" : "exclusive";
-    this.#lock = locks.requestLock(names, mode, () =>
+    const begin = realm.lifetime.guardCallback(() =>
       syncsimHost.runWithEmptyStack(() => this.#begin()),
+    );
+    this.#lock = locks.requestLock(names, mode, () =>
+      realm.completionDelays.delayCallback("IndexedDB", begin),
     );
   }
 
@@ -111,6 +116,10 @@ export class TransactionDriver {
     syncsimHost.encodeBatch(records, (batch) => this.#commit(batch));
   }
 
+  restoreKeyGenerators(): void {
+    for (const cache of this.#caches) cache.restoreKeyGenerator();
+  }
+
   finish(): void {
     // The library lists only upgrades in its database, and removes them here.
     if (this.#isUpgrade()) original.markFinished.call(this.#transaction);
@@ -137,7 +146,9 @@ export class TransactionDriver {
 
   #begin(): void {
     if (this.#isFinished()) return;
-    const caches = this.#database.listCaches(this.#transaction._scope);
+    const caches = this.#isUpgrade()
+      ? this.#database.listAllCaches()
+      : this.#database.listCaches(this.#transaction._scope);
     try {
       for (const cache of caches) cache.refreshRecords();
     } catch (error) {
@@ -147,22 +158,44 @@ export class TransactionDriver {
     this.runNextRequest();
   }
 
+  /** A strict commit syncs the files of its own records before it refers to them. */
   #commit(batch: Batch): void {
-    const transaction = this.#transaction;
     if (this.#isFinished()) return;
+    let fileNames: string[];
+    try {
+      fileNames = syncsimHost.files.createFiles(batch);
+    } catch (error) {
+      return this.#abort(error);
+    }
+    if (this.#transaction.durability !== "strict" || fileNames.length === 0)
+      return this.#writeBatch(batch);
+    syncsimHost.syncFiles(fileNames, (error) =>
+      error ? this.#abort(error) : this.#writeBatch(batch),
+    );
+  }
+
+  #writeBatch(batch: Batch): void {
+    if (this.#isFinished()) return;
+    let replacedRecords: Map<string, string>;
     try {
       const schemaText = this.#isUpgrade() ? this.#database.addSchemaChange(batch) : undefined;
+      replacedRecords = syncsimHost.readReplacedRecords(batch);
       if (batch.size > 0) syncsimHost.writeBatch(batch);
       if (this.#isUpgrade()) this.#database.schemaText = schemaText;
     } catch (error) {
       return this.#abort(error);
     }
-    if (transaction.durability !== "strict" || batch.size === 0) {
+    if (this.#transaction.durability !== "strict" || batch.size === 0) {
+      syncsimHost.files.removeFiles(replacedRecords.values());
       return queueTask(() => this.#complete());
     }
     syncsimHost.syncWrites((error) => {
-      if (!error) this.#complete();
-      else if (!this.#isFinished()) this.#undoBatch(batch, error);
+      if (!error) {
+        syncsimHost.files.removeFiles(replacedRecords.values());
+        this.#complete();
+      } else if (!this.#isFinished()) {
+        this.#undoBatch(batch, replacedRecords, error);
+      }
     });
   }
 
@@ -171,9 +204,11 @@ export class TransactionDriver {
   }
 
   /** An aborted transaction has no effect, also if the failed sync has left its writes readable. */
-  #undoBatch(batch: Batch, syncError: DOMException): void {
+  #undoBatch(batch: Batch, replacedRecords: Map<string, string>, syncError: DOMException): void {
     const records: RecordBatch = new Map();
     for (const cache of this.#caches) cache.addOldRecords(records);
+    // These still refer to their files.
+    for (const [key, text] of replacedRecords) records.set(key, text);
     syncsimHost.encodeBatch(records, (oldValues) => {
       if (this.#isFinished()) return;
       try {

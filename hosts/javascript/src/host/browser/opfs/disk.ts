@@ -1,4 +1,10 @@
-/** The calls of the origin private file system on the device's disk, with a browser's exceptions. */
+/**
+ * The calls of the origin private file system on the device's disk, with a browser's exceptions.
+ *
+ * Chromium keeps the names in a database that it never syncs, and each file's content in a numbered file.
+ * Here the names are a tree of empty files, whose inodes number the files with the content. So `flush`
+ * makes no name durable, and a name whose content a power loss has removed counts as absent.
+ */
 
 import { constants } from "node:os";
 
@@ -6,12 +12,17 @@ import type { RealmServices } from "../../active-realm.js";
 import type { LockMode } from "../../messages.js";
 import type { Call, Metadata, OpenMode } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
+import { scheduleJournalCommit } from "../journal-commit.js";
+import { shuffleNames } from "../listing-order.js";
 import { getLockClient } from "../lock-table.js";
 import { recordModification } from "./modification-counts.js";
 
 export const ROOT_PATH = `/${RESERVED_PREFIX}opfs`;
+const CONTENT_DIRECTORY = `${ROOT_PATH}-content`;
+/** The name of a new file until its content exists. */
+const SWAP_PATH = `${ROOT_PATH}-swap`;
 
-const { EEXIST, EFBIG, EISDIR, ENOENT, ENOSPC, ENOTDIR, ENOTEMPTY } = constants.errno;
+const { EBADF, EFBIG, EISDIR, ENOENT, ENOSPC, ENOTDIR, ENOTEMPTY } = constants.errno;
 const EXCEPTION_NAMES = new Map([
   [ENOENT, "NotFoundError"],
   [ENOTDIR, "TypeMismatchError"],
@@ -26,11 +37,16 @@ function createException(errno: number): DOMException {
   return new DOMException(`the file operation has failed with errno ${errno}`, name);
 }
 
+interface Entry {
+  contentPath: string;
+  metadata: Metadata;
+}
+
 export class PrivateDisk {
   constructor(readonly realm: RealmServices) {}
 
   makeCall(call: Call): unknown {
-    if (this.realm.lifetime.hasEnded) throw createException(constants.errno.EBADF);
+    if (this.realm.lifetime.hasEnded) throw createException(EBADF);
     const { result, errno } = this.realm.runtime.makeCall(call);
     if (errno) throw createException(errno);
     return result;
@@ -38,32 +54,35 @@ export class PrivateDisk {
 
   /** Runs `operation` in a later task, as a browser does after a round trip to its own process. */
   runAsync<Value>(operation: () => Value | Promise<Value>): Promise<Value> {
-    const { global, lifetime } = this.realm;
+    const { completionDelays, global, lifetime } = this.realm;
     const { tab } = getLockClient(this.realm);
     return new global.Promise<void>((resolve) =>
-      tab.queueTask(lifetime.guardCallback(resolve)),
+      completionDelays.delayOrderedCallback("OPFS", () =>
+        tab.queueTask(lifetime.guardCallback(resolve)),
+      ),
     ).then(operation);
   }
 
+  /** For a file, the result describes its content. */
   getMetadata(path: string): Metadata {
-    return this.makeCall({ type: "get_path_metadata", path }) as Metadata;
+    return this.#getEntry(path).metadata;
   }
 
   listDirectory(path: string): string[] {
-    return this.makeCall({ type: "list_directory", path }) as string[];
+    const names = this.makeCall({ type: "list_directory", path }) as string[];
+    return shuffleNames(this.realm, names).filter((name) => this.#findEntry(`${path}/${name}`));
   }
 
   /** Does nothing if `path` exists. */
   createDirectory(path: string): void {
-    const { errno } = this.realm.runtime.makeCall({ type: "create_directory", path });
-    if (errno && errno !== EEXIST) throw createException(errno);
+    if (!this.#findEntry(path)) this.makeCall({ type: "create_directory", path });
   }
 
   /** Does nothing if the file `path` exists. */
   createFile(path: string): void {
-    const { errno } = this.realm.runtime.makeCall({ type: "get_path_metadata", path });
-    this.closeFile(this.openFile(path, "create"));
-    if (errno === ENOENT) recordModification(this.realm, this.getMetadata(path).inode);
+    const entry = this.#findEntry(path);
+    if (entry?.metadata.is_directory) throw createException(EISDIR);
+    if (!entry) this.replaceFile(path, Buffer.alloc(0));
   }
 
   /** Returns `path`, and for a directory everything in it, each directory after its content. */
@@ -73,8 +92,9 @@ export class PrivateDisk {
     return [...names.flatMap((name) => this.listTree(`${path}/${name}`)), [path, metadata]];
   }
 
-  openFile(path: string, mode: OpenMode): number {
-    return this.makeCall({ type: "open_path", path, access: "read_write", mode }) as number;
+  /** Opens the content of the existing file `path`. */
+  openFile(path: string): number {
+    return this.#openPath(this.#getEntry(path).contentPath, "existing");
   }
 
   closeFile(handle: number): void {
@@ -86,7 +106,7 @@ export class PrivateDisk {
   }
 
   readFile(path: string): Buffer {
-    const handle = this.openFile(path, "existing");
+    const handle = this.openFile(path);
     try {
       return this.readRange(handle, 0, this.getMetadata(path).length);
     } finally {
@@ -94,21 +114,32 @@ export class PrivateDisk {
     }
   }
 
-  /**
-   * Replaces the content of `path` atomically, but not durably: Chromium renames a swap file and syncs
-   * nothing. The sync here stands for ext4, which writes a file's data before a rename that replaces another.
-   */
-  async replaceFile(path: string, content: Buffer): Promise<void> {
-    const from = `${ROOT_PATH}.swap-${++getLockClient(this.realm).tab.profile.lastId}`;
-    const handle = this.openFile(from, "create_or_truncate");
+  /** Gives `path` a new file with `content`. A crash of the browser leaves the old or the new one. */
+  replaceFile(path: string, content: Buffer): void {
+    this.getMetadata(path.slice(0, path.lastIndexOf("/")));
+    if (!this.#findMetadata(CONTENT_DIRECTORY))
+      this.makeCall({ type: "create_directory", path: CONTENT_DIRECTORY });
+    if (this.#findMetadata(SWAP_PATH)) this.makeCall({ type: "remove_file", path: SWAP_PATH });
+    this.closeFile(this.#openPath(SWAP_PATH, "create_new"));
+    const contentPath = this.#getContentPath(SWAP_PATH, this.#findMetadata(SWAP_PATH)?.inode ?? 0);
+    const handle = this.#openPath(contentPath, "create_new");
     try {
-      this.makeCall({ type: "write_handle", handle, offset: 0, data: content });
-      await this.#syncHandle(handle);
+      if (content.length > 0)
+        this.makeCall({ type: "write_handle", handle, offset: 0, data: content });
     } finally {
       this.closeFile(handle);
     }
-    this.makeCall({ type: "rename_path", from, to: path });
+    this.moveFile(SWAP_PATH, path);
     recordModification(this.realm, this.getMetadata(path).inode);
+  }
+
+  moveFile(from: string, to: string): void {
+    this.getMetadata(from);
+    if (from !== to) this.#changeName(to, { type: "rename_path", from, to });
+  }
+
+  removeFile(path: string): void {
+    this.#changeName(path, { type: "remove_file", path });
   }
 
   checkUnlocked(path: string, mode: LockMode = "exclusive"): void {
@@ -125,9 +156,46 @@ export class PrivateDisk {
     return () => locks.releaseLock(lock);
   }
 
-  async #syncHandle(handle: number): Promise<void> {
-    await this.realm.disk
-      .trackSync((sync) => this.makeCall({ type: "start_handle_sync", handle, sync }))
-      .catch(() => Promise.reject(createException(constants.errno.EIO)));
+  #openPath(path: string, mode: OpenMode): number {
+    return this.makeCall({ type: "open_path", path, access: "read_write", mode }) as number;
+  }
+
+  #findMetadata(path: string): Metadata | undefined {
+    if (this.realm.lifetime.hasEnded) throw createException(EBADF);
+    const { result, errno } = this.realm.runtime.makeCall({ type: "get_path_metadata", path });
+    if (errno && errno !== ENOENT) throw createException(errno);
+    return errno ? undefined : (result as Metadata);
+  }
+
+  /** A name that is older than `CONTENT_DIRECTORY` is from a saved previous build, and has its own content. */
+  #getContentPath(path: string, inode: number): string {
+    const firstInode = this.#findMetadata(CONTENT_DIRECTORY)?.inode ?? Infinity;
+    return inode < firstInode ? path : `${CONTENT_DIRECTORY}/${inode}`;
+  }
+
+  /** As in Chromium, it removes a name that has lost its content. */
+  #findEntry(path: string): Entry | undefined {
+    const name = this.#findMetadata(path);
+    if (!name || name.is_directory) return name && { contentPath: path, metadata: name };
+    const contentPath = this.#getContentPath(path, name.inode);
+    const metadata = this.#findMetadata(contentPath);
+    if (!metadata) this.realm.runtime.makeCall({ type: "remove_file", path });
+    return metadata && { contentPath, metadata };
+  }
+
+  #getEntry(path: string): Entry {
+    const entry = this.#findEntry(path);
+    if (!entry) throw createException(ENOENT);
+    return entry;
+  }
+
+  /** Makes `call`, which replaces or removes the name `path`, and deletes the content that it had. */
+  #changeName(path: string, call: Call): void {
+    const contentPath = this.#findEntry(path)?.contentPath ?? path;
+    this.makeCall(call);
+    if (contentPath === path) return;
+    // An error leaves garbage.
+    this.realm.runtime.makeCall({ type: "remove_file", path: contentPath });
+    scheduleJournalCommit(this.realm, CONTENT_DIRECTORY);
   }
 }

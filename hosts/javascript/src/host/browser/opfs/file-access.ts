@@ -25,7 +25,7 @@ export class FileSystemSyncAccessHandle {
     this.#disk = disk;
     disk.checkUnlocked(path);
     this.#inode = disk.getMetadata(path).inode;
-    this.#handle = disk.openFile(path, "existing");
+    this.#handle = disk.openFile(path);
     const unlockFile = disk.lockFile(path, "exclusive");
     const removeCleanup = disk.realm.lifetime.addCleanup(() => this.close());
     this.#releaseResources = () => {
@@ -137,7 +137,7 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
       }),
     close() {
       isClosing = true;
-      return disk.replaceFile(path, content).finally(unlockFile);
+      return disk.runAsync(() => disk.replaceFile(path, content)).finally(unlockFile);
     },
     abort: unlockFile,
   });

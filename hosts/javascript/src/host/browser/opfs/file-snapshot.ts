@@ -1,7 +1,7 @@
 /** The result of `getFile`. As in Chromium, it cannot be read after its file has changed. */
 
 import type { FileTimes } from "../../protocol.js";
-import { blobReadChecks } from "../../web/shared.js";
+import { blobReadChecks } from "../../web/blob-read-checks.js";
 import type { PrivateDisk } from "./disk.js";
 import { getModificationCount } from "./modification-counts.js";
 

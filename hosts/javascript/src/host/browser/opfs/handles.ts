@@ -25,7 +25,8 @@ function createHandleClasses(realm: RealmServices) {
     const entries = isRecursive ? tree : tree.slice(-1);
     for (const [entry, { is_directory: isDirectory }] of entries) {
       if (entry === ROOT_PATH) continue;
-      disk.makeCall({ type: isDirectory ? "remove_directory" : "remove_file", path: entry });
+      if (isDirectory) disk.makeCall({ type: "remove_directory", path: entry });
+      else disk.removeFile(entry);
     }
   }
 
@@ -98,7 +99,7 @@ function createHandleClasses(realm: RealmServices) {
             ? joinPath(directory, target)
             : joinPath(getPath(target), name);
         for (const path of [from, to]) disk.checkUnlocked(path);
-        disk.makeCall({ type: "rename_path", from, to });
+        disk.moveFile(from, to);
         paths.set(this, to);
       });
     }

@@ -1,14 +1,15 @@
 /**
- * `node:fs` on the device's disk. An asynchronous function takes effect at once and calls back in a
- * task, unless it has to wait for a sync. The streams are Node's own.
+ * `node:fs` on the device's disk. A function with a callback takes effect at once, and calls back after its
+ * syncs and a delay that the seed chooses. The streams are Node's own.
  */
 
 import * as nodeFs from "node:fs";
 import { promisify } from "node:util";
 
 import type { RealmServices } from "../../active-realm.js";
+import { createNodeError } from "../system-error.js";
 import { Descriptors } from "./descriptors.js";
-import { FileOperations } from "./operations.js";
+import { encodeData, FileOperations, parseOptions } from "./operations.js";
 import { createPromiseFunctions, type FileFunctions } from "./promises.js";
 
 type Callback = (error: unknown, ...results: unknown[]) => void;
@@ -30,18 +31,47 @@ function insertReadBuffer([descriptor, ...rest]: unknown[]): unknown[] {
   return [descriptor, options.buffer ?? Buffer.alloc(DEFAULT_READ_BYTES), options];
 }
 
+/** Removes the callback from `parameters`. Only that of `close` is optional. */
+function takeCallback(name: string, parameters: unknown[]): Callback | undefined {
+  if (typeof parameters.at(-1) === "function") return parameters.pop() as Callback;
+  if (name === "close") return undefined;
+  const message = `The "cb" argument of fs.${name} must be of type function`;
+  throw createNodeError("ERR_INVALID_ARG_TYPE", message, TypeError);
+}
+
+function queueCompletion({ runtime, completionDelays }: RealmServices, task: () => void): void {
+  completionDelays.delayCallback("node:fs", () => runtime.tasks.queueTask(task));
+}
+
+/** As in Node, other calls may run between the opening of a path and the write. */
+function createWriter(fs: FileFunctions, name: string, defaultFlag: string): FileFunction {
+  const writeDescriptor = fs[name] as FileFunction;
+  return (file, data, ...rest) => {
+    if (typeof file === "number") return writeDescriptor(file, data, ...rest);
+    const callback = takeCallback(name, rest);
+    const { encoding, flag, flush } = parseOptions(rest[0]);
+    const bytes = encodeData(data, encoding);
+    return fs.open?.(file, flag || defaultFlag, (openError: unknown, descriptor: number) => {
+      if (openError) return callback?.(openError);
+      writeDescriptor(descriptor, bytes, { flush }, (writeError: unknown) =>
+        fs.close?.(descriptor, (closeError: unknown) => callback?.(writeError ?? closeError)),
+      );
+    });
+  };
+}
+
 function createCallbackFunction(
-  { runtime }: RealmServices,
+  realm: RealmServices,
   descriptors: Descriptors,
   name: string,
   operation: FileFunction,
 ): FileFunction {
   const resultNames = RESULT_NAMES[name];
   function runOperation(...given: unknown[]): void {
-    const callback = typeof given.at(-1) === "function" ? (given.pop() as Callback) : undefined;
+    const callback = takeCallback(name, given);
     const parameters = name === "read" ? insertReadBuffer(given) : given;
     const queueCallback = (error: unknown, ...results: unknown[]): void =>
-      runtime.tasks.queueTask(() => callback?.(error, ...results));
+      queueCompletion(realm, () => callback?.(error, ...results));
     const syncs: Promise<void>[] = (descriptors.startedSyncs = []);
     try {
       const result = operation(...parameters);
@@ -100,6 +130,8 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
     fs[`${name}Sync`] = operation;
     fs[name] = createCallbackFunction(realm, descriptors, name, operation);
   }
+  fs.writeFile = createWriter(fs, "writeFile", "w");
+  fs.appendFile = createWriter(fs, "appendFile", "a");
   for (const name of ["realpath", "realpathSync"])
     Object.assign(fs[name] ?? {}, { native: fs[name] });
   function existsSync(path: unknown): boolean {
@@ -112,7 +144,7 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
   }
   function exists(path: unknown, callback: (isPresent: boolean) => void): void {
     const isPresent = existsSync(path);
-    realm.runtime.tasks.queueTask(() => callback(isPresent));
+    queueCompletion(realm, () => callback(isPresent));
   }
   Reflect.set(
     exists,
@@ -123,5 +155,5 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
   const WriteStream = createStreamClass(fs, nodeFs.WriteStream);
   Object.assign(fs, { exists, existsSync, ReadStream, WriteStream });
   Object.assign(fs, { createReadStream: ReadStream, createWriteStream: WriteStream });
-  return { ...fs, promises: createPromiseFunctions(fs) };
+  return { ...fs, promises: createPromiseFunctions(fs, realm) };
 }

@@ -44,14 +44,22 @@ function convertPath(path: unknown): string {
 }
 
 /** A string in place of the options is their encoding, and a number is a mode. */
-function parseOptions(options: unknown): Options {
+export function parseOptions(options: unknown): Options {
   return typeof options === "string"
     ? { encoding: options as BufferEncoding }
     : (Object(options) as Options);
 }
 
-function encodeData(data: unknown, encoding: unknown): Buffer {
-  return typeof data === "string" ? Buffer.from(data, encoding as BufferEncoding) : toBuffer(data);
+function convertView(view: unknown): Buffer {
+  if (ArrayBuffer.isView(view)) return toBuffer(view);
+  const message = `The "buffer" argument must be a Buffer, a TypedArray or a DataView. Received ${typeof view}`;
+  throw createNodeError("ERR_INVALID_ARG_TYPE", message, TypeError);
+}
+
+export function encodeData(data: unknown, encoding: unknown): Buffer {
+  return typeof data === "string"
+    ? Buffer.from(data, encoding as BufferEncoding)
+    : convertView(data);
 }
 
 function convertPosition(position: unknown): number | undefined {
@@ -76,8 +84,13 @@ function selectRange(view: unknown, parameters: unknown[]): [Buffer, number | un
   const isObject = typeof first === "object" && first !== null;
   const range = (isObject ? first : { offset: first, length, position }) as Range;
   const offset = range.offset ?? 0;
-  const bytes = toBuffer(view).subarray(offset, offset + (range.length ?? Infinity));
-  return [bytes, convertPosition(range.position)];
+  const bytes = convertView(view);
+  const end = typeof range.length === "number" ? offset + range.length : bytes.length;
+  if (end !== offset && !(offset >= 0 && offset < end && end <= bytes.length)) {
+    const message = `The bytes ${offset} to ${end} are out of range. The buffer has ${bytes.length}`;
+    throw createNodeError("ERR_OUT_OF_RANGE", message, RangeError);
+  }
+  return [bytes.subarray(offset, end), convertPosition(range.position)];
 }
 
 /** Every public method is a function of the module. */
@@ -122,7 +135,7 @@ export class FileOperations {
   }
 
   writev(descriptor: number, views: unknown[], position?: unknown): number {
-    return this.write(descriptor, Buffer.concat(views.map(toBuffer)), { position });
+    return this.write(descriptor, Buffer.concat(views.map(convertView)), { position });
   }
 
   readFile(file: unknown, options?: unknown): Buffer | string {
@@ -132,16 +145,17 @@ export class FileOperations {
   }
 
   writeFile(file: unknown, data: unknown, options?: unknown): void {
-    const { encoding, flag = "w", flush } = parseOptions(options);
+    const { encoding, flag, flush } = parseOptions(options);
     const bytes = encodeData(data, encoding);
-    this.#useFile(file, flag, (descriptor) => {
+    this.#useFile(file, flag || "w", (descriptor) => {
       this.#descriptors.write(descriptor, bytes);
       if (flush) this.fsync(descriptor);
     });
   }
 
   appendFile(file: unknown, data: unknown, options?: unknown): void {
-    this.writeFile(file, data, { flag: "a", ...parseOptions(options) });
+    const { encoding, flag, flush } = parseOptions(options);
+    this.writeFile(file, data, { encoding, flag: flag || "a", flush });
   }
 
   copyFile(source: unknown, target: unknown, mode = 0): void {

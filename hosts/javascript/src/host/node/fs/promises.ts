@@ -2,7 +2,10 @@
 
 import { EventEmitter } from "node:events";
 import { constants } from "node:fs";
+import type { Readable } from "node:stream";
 import { promisify } from "node:util";
+
+import type { RealmServices } from "../../active-realm.js";
 
 export type FileFunctions = Record<string, (...parameters: unknown[]) => unknown>;
 
@@ -12,7 +15,6 @@ const PATH_FUNCTIONS = [
 ];
 /** Each method of a `FileHandle`, and the function that it passes its descriptor to. */
 const HANDLE_METHODS = {
-  appendFile: "appendFile",
   chmod: "fchmod",
   chown: "fchown",
   datasync: "fdatasync",
@@ -24,21 +26,46 @@ const HANDLE_METHODS = {
   truncate: "ftruncate",
   utimes: "futimes",
   write: "write",
-  writeFile: "writeFile",
   writev: "writev",
 };
 
 /** Joins the chunks of an iterable, which only the functions with promises accept. */
 async function collectData(data: unknown): Promise<unknown> {
-  if (typeof data !== "object" || ArrayBuffer.isView(data)) return data;
+  const source = Object(data) as object;
+  const isIterable = Symbol.iterator in source || Symbol.asyncIterator in source;
+  if (typeof data === "string" || ArrayBuffer.isView(data) || !isIterable) return data;
   const chunks: Buffer[] = [];
   for await (const chunk of data as AsyncIterable<string>) chunks.push(Buffer.from(chunk));
   return Buffer.concat(chunks);
 }
 
-export function createPromiseFunctions(fs: FileFunctions): object {
-  const callFunction = (name: string, ...parameters: unknown[]): Promise<unknown> =>
-    (promisify(fs[name] as () => void) as (...rest: unknown[]) => Promise<unknown>)(...parameters);
+export function createPromiseFunctions(fs: FileFunctions, realm: RealmServices): object {
+  /** Concurrent calls run on different threads, and may take effect in any order. */
+  function callFunction(name: string, ...parameters: unknown[]): Promise<unknown> {
+    const run = promisify(fs[name] as () => void) as (...rest: unknown[]) => Promise<unknown>;
+    return new Promise((resolve) =>
+      realm.completionDelays.delayCallback("node:fs", () => resolve(run(...parameters))),
+    );
+  }
+
+  const pendingCalls = new WeakMap<FileHandle, Set<Promise<unknown>>>();
+  /** Makes `handle.close` wait for `call`. */
+  function trackCall(handle: FileHandle, call: Promise<unknown>): Promise<unknown> {
+    const calls = pendingCalls.get(handle) ?? new Set();
+    pendingCalls.set(handle, calls.add(call));
+    return call.finally(() => calls.delete(call));
+  }
+
+  function createWriter(name: string) {
+    const write = async (file: unknown, data: unknown, options: unknown) =>
+      callFunction(name, file, await collectData(data), options);
+    return (file: unknown, data: unknown, options?: unknown) =>
+      file instanceof FileHandle
+        ? trackCall(file, write(file.fd, data, options))
+        : write(file, data, options);
+  }
+  const writeFile = createWriter("writeFile");
+  const appendFile = createWriter("appendFile");
 
   class FileHandle extends EventEmitter {
     constructor(public fd: number) {
@@ -49,8 +76,31 @@ export function createPromiseFunctions(fs: FileFunctions): object {
       const { fd } = this;
       if (fd < 0) return;
       this.fd = -1;
+      await Promise.allSettled([...(pendingCalls.get(this) ?? [])]);
       await callFunction("close", fd);
       this.emit("close");
+    }
+
+    writeFile(data: unknown, options?: unknown): Promise<unknown> {
+      return writeFile(this, data, options);
+    }
+
+    appendFile(data: unknown, options?: unknown): Promise<unknown> {
+      return appendFile(this, data, options);
+    }
+
+    readLines(options?: object): unknown {
+      const input = this.createReadStream(options) as Readable;
+      return process
+        .getBuiltinModule("node:readline")
+        .createInterface({ input, crlfDelay: Infinity });
+    }
+
+    readableWebStream(): never {
+      return realm.runtime.rejectUnsupported(
+        "`readableWebStream` of a file handle",
+        "use `createReadStream`",
+      );
     }
 
     createReadStream(options?: object): unknown {
@@ -67,13 +117,10 @@ export function createPromiseFunctions(fs: FileFunctions): object {
   }
   for (const [method, name] of Object.entries(HANDLE_METHODS)) {
     Reflect.set(FileHandle.prototype, method, function (this: FileHandle, ...rest: unknown[]) {
-      return callFunction(name, this.fd, ...rest);
+      return trackCall(this, callFunction(name, this.fd, ...rest));
     });
   }
 
-  const convertFile = (file: unknown) => (file instanceof FileHandle ? file.fd : file);
-  const createWriter = (name: string) => async (file: unknown, data: unknown, options?: unknown) =>
-    callFunction(name, convertFile(file), await collectData(data), options);
   const pathFunctions = PATH_FUNCTIONS.map((name) => [name, callFunction.bind(undefined, name)]);
   return {
     ...(Object.fromEntries(pathFunctions) as object),
@@ -81,8 +128,10 @@ export function createPromiseFunctions(fs: FileFunctions): object {
     open: async (path: unknown, flags?: unknown) =>
       new FileHandle((await callFunction("open", path, flags)) as number),
     readFile: (file: unknown, options?: unknown) =>
-      callFunction("readFile", convertFile(file), options),
-    writeFile: createWriter("writeFile"),
-    appendFile: createWriter("appendFile"),
+      file instanceof FileHandle
+        ? trackCall(file, callFunction("readFile", file.fd, options))
+        : callFunction("readFile", file, options),
+    writeFile,
+    appendFile,
   };
 }

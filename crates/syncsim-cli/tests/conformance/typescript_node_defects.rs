@@ -1,0 +1,167 @@
+//! Servers that Node would break fail, and what Node runs passes.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use syncsim_core::result::Outcome;
+use syncsim_executor::{BuildTarget, build_project};
+use syncsim_generator::scenario::Scenario;
+
+use crate::project::{Project, assert_contains, execute_seed, find_failure, start_executor};
+use crate::typescript::read_log;
+
+static ENGINE: Project = Project::new("hosts/javascript/test/node-defects", BuildTarget::Native);
+
+const BURST_SCENARIO: &str = r#"
+    client_count = 8
+    edit_count = 200
+    duration = "1s"
+    notebooks = [{ notebook_count = 1, member_count = 8 }]
+"#;
+const IDLE_CLIENT: &str = r#"export default {
+    name: "idle",
+    model: "custom",
+    contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
+    startClient: () => ({ applyEdit() {}, readState: () => 0 }),
+};"#;
+
+#[test]
+fn request_can_run_between_two_asynchronous_calls() {
+    let scenario = Scenario::parse(BURST_SCENARIO).unwrap();
+    for feature in ["positional_write", "write_file", "digest"] {
+        let start = |defect| ENGINE.start_executor(&[("feature", feature), ("defect", defect)]);
+        let (seed, violation) = find_failure(&mut start("on").unwrap(), &scenario, 30);
+        assert_contains(&violation.message, "the log has each appended ID");
+        let result = execute_seed(&mut start("off").unwrap(), &scenario, seed.0);
+        assert_eq!(result.outcome, Outcome::Pass, "{feature}");
+    }
+}
+
+/// Writes a project with the `syncsim` key `settings`, an idle client and `files`.
+fn write_project(directory: &Path, settings: &str, files: &[(&str, &str)]) {
+    let manifest = format!(r#"{{"type": "module", "syncsim": {settings}}}"#);
+    let common_files = [
+        ("package.json", manifest.as_str()),
+        ("src/engine.ts", IDLE_CLIENT),
+    ];
+    fs::create_dir_all(directory.join("src")).unwrap();
+    for (path, content) in common_files.iter().chain(files) {
+        fs::write(directory.join(path), content).unwrap();
+    }
+}
+
+/// Returns what the first of `files` logs as the backend's entry point.
+fn read_backend_log(files: &[(&str, &str)]) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = format!(r#"{{"backend": "{}"}}"#, files[0].0);
+    write_project(directory.path(), &settings, files);
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default()).unwrap();
+    read_log(&mut start_executor(&build, &[]).unwrap())
+}
+
+#[test]
+fn only_commonjs_modules_are_sloppy() {
+    let log_mode = |name| format!("console.log('{name}', (function () {{ return !this; }})());");
+    let entry = format!(
+        "import './static.js'; import './first.cjs'; {} await import('./dynamic.js');",
+        log_mode("entry")
+    );
+    let log = read_backend_log(&[
+        ("src/backend.js", &entry),
+        ("src/static.js", &log_mode("static")),
+        ("src/first.cjs", &log_mode("first")),
+        (
+            "src/dynamic.js",
+            &format!("import './second.cjs'; {}", log_mode("dynamic")),
+        ),
+        ("src/second.cjs", &log_mode("second")),
+    ]);
+    let expected = [
+        "static true",
+        "first false",
+        "entry true",
+        "second false",
+        "dynamic true",
+    ];
+    assert_eq!(log, expected);
+    assert_eq!(
+        read_backend_log(&[("src/backend.js", &log_mode("entry"))]),
+        ["entry true"]
+    );
+}
+
+#[test]
+fn assignment_to_an_undeclared_variable_throws_only_in_strict_code() {
+    let entry = "import './sloppy.cjs';
+        const declared = (globalThis.declared = 2);
+        try { undeclared = 3; } catch (error) { console.log(sloppy, declared, String(error)); }";
+    let log = read_backend_log(&[("src/backend.js", entry), ("src/sloppy.cjs", "sloppy = 1;")]);
+    assert_eq!(log, ["1 2 ReferenceError: undeclared is not defined"]);
+}
+
+#[test]
+fn entry_point_is_the_main_module() {
+    let entry = "require('./library.cjs');
+        const { values } = require('node:util').parseArgs({ options: {} });
+        console.log(require.main === module, process.argv[1] === __filename, Object.keys(values));";
+    let library = "console.log(require.main === module);";
+    let log = read_backend_log(&[("src/backend.cjs", entry), ("src/library.cjs", library)]);
+    assert_eq!(log, ["false", "true true []"]);
+}
+
+#[test]
+fn file_with_any_name_becomes_part_of_the_build() {
+    let entry = r#"import { readFileSync } from "node:fs";
+        import { join } from "node:path";
+        console.log([
+            new URL("./paramètres.json", import.meta.url),
+            new URL("default%20settings.json", import.meta.url),
+            join(import.meta.dirname, "..", "VERSION"),
+            `${import.meta.dirname}/数据`,
+        ].map((path) => readFileSync(path)).join());
+        console.log(new Error());"#;
+    let log = read_backend_log(&[
+        ("src/módulo.js", entry),
+        ("src/paramètres.json", "1"),
+        ("src/default settings.json", "2"),
+        ("VERSION", "3"),
+        ("src/数据", "4"),
+    ]);
+    assert_eq!(log[0], "1,2,3,4");
+    assert_contains(&log[1], "src/módulo.js:9");
+}
+
+#[test]
+fn own_stack_formatter_gets_no_frame_of_the_host() {
+    let entry = "Error.prepareStackTrace = (_, sites) => [...new Set(sites.map((site) => site.getFileName()))];
+        console.log(new Error().stack.join());";
+    assert_eq!(
+        read_backend_log(&[("src/backend.js", entry)]),
+        ["backend.js"]
+    );
+}
+
+#[test]
+fn invalid_setting_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    for (settings, expected) in [
+        (
+            r#"{"platform": "neutral"}"#,
+            r#""neutral" for "syncsim.platform""#,
+        ),
+        (r#"{"files": "src"}"#, r#""src" for "syncsim.files""#),
+        (r#"{"alias": {"a": 1}}"#, r#"for "syncsim.alias""#),
+        ("[]", r#"[] for "syncsim""#),
+    ] {
+        write_project(directory.path(), settings, &[]);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_syncsim"));
+        command.current_dir(directory.path());
+        let output = command
+            .args(["build", ".", "--output", "engine.build"])
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(2), "{settings}");
+        assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
+    }
+}
