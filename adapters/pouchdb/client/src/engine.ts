@@ -23,7 +23,9 @@ export default defineEngine({
     const databases = new Map(node.notebooks.map((id) => [id, new PouchDB<Row>(`notebook${id}`)]));
     const getDatabase = (notebook: number) => databases.get(notebook) as PouchDB.Database<Row>;
     for (const [id, database] of databases) {
-      const sync = database.sync(`http://backend:5984/notebook${id}`, { live: true, retry: true });
+      // Each `sync` holds a long poll, and a browser opens only six connections to one host.
+      const url = `http://shard${id}.backend:5984/notebook${id}`;
+      const sync = database.sync(url, { live: true, retry: true });
       void sync.on("error", console.error);
     }
     return {

@@ -1,5 +1,5 @@
 /**
- * The idle HTTP connections of one process. If a reused connection is reset or closed before the head
+ * The HTTP connections of one process. If a reused connection is reset or closed before the head
  * of the response, Chromium assumes that the server had closed it while it was idle, and sends the
  * request again, whatever its method. One `fetch` can therefore reach a handler twice. Node never resends.
  */
@@ -16,6 +16,8 @@ import type { BodySource } from "./incoming-body.js";
 import { getPort } from "./network.js";
 
 const IDLE_TIMEOUT_MICROS = { browser: 300_000_000, node: 4_000_000 };
+/** Further requests to one origin wait for a connection. */
+const MAX_CONNECTION_COUNTS = { browser: 6, node: Infinity };
 const RESEND_ERROR_CODES = ["ECONNRESET", "ECONNABORTED", "EPIPE", CLOSED_ERROR_CODE];
 
 interface IdleConnection {
@@ -24,9 +26,16 @@ interface IdleConnection {
   expiryMicros: number;
 }
 
+interface OriginState {
+  connectionCount: number;
+  /** Each starts a request that waits for a connection, the oldest first. */
+  waitingRequests: Set<() => void>;
+}
+
 class ConnectionPool {
   /** The most recently used one is the last. */
   #idleConnections: IdleConnection[] = [];
+  readonly #origins = new Map<string, OriginState>();
 
   constructor(private readonly page: RealmServices) {
     if (!page.isBrowser) return;
@@ -36,28 +45,74 @@ class ConnectionPool {
 
   sendRequest(request: HttpRequest, listener: ResponseListener): BodySource {
     const mayResend = this.page.isBrowser && isContent(request.body ?? "");
+    const { origin } = request.url;
+    const { waitingRequests } = this.#getOriginState(origin);
+    let attempt: BodySource | undefined;
     // Each resend removes an idle connection, so their number is bounded.
-    const startAttempt = (): BodySource => {
-      const reused = this.#takeIdleConnection(request.url.origin);
-      return (reused ?? this.#connect(request.url)).sendRequest(request, {
+    const startAttempt = (): void => {
+      const reused = this.#takeIdleConnection(origin);
+      attempt = (reused ?? this.#connect(request.url)).sendRequest(request, {
         onResponse: (head) => listener.onResponse(head),
         onError(error) {
           const isResent = reused && mayResend && RESEND_ERROR_CODES.includes(error.code ?? "");
-          if (isResent) attempt = startAttempt();
+          if (isResent) startAttempt();
           else listener.onError(error);
         },
       });
     };
-    let attempt = startAttempt();
-    return { setPaused: (isPaused) => attempt.setPaused(isPaused), cancel: () => attempt.cancel() };
+    waitingRequests.add(startAttempt);
+    this.#startWaitingRequests(origin);
+    return {
+      setPaused: (isPaused) => attempt?.setPaused(isPaused),
+      cancel() {
+        waitingRequests.delete(startAttempt);
+        attempt?.cancel();
+      },
+    };
+  }
+
+  #getOriginState(origin: string): OriginState {
+    const state = this.#origins.get(origin) ?? { connectionCount: 0, waitingRequests: new Set() };
+    this.#origins.set(origin, state);
+    return state;
+  }
+
+  #startWaitingRequests(origin: string): void {
+    const { monotonicMicros, platform } = this.page.runtime;
+    const state = this.#getOriginState(origin);
+    for (const startAttempt of state.waitingRequests) {
+      this.#closeExpired(monotonicMicros);
+      const hasIdleConnection = this.#idleConnections.some((idle) => idle.origin === origin);
+      if (!hasIdleConnection && state.connectionCount >= MAX_CONNECTION_COUNTS[platform]) return;
+      state.waitingRequests.delete(startAttempt);
+      startAttempt();
+    }
   }
 
   #connect(url: URL): HttpConnection {
     const { network, runtime } = this.page;
-    const connection = new HttpConnection(network.connect(url.hostname, getPort(url)), () => {
+    const { origin } = url;
+    const state = this.#getOriginState(origin);
+    // The connection is still handling the end of its exchange.
+    const queueNextRequest = (): void => {
+      if (state.waitingRequests.size > 0)
+        runtime.tasks.queueTask(() => this.#startWaitingRequests(origin));
+    };
+    const handleIdle = (): void => {
       const expiryMicros = runtime.monotonicMicros + IDLE_TIMEOUT_MICROS[runtime.platform];
-      this.#idleConnections.push({ connection, origin: url.origin, expiryMicros });
-    });
+      this.#idleConnections.push({ connection, origin, expiryMicros });
+      queueNextRequest();
+    };
+    const handleClose = (): void => {
+      state.connectionCount--;
+      queueNextRequest();
+    };
+    const connection = new HttpConnection(
+      network.connect(url.hostname, getPort(url)),
+      handleIdle,
+      handleClose,
+    );
+    state.connectionCount++;
     return connection;
   }
 

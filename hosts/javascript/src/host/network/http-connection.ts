@@ -60,12 +60,14 @@ export class HttpConnection {
   isClosed = false;
   readonly #stream: ByteStream;
   readonly #onIdle: () => void;
+  readonly #onClose: () => void;
   #exchange: Exchange | undefined;
   #isConnected = false;
   #onDrain: (() => void) | undefined;
 
   /** `stream` is connecting. `onIdle` is called whenever another request may follow. */
-  constructor(stream: ByteStream, onIdle: () => void) {
+  constructor(stream: ByteStream, onIdle: () => void, onClose: () => void) {
+    this.#onClose = onClose;
     this.#stream = stream;
     this.#onIdle = onIdle;
     const parser = new HttpParser(
@@ -117,10 +119,12 @@ export class HttpConnection {
   }
 
   close(): void {
-    if (!this.isClosed) this.#stream.close();
+    const wasOpen = !this.isClosed;
+    if (wasOpen) this.#stream.close();
     this.isClosed = true;
     this.#exchange = undefined;
     this.#onDrain?.();
+    if (wasOpen) this.#onClose();
   }
 
   #writeRequest(exchange: Exchange): void {

@@ -96,6 +96,16 @@ function computeUsualDigest(algorithm: unknown, data: unknown): ArrayBuffer | un
   return copyBytes(loadNodeCrypto().hash(name.replace("-", ""), toBuffer(data), "buffer")).buffer;
 }
 
+/** The members of a JWK and their order depend on the version of Node. The result is that of Chromium. */
+function normalizeExportedKey(key: unknown): unknown {
+  if (types.isArrayBuffer(key)) return key;
+  const members = key as NodeCrypto.webcrypto.JsonWebKey;
+  if (members.crv === "Ed25519") members.alg = members.crv;
+  return Object.fromEntries(
+    Object.entries(members).sort(([left], [right]) => (left < right ? -1 : 1)),
+  );
+}
+
 function createSubtle(runtime: Runtime, delays: CompletionDelays): object {
   const isBrowser = runtime.platform === "browser";
   const delayOnThread = <Value>(isInCallingTask: boolean, operation: Promise<Value>) =>
@@ -115,10 +125,14 @@ function createSubtle(runtime: Runtime, delays: CompletionDelays): object {
         );
       }
       const subtle = loadNodeCrypto().subtle as unknown as Record<Method, AsyncMethod>;
+      const operation = subtle[method](...parameters);
       // Chromium uses a thread only for PBKDF2, and completes everything else within the calling task.
       const usesThread =
         method.startsWith("derive") && normalizeAlgorithm(parameters[0]).name === "PBKDF2";
-      return sequenceOperation(subtle[method](...parameters), isBrowser && !usesThread);
+      return sequenceOperation(
+        method === "exportKey" ? operation.then(normalizeExportedKey) : operation,
+        isBrowser && !usesThread,
+      );
     };
   const digestOnThread = wrapMethod("digest");
   return {

@@ -98,6 +98,21 @@ function patchEvent(): void {
   Reflect.set(Event.prototype, inspect.custom, formatEvent);
 }
 
+/** The characters of the bytes 0x80 to 0x9f in windows-1252. */
+const WINDOWS_1252_CHARACTERS = "€\x81‚ƒ„…†‡ˆ‰Š‹Œ\x8dŽ\x8f\x90‘’“”•–—˜™š›œ\x9džŸ";
+
+/** `latin1` and `ascii` are labels of windows-1252, which some versions of Node decode as ISO 8859-1. */
+function patchTextDecoder(): void {
+  const decodeBytes = Reflect.get(TextDecoder.prototype, "decode");
+  TextDecoder.prototype.decode = function decode(...parameters) {
+    const text = decodeBytes.apply(this, parameters);
+    if (this.encoding !== "windows-1252") return text;
+    return text.replace(/[\x80-\x9f]/g, (character) =>
+      WINDOWS_1252_CHARACTERS.charAt(character.charCodeAt(0) - 0x80),
+    );
+  };
+}
+
 /** The patches that make Node load a module, and the globals that need each. */
 const pendingPatches = new Map<() => void, string[]>([
   [patchAbortSignal, ["AbortSignal"]],
@@ -128,6 +143,7 @@ export function prepareSharedGlobals(): void {
   adoptResults(Buffer.prototype as object, "toJSON");
   adoptResults(querystring, "parse");
   patchEvent();
+  patchTextDecoder();
 }
 
 /** Defines a writable property whose first value is computed on first use. */
