@@ -13,4 +13,3 @@ Chromium gave `NotReadableError` for `get` and `getAll`, `NotFoundError` for the
 **Test.** `typescript_browser_defects::strict_commit_saves_no_large_value_or_blob_of_another` and `default_commit_puts_the_old_large_value_at_risk`.
 
 **Limits.** The size is estimated from the host's own encoding. Chromium compresses a value first, and kept 200,000 zeros in its log; the host does not.
-A commit of `localStorage` is still durable at once, although Chromium lost one 12 s after its write.

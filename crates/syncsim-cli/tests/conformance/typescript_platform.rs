@@ -48,12 +48,8 @@ fn read_template_scenario() -> Scenario {
     read_scenario("hosts/javascript/template/scenario.toml")
 }
 
-#[test]
-fn write_to_local_storage_does_not_sync_the_key_value_store() {
-    let mut executor = start_template_variant(
-        "await storage.sync();",
-        "{ localStorage.setItem('last edit', String(edit.id)); return node.acknowledgeEdit(edit.id, 'local'); }",
-    );
+/// The one edit of a plan, at 2 s, is lost in a power loss at 30 s and survives one at 50 s.
+fn assert_edit_needs_writeback(mut executor: Executor) {
     let scenario = Scenario::parse("client_count = 1\nedit_count = 1\nduration = '1m'").unwrap();
     let mut execute_power_loss = |seconds| {
         let mut plan = executor.generate_plan(&scenario, Seed(0)).unwrap();
@@ -84,6 +80,20 @@ fn write_to_local_storage_does_not_sync_the_key_value_store() {
 }
 
 #[test]
+fn write_to_local_storage_does_not_sync_the_key_value_store() {
+    let executor = start_template_variant(
+        "await storage.sync();",
+        "{ localStorage.setItem('last edit', String(edit.id)); return node.acknowledgeEdit(edit.id, 'local'); }",
+    );
+    assert_edit_needs_writeback(executor);
+}
+
+#[test]
+fn commit_of_local_storage_is_not_synced() {
+    assert_edit_needs_writeback(start_template_on_local_storage("sleep(12_000)"));
+}
+
+#[test]
 fn local_storage_is_not_durable_before_its_commit_even_after_a_sync() {
     let mut executor = start_template_on_local_storage("node.files.sync().then(() => sleep(100))");
     let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
@@ -94,8 +104,8 @@ fn local_storage_is_not_durable_before_its_commit_even_after_a_sync() {
 }
 
 #[test]
-fn local_storage_is_durable_after_its_commit() {
-    let mut executor = start_template_on_local_storage("sleep(60_000).then(() => sleep(10_000))");
+fn local_storage_is_durable_after_its_commit_and_the_writeback() {
+    let mut executor = start_template_on_local_storage("sleep(60_000).then(() => sleep(46_000))");
     let scenario = read_template_scenario();
     let mut crash_count = 0;
     for seed in 0..10 {

@@ -53,6 +53,14 @@ export const PAGE_PROBES: Probes = {
       Object.keys(call(Promise, "withResolvers") as object),
     ];
   },
+  async script_cannot_set_every_cookie(host) {
+    await fetch(`http://${host}/cookie/set`);
+    document.cookie = "stored=replaced; path=/cookie";
+    document.cookie = "hidden=1; path=/; HttpOnly";
+    document.cookie = `large=${"x".repeat(4092)}; path=/`;
+    const header = await (await fetch(`http://${host}/cookie/expire`)).text();
+    return header.split("; ").sort();
+  },
   document_has_cookies() {
     document.cookie = "script=1; path=/";
     const hasCookie = () => document.cookie.split("; ").includes("script=1");

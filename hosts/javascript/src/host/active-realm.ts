@@ -13,7 +13,7 @@ import type { WebCrypto } from "./web/crypto.js";
 export interface Cookies {
   /** Returns the `Cookie` header of a request to `url`, which may be empty. */
   formatHeader(url: URL, isForScript?: boolean): string;
-  storeCookies(realm: RealmServices, url: URL, headers: string[]): void;
+  storeCookies(realm: RealmServices, url: URL, headers: string[], isFromScript?: boolean): void;
 }
 
 /** The parts of a realm that built-ins and modules use. */

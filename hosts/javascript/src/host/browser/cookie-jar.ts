@@ -25,6 +25,8 @@ interface Cookie {
 
 /** Chromium writes its cookies this long after the first change. */
 const COMMIT_DELAY_MICROS = 30_000_000;
+/** A cookie whose name and value are longer together is ignored. */
+const MAX_COOKIE_BYTES = 4096;
 
 function matchesDomain(host: string, { domain, isHostOnly }: Cookie): boolean {
   return host === domain || (!isHostOnly && host.endsWith(`.${domain}`));
@@ -43,7 +45,7 @@ function matchesUrl(url: URL, cookie: Cookie): boolean {
 /** Parses a `Set-Cookie` header of a response from `url`. Returns nothing if it is invalid. */
 function parseCookie(header: string, url: URL, nowMillis: number): Cookie | undefined {
   const [parsed] = parseSetCookie([header], { decodeValues: false, silent: true });
-  if (!parsed) return undefined;
+  if (!parsed || Buffer.byteLength(parsed.name + parsed.value) > MAX_COOKIE_BYTES) return undefined;
   const { name, value, path = "", maxAge, expires } = parsed;
   const domain = parsed.domain?.replace(/^\./, "").toLowerCase();
   return {
@@ -66,6 +68,7 @@ export class CookieJar implements Cookies {
 
   constructor(profile: Profile) {
     this.#snapshots = new SnapshotStore(profile, "cookies", {
+      isSynced: true,
       getText: () => this.#savedText,
       reserveCommitTime: (nowMicros) => nowMicros + COMMIT_DELAY_MICROS,
     });
@@ -94,13 +97,16 @@ export class CookieJar implements Cookies {
       .join("; ");
   }
 
-  storeCookies(realm: RealmServices, url: URL, headers: string[]): void {
+  storeCookies(realm: RealmServices, url: URL, headers: string[], isFromScript = false): void {
     if (headers.length === 0) return;
     for (const header of headers) {
       const cookie = parseCookie(header, url, getWallClockMillis(getActiveRuntime()));
       if (!cookie || !matchesDomain(url.hostname, cookie)) continue;
       const isReplaced = ({ name, domain, path }: Cookie): boolean =>
         name === cookie.name && domain === cookie.domain && path === cookie.path;
+      const isProtected = (other: Cookie) =>
+        other.isHttpOnly && isReplaced(other) && this.#isCurrent(other);
+      if (isFromScript && (cookie.isHttpOnly || this.#cookies.some(isProtected))) continue;
       this.#cookies = [...this.#cookies.filter((other) => !isReplaced(other)), cookie];
     }
     this.#cookies = this.#cookies.filter((cookie) => this.#isCurrent(cookie));

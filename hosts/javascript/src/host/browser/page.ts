@@ -92,7 +92,7 @@ export function createDocument(page: RealmServices): object {
       return page.getCookieJar()?.formatHeader(url, true) ?? "";
     },
     set cookie(text: string) {
-      page.getCookieJar()?.storeCookies(page, url, [text]);
+      page.getCookieJar()?.storeCookies(page, url, [text], true);
     },
   };
   const document = visibility.documentEvents;

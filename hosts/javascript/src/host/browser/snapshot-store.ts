@@ -1,7 +1,7 @@
 /**
  * A text in the profile's memory that is committed after a delay, by whichever tab's timer fires
- * first. It has two files that are written in turn, each only when the other one is durable, so a
- * crash leaves the old text or the new one.
+ * first. Its files are written in turn, each only when a newer one is durable, so a crash leaves an
+ * intact text.
  */
 
 import { constants } from "node:os";
@@ -18,6 +18,8 @@ interface Snapshot {
 }
 
 interface SnapshotSource {
+  /** Otherwise a commit is durable only after the background writeback. */
+  isSynced: boolean;
   /** The result must not contain a line break. */
   getText(): string;
   /** Returns the monotonic time of the commit whose first change is at `nowMicros`. */
@@ -25,6 +27,9 @@ interface SnapshotSource {
 }
 
 const RETRY_DELAY_MILLIS = 5000;
+const SYNCED_FILE_COUNT = 2;
+/** Commits are 5 s apart, so the others of this many outlast the writeback of 36 s. */
+const UNSYNCED_FILE_COUNT = 10;
 
 function computeChecksum(content: string): string {
   return process.getBuiltinModule("node:crypto").hash("sha1", content);
@@ -48,7 +53,10 @@ function makeCall({ runtime }: RealmServices, call: Call): unknown {
 export class SnapshotStore {
   readonly #name: string;
   readonly #source: SnapshotSource;
+  readonly #fileCount: number;
   readonly #pagesWithTimer = new WeakSet<RealmServices>();
+  /** That of the latest text that was loaded or written. */
+  #generation = 0;
   #commitMicros = 0;
   #changeCount = 0;
   #committedChangeCount = 0;
@@ -57,12 +65,15 @@ export class SnapshotStore {
   constructor(profile: Profile, name: string, source: SnapshotSource) {
     this.#name = name;
     this.#source = source;
+    this.#fileCount = source.isSynced ? SYNCED_FILE_COUNT : UNSYNCED_FILE_COUNT;
     profile.events.on("tab_started", (tab) => this.#scheduleCommit(tab.page));
   }
 
   /** Returns the text that was committed last. */
   loadText(realm: RealmServices): string | undefined {
-    return this.#readLatest(realm)?.text;
+    const snapshot = this.#readLatest(realm);
+    this.#generation = snapshot?.generation ?? 0;
+    return snapshot?.text;
   }
 
   /** Every tab sets a timer for the same time, because any of them may close before it. */
@@ -100,25 +111,28 @@ export class SnapshotStore {
     const lock = await locks.acquireLock(`commit of ${this.#name}`, "exclusive");
     try {
       if (this.#changeCount === this.#committedChangeCount) return;
-      const generation = this.#readLatest(page)?.generation ?? 0;
+      const { isSynced } = this.#source;
+      const generation = isSynced ? (this.#readLatest(page)?.generation ?? 0) : this.#generation;
       // A tab that stopped between its write and its sync has left the file readable but unsynced.
-      if (generation > 0) await this.#syncFile(page, generation);
+      if (isSynced && generation > 0) await this.#commitFile(page, generation);
       const changeCount = this.#changeCount;
       const content = `${generation + 1}\n${this.#source.getText()}`;
-      await this.#syncFile(page, generation + 1, `${computeChecksum(content)}\n${content}\n`);
+      await this.#commitFile(page, generation + 1, `${computeChecksum(content)}\n${content}\n`);
+      this.#generation = generation + 1;
       this.#committedChangeCount = changeCount;
     } finally {
       locks.releaseLock(lock);
     }
   }
 
-  /** Writes `text`, if it is given, to the file of `generation`, and syncs that file. */
-  async #syncFile(page: RealmServices, generation: number, text?: string): Promise<void> {
+  /** Writes `text`, if it is given, to the file of `generation`, and syncs that file if the source says so. */
+  async #commitFile(page: RealmServices, generation: number, text?: string): Promise<void> {
     const path = this.#getFileName(generation);
     const open: Call = { type: "open_path", path, access: "write", mode: "create" };
     const handle = makeCall(page, open) as number;
     try {
       if (text) makeCall(page, { type: "write_handle", handle, offset: 0, data: text });
+      if (!this.#source.isSynced) return;
       await page.disk.trackSync((sync) =>
         makeCall(page, { type: "start_handle_sync", handle, sync }),
       );
@@ -128,13 +142,13 @@ export class SnapshotStore {
   }
 
   #readLatest(realm: RealmServices): Snapshot | undefined {
-    return [0, 1]
+    return [...Array(this.#fileCount).keys()]
       .map((index) => makeCall(realm, { type: "read_file", name: this.#getFileName(index) }))
       .flatMap(decodeSnapshot)
       .sort((left, right) => right.generation - left.generation)[0];
   }
 
   #getFileName(generation: number): string {
-    return `${RESERVED_PREFIX}${this.#name}.${generation % 2}`;
+    return `${RESERVED_PREFIX}${this.#name}.${generation % this.#fileCount}`;
   }
 }

@@ -63,6 +63,7 @@ class LocalStorage {
 
   constructor(profile: Profile) {
     this.#snapshots = new SnapshotStore(profile, "localStorage", {
+      isSynced: false,
       getText: () => JSON.stringify([...this.#area.items]),
       reserveCommitTime: (nowMicros) => {
         const allowedMicros = this.#allowedCommitMicros ?? 0;
