@@ -10,4 +10,4 @@ attempt to set or replace one with `HttpOnly`.
 
 **Cost.** A device keeps up to ten copies of its `localStorage`.
 
-**Test.** `typescript_platform::commit_of_local_storage_is_not_synced`, and the probe `script_cannot_set_every_cookie`. The test of an engine that waits for the commit now also waits for the writeback.
+**Test.** `typescript_browser_defects::commit_of_local_storage_is_not_synced`, and the probe `script_cannot_set_every_cookie`. The test of an engine that waits for the commit now also waits for the writeback.

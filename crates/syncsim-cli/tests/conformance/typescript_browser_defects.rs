@@ -5,6 +5,7 @@ use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
 
 use crate::project::{Project, assert_contains, execute_seed};
+use crate::typescript_platform::assert_edit_needs_writeback;
 
 static ENGINE: Project = Project::new("hosts/javascript/test/browser-defects", BuildTarget::Native);
 
@@ -66,6 +67,15 @@ fn strict_commit_saves_no_large_value_or_blob_of_another() {
 #[test]
 fn default_commit_puts_the_old_large_value_at_risk() {
     assert_power_loss_destroys("overwrite");
+}
+
+#[test]
+fn commit_of_local_storage_is_not_synced() {
+    assert_edit_needs_writeback(
+        ENGINE
+            .start_executor(&[("feature", "local_storage")])
+            .unwrap(),
+    );
 }
 
 #[test]

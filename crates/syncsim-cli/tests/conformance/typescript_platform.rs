@@ -49,7 +49,7 @@ fn read_template_scenario() -> Scenario {
 }
 
 /// The one edit of a plan, at 2 s, is lost in a power loss at 30 s and survives one at 50 s.
-fn assert_edit_needs_writeback(mut executor: Executor) {
+pub fn assert_edit_needs_writeback(mut executor: Executor) {
     let scenario = Scenario::parse("client_count = 1\nedit_count = 1\nduration = '1m'").unwrap();
     let mut execute_power_loss = |seconds| {
         let mut plan = executor.generate_plan(&scenario, Seed(0)).unwrap();
@@ -86,11 +86,6 @@ fn write_to_local_storage_does_not_sync_the_key_value_store() {
         "{ localStorage.setItem('last edit', String(edit.id)); return node.acknowledgeEdit(edit.id, 'local'); }",
     );
     assert_edit_needs_writeback(executor);
-}
-
-#[test]
-fn commit_of_local_storage_is_not_synced() {
-    assert_edit_needs_writeback(start_template_on_local_storage("sleep(12_000)"));
 }
 
 #[test]

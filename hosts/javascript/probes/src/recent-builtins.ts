@@ -6,10 +6,7 @@ import type { Probes } from "./probe.js";
 
 export const RECENT_BUILTIN_PROBES: Probes = {
   async values_that_depend_on_the_version_of_node() {
-    const { publicKey } = (await crypto.subtle.generateKey("Ed25519", true, [
-      "sign",
-      "verify",
-    ])) as CryptoKeyPair;
+    const { publicKey } = await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]);
     const members = { ...(await crypto.subtle.exportKey("jwk", publicKey)), x: "random" };
     const bytes = Uint8Array.from({ length: 34 }, (_, index) => 0x7f + index);
     return [members, encodeURIComponent(new TextDecoder("latin1").decode(bytes))];

@@ -13,6 +13,7 @@ import {
   sleep,
   startBlob,
   startLargeValue,
+  startLocalStorage,
   startNewFile,
   startOverwrite,
   startReplacement,
@@ -196,6 +197,7 @@ const FEATURES = {
   blob: startBlob,
   overwrite: startOverwrite,
   retry: startRetry,
+  local_storage: startLocalStorage,
   cookie: startCookie,
 };
 

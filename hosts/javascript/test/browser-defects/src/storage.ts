@@ -10,6 +10,8 @@ export interface Feature {
 
 /** It is longer than Linux's writeback. */
 const WRITEBACK_MILLIS = 40_000;
+/** It is longer than the delay of the first commit of `localStorage`. */
+const FIRST_COMMIT_MILLIS = 12_000;
 const LARGE_VALUE_BYTES = 66_000;
 const SMALL_VALUE_BYTES = 64_000;
 
@@ -76,10 +78,18 @@ export async function startNewFile(node: ClientNode, hasDefect: boolean): Promis
   return createFeature(node, await readAllFiles(), hasDefect ? 0 : WRITEBACK_MILLIS, saveEdit);
 }
 
+/** It waits for the first commit, but not for the writeback. */
+export function startLocalStorage(node: ClientNode): Feature {
+  const state = parseState(localStorage.getItem("state") ?? undefined);
+  const saveEdit = () =>
+    Promise.resolve(JSON.stringify(state)).then((text) => localStorage.setItem("state", text));
+  return createFeature(node, state, FIRST_COMMIT_MILLIS, saveEdit);
+}
+
 export function waitForRequest<Value>(request: IDBRequest<Value>): Promise<Value> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error as Error);
+    request.onerror = () => reject(request.error ?? new Error("the request has no error"));
   });
 }
 
