@@ -11,3 +11,8 @@
 **Rejected.** `npm ls` alone ignores the lock file, and calls the `workspace:` ranges of pnpm invalid. `npm ci` before each build takes seconds and undoes `npm link`.
 
 **Left.** A change of only yarn.lock or pnpm-lock.yaml is not noticed.
+
+**The first fix was incomplete.** An independent test of it found five bugs. It ran `npm install` over a pnpm installation with an
+override, which replaced the package or failed. It took an absent package of the lock file for current, although a hoisted or outer
+one of that name was then bundled. And it checked an enclosing application only for packages from outside the checkout. Now another
+manager's installation is never changed, an absent package must not be shadowed, and every enclosing package gets the same check.

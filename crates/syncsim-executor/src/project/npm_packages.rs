@@ -3,6 +3,7 @@
 //! Node looks for a package in every ancestor directory. A checkout inside another one would thus
 //! get the other's packages, and any project the versions from before a `git pull`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -19,36 +20,69 @@ const LOCK_FILE_NAMES: [&str; 2] = ["npm-shrinkwrap.json", "package-lock.json"];
 /// npm's record of what it has installed, in the format of a lock file.
 const INSTALLATION_RECORD_PATH: &str = "node_modules/.package-lock.json";
 const MAX_LOCK_FILE_BYTES: usize = 256 << 20;
+/// Each manager with a file that only its installations have.
+const OTHER_MANAGER_MARKERS: [(&str, &str); 3] = [
+    ("pnpm", "node_modules/.modules.yaml"),
+    ("yarn", "node_modules/.yarn-integrity"),
+    ("yarn", "node_modules/.yarn-state.yml"),
+];
 const DEPENDENCY_KEYS: [&str; 2] = ["dependencies", "devDependencies"];
 
 /// Runs `npm install` wherever the project in `directory` would otherwise get undeclared packages.
 pub fn install_declared_packages(directory: &Path) -> Result<(), ExecutorError> {
     for directory in list_outdated_directories(directory)? {
+        // npm would replace that manager's overrides, patches and links.
+        if let Some(manager) = find_other_manager(&directory) {
+            return Err(InvalidInput(format!(
+                "the packages of {} are missing or differ from package.json; run `{manager} install` there",
+                directory.display()
+            )));
+        }
         let mut command = Command::new("npm");
         run_tool((command.args(["install", "--include=dev"])).current_dir(directory))?;
     }
     Ok(())
 }
 
-fn list_outdated_directories(directory: &Path) -> Result<Vec<PathBuf>, ExecutorError> {
+/// Returns the roots of the installations, the outermost first.
+fn list_outdated_directories(directory: &Path) -> Result<BTreeSet<PathBuf>, ExecutorError> {
     let directory = (directory.canonicalize()).map_err(|error| {
         InvalidInput(format!("cannot resolve {}: {error}", directory.display()))
     })?;
-    let package = Package::load(&directory)?;
+    let project = Package::load(&directory)?;
     let checkout = (directory.ancestors()).find(|path| path.join(".git").exists());
-    let is_outside_checkout = |package: &Package| {
-        checkout.is_some_and(|checkout| package.resolves_dependency_outside(checkout))
-    };
-    // The project may import sources, and so packages, from the rest of its checkout.
-    let mut outdated_directories: Vec<PathBuf> = list_ancestors(&directory, checkout)
-        .skip(1)
-        .filter(|path| Package::load(path).is_ok_and(|parent| is_outside_checkout(&parent)))
-        .map(Path::to_owned)
-        .collect();
-    if is_outside_checkout(&package) || !package.is_installed(checkout) {
-        outdated_directories.push(directory);
+    let project_root = project.find_installation_root(checkout);
+    let mut roots = BTreeSet::new();
+    if !project.has_dependencies_within(project_root) {
+        roots.insert(project_root.to_owned());
     }
-    Ok(outdated_directories)
+    // The project may import sources, and so packages, from the rest of its checkout.
+    for path in list_ancestors(&directory, checkout.or(Some(project_root))) {
+        if let Ok(package) = Package::load(path)
+            && package.has_wrong_packages(checkout)
+        {
+            roots.insert(package.find_installation_root(checkout).to_owned());
+        }
+    }
+    Ok(roots)
+}
+
+/// Returns the package manager other than npm that has installed the packages of `root`.
+fn find_other_manager(root: &Path) -> Option<&'static str> {
+    let has_marker = |(_, path): &(&str, &str)| root.join(path).exists();
+    (OTHER_MANAGER_MARKERS.into_iter().find(has_marker)).map(|(manager, _)| manager)
+}
+
+/// Returns whether Yarn or pnpm may install a version outside the declared range. `npm ls` cannot tell.
+fn has_other_overrides(root: &Path) -> bool {
+    let pnpm_lock = read_text_file(&root.join("pnpm-lock.yaml"), MAX_LOCK_FILE_BYTES);
+    pnpm_lock.is_ok_and(|text| text.lines().any(|line| line == "overrides:"))
+        || Package::load(root).is_ok_and(|package| !package.manifest["resolutions"].is_null())
+}
+
+/// Returns the directory in whose `node_modules` Node finds the package `name` from `directory`.
+fn find_provider<'a>(directory: &'a Path, name: &str) -> Option<&'a Path> {
+    (directory.ancestors()).find(|path| path.join("node_modules").join(name).exists())
 }
 
 /// Returns `directory` and its ancestors up to `checkout`.
@@ -94,15 +128,10 @@ impl Package {
         self.manifest[key].as_object().into_iter().flatten()
     }
 
-    /// Returns the directory in whose `node_modules` Node finds the package `name`.
-    fn find_provider(&self, name: &str) -> Option<&Path> {
-        (self.directory.ancestors()).find(|path| path.join("node_modules").join(name).exists())
-    }
-
     fn resolves_dependency_outside(&self, root: &Path) -> bool {
         (DEPENDENCY_KEYS.iter())
             .flat_map(|key| self.list_dependencies(key))
-            .filter_map(|(name, _)| self.find_provider(name))
+            .filter_map(|(name, _)| find_provider(&self.directory, name))
             .any(|provider| !provider.starts_with(root))
     }
 
@@ -119,20 +148,29 @@ impl Package {
     }
 
     /// A missing package of `devDependencies` is accepted, because most of those are not bundled.
-    fn is_installed(&self, checkout: Option<&Path>) -> bool {
+    fn has_dependencies_within(&self, root: &Path) -> bool {
+        self.list_dependencies("dependencies").all(|(name, _)| {
+            find_provider(&self.directory, name).is_some_and(|path| path.starts_with(root))
+        })
+    }
+
+    /// Returns whether an import could succeed with another package than the declared one.
+    fn has_wrong_packages(&self, checkout: Option<&Path>) -> bool {
         let root = self.find_installation_root(checkout);
-        let is_provided =
-            |name: &str| (self.find_provider(name)).is_some_and(|path| path.starts_with(root));
-        if !(self.list_dependencies("dependencies")).all(|(name, _)| is_provided(name)) {
-            return false;
-        }
-        match read_locked_packages(root) {
-            Some(packages) => {
-                !self.resolves_dependency_outside(root)
-                    && self.matches_lock_entry(root, &packages)
-                    && has_locked_versions(root, &packages)
+        if let Some(checkout) = checkout {
+            // Any member of a workspace may have declared a package that an outer checkout has.
+            let borrows_packages = !self.manifest["workspaces"].is_null()
+                && !root.join("node_modules").exists()
+                && find_provider(checkout, "").is_some_and(|path| path != checkout);
+            if borrows_packages || self.resolves_dependency_outside(checkout) {
+                return true;
             }
-            None => !self.has_version_outside_range(),
+        }
+        match read_locked_packages(root).filter(|_| find_other_manager(root).is_none()) {
+            Some(packages) => {
+                !self.matches_lock_entry(root, &packages) || !has_locked_versions(root, &packages)
+            }
+            None => !has_other_overrides(root) && self.has_version_outside_range(),
         }
     }
 
@@ -145,7 +183,7 @@ impl Package {
         };
         (DEPENDENCY_KEYS.iter())
             .flat_map(|key| self.list_dependencies(key))
-            .filter(|(name, _)| self.find_provider(name).is_some())
+            .filter(|(name, _)| find_provider(&self.directory, name).is_some())
             .all(is_locked)
     }
 
@@ -158,7 +196,9 @@ impl Package {
         };
         let names: Vec<&String> = (DEPENDENCY_KEYS.iter())
             .flat_map(|key| self.list_dependencies(key))
-            .filter(|(name, range)| is_range(range) && self.find_provider(name).is_some())
+            .filter(|(name, range)| {
+                is_range(range) && find_provider(&self.directory, name).is_some()
+            })
             .map(|(name, _)| name)
             .collect();
         if names.is_empty() {
@@ -185,9 +225,17 @@ fn has_locked_versions(root: &Path, packages: &Value) -> bool {
     let record = record.unwrap_or_default();
     let is_current = |(path, locked): (&String, &Value)| {
         let directory = root.join(path);
-        // A link is a member of the workspace, or the user's choice with `npm link`.
-        if !path.contains("node_modules/") || directory.is_symlink() || !directory.exists() {
+        let Some((parent, name)) = path.rsplit_once("node_modules/") else {
             return true;
+        };
+        // A link is a member of the workspace, or the user's choice with `npm link`.
+        if directory.is_symlink() {
+            return true;
+        }
+        // An absent package fails the build if it is needed, unless another of its name takes its place.
+        if !directory.exists() {
+            let parent = root.join(parent);
+            return !parent.exists() || find_provider(&parent, name).is_none();
         }
         let recorded = &record["packages"][path];
         let differs = |installed: &Value, key: &str| {
@@ -252,7 +300,7 @@ mod tests {
         #[track_caller]
         fn assert_outdated(&self, directory: &str, expected: &[&str]) {
             let root = self.0.path().canonicalize().unwrap();
-            let expected = Vec::from_iter(expected.iter().map(|path| root.join(path)));
+            let expected = BTreeSet::from_iter(expected.iter().map(|path| root.join(path)));
             assert_eq!(
                 list_outdated_directories(&root.join(directory)).unwrap(),
                 expected
@@ -309,6 +357,57 @@ mod tests {
         std::os::unix::fs::symlink("../engine", link).unwrap();
         tree.assert_outdated("current/engine", &[]);
         tree.install_library("current", "1.0.0");
-        tree.assert_outdated("current/engine", &["current/engine"]);
+        tree.assert_outdated("current/engine", &["current"]);
+    }
+
+    #[test]
+    fn absent_package_of_the_lock_file_is_not_replaced_by_an_outer_one() {
+        let tree = Tree::create();
+        tree.write_json("current/package.json", json!({"workspaces": ["engine"]}));
+        tree.write_json("current/engine/package.json", json!({}));
+        let write_lock_file = |directory: &str, path: &str| {
+            let lock_file = json!({"packages": {path: {"version": "2.0.0"}}});
+            tree.write_json(&format!("{directory}/package-lock.json"), lock_file);
+        };
+        write_lock_file("current", "node_modules/absent/node_modules/library");
+        tree.assert_outdated("current/engine", &[]);
+        write_lock_file("current", "engine/node_modules/library");
+        tree.assert_outdated("current/engine", &["current"]);
+
+        tree.write_json("current/nested/.git", json!(null));
+        tree.write_json("current/nested/engine/package.json", json!({}));
+        tree.write_json(
+            "current/nested/package.json",
+            json!({"workspaces": ["core"]}),
+        );
+        tree.assert_outdated("current/nested/engine", &["current/nested"]);
+        tree.write_json("current/nested/package.json", json!({}));
+        write_lock_file("current/nested", "node_modules/library");
+        tree.assert_outdated("current/nested/engine", &["current/nested"]);
+    }
+
+    #[test]
+    fn packages_of_the_enclosing_application_are_checked() {
+        let tree = Tree::create();
+        tree.write_json("current/adapter/package.json", json!({}));
+        tree.assert_outdated("current/adapter", &[]);
+        tree.write_project("current", "dependencies", "3.0.0");
+        tree.assert_outdated("current/adapter", &["current"]);
+    }
+
+    #[test]
+    fn installation_of_another_manager_is_never_changed() {
+        let tree = Tree::create();
+        let directory = tree.0.path().join("current");
+        tree.write_project("current", "dependencies", "3.0.0");
+        tree.write_json("current/node_modules/.modules.yaml", json!({}));
+        let error = install_declared_packages(&directory).unwrap_err();
+        assert!(error.to_string().contains("pnpm install"), "{error}");
+        std::fs::write(
+            directory.join("pnpm-lock.yaml"),
+            "overrides:\n  library: 2.0.0\n",
+        )
+        .unwrap();
+        tree.assert_outdated("current", &[]);
     }
 }
