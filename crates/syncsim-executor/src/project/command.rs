@@ -96,23 +96,27 @@ pub fn create_stdio_build(
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
 }
 
-/// Follows links. It skips the output directories beneath `root`, which change with each campaign and
-/// may hold private keys.
+/// Follows links. It skips output directories and the directories of a farm beneath `root`, which hold
+/// private keys and change with each campaign.
 pub fn walk_project_files(
     root: &Path,
     is_included: impl Fn(&str) -> bool,
 ) -> impl Iterator<Item = Result<DirEntry, walkdir::Error>> {
-    let is_output_directory = |entry: &DirEntry| {
-        entry.file_type().is_dir()
-            && (entry.file_name() == "syncsim-output"
-                || ["campaign.json", "builds"]
-                    .iter()
-                    .all(|name| entry.path().join(name).exists()))
-    };
     (WalkDir::new(root).follow_links(true).into_iter()).filter_entry(move |entry| {
         entry.depth() == 0
-            || (is_included(&entry.file_name().to_string_lossy()) && !is_output_directory(entry))
+            || (is_included(&entry.file_name().to_string_lossy()) && !is_written_by_syncsim(entry))
     })
+}
+
+fn is_written_by_syncsim(entry: &DirEntry) -> bool {
+    let has_any = |names: &[&str]| names.iter().any(|name| entry.path().join(name).exists());
+    entry.file_type().is_dir()
+        && (entry.file_name() == "syncsim-output"
+            || has_any(&["campaign.json"])
+                && has_any(&["builds", "failures", "farm", "verdicts.jsonl"])
+            || has_any(&["authority/ca.key"]) && has_any(&["worker/worker.toml"])
+            || has_any(&["ca.pem"])
+                && has_any(&["registry.json", "store.toml", "worker.toml", "client.toml"]))
 }
 
 /// Runs a manifest's `build_command` in `directory`, unless it is empty.
@@ -150,9 +154,13 @@ mod tests {
     #[test]
     fn output_directories_are_not_among_the_files_of_a_project() {
         let directory = tempfile::tempdir().unwrap();
-        let expected = ["data/campaign.json", "engine.py"];
+        let expected = ["data/ca.pem", "data/campaign.json", "engine.py"];
         let output_paths = [
-            "out/builds/a",
+            "farm/authority/ca.key",
+            "farm/worker/worker.toml",
+            "team/ca.pem",
+            "team/client.toml",
+            "out/verdicts.jsonl",
             "out/campaign.json",
             "syncsim-output/a/farm/private.key",
         ];

@@ -26,6 +26,8 @@ const OTHER_MANAGER_MARKERS: [(&str, &str); 3] = [
     ("yarn", "node_modules/.yarn-integrity"),
     ("yarn", "node_modules/.yarn-state.yml"),
 ];
+/// Each manager with a file of a project whose locked versions npm ignores. It honors those of Yarn 1.
+const OTHER_LOCK_MARKERS: [(&str, &str); 2] = [("pnpm", "pnpm-lock.yaml"), ("yarn", ".yarnrc.yml")];
 const DEPENDENCY_KEYS: [&str; 2] = ["dependencies", "devDependencies"];
 
 /// Runs `npm install` wherever the project in `directory` would otherwise get undeclared packages.
@@ -67,10 +69,12 @@ fn list_outdated_directories(directory: &Path) -> Result<BTreeSet<PathBuf>, Exec
     Ok(roots)
 }
 
-/// Returns the package manager other than npm that has installed the packages of `root`.
+/// Returns the package manager of `root`, unless that is npm.
 fn find_other_manager(root: &Path) -> Option<&'static str> {
-    let has_marker = |(_, path): &(&str, &str)| root.join(path).exists();
-    (OTHER_MANAGER_MARKERS.into_iter().find(has_marker)).map(|(manager, _)| manager)
+    let has_npm_lock = LOCK_FILE_NAMES.iter().any(|name| root.join(name).exists());
+    let lock_markers = OTHER_LOCK_MARKERS.into_iter().filter(|_| !has_npm_lock);
+    let mut markers = OTHER_MANAGER_MARKERS.into_iter().chain(lock_markers);
+    markers.find_map(|(manager, path)| root.join(path).exists().then_some(manager))
 }
 
 /// Returns whether Yarn or pnpm may install a version outside the declared range. `npm ls` cannot tell.
@@ -409,5 +413,8 @@ mod tests {
         )
         .unwrap();
         tree.assert_outdated("current", &[]);
+        std::fs::remove_dir_all(directory.join("node_modules")).unwrap();
+        let error = install_declared_packages(&directory).unwrap_err();
+        assert!(error.to_string().contains("pnpm install"), "{error}");
     }
 }
