@@ -11,3 +11,6 @@
 **Rejected.** Executing only the seeds of lost failure files is cheaper, but cannot restore a summary's coverage or the evidence of harness errors, so it would be a second mechanism. Refusing every damaged directory would break the documented repair.
 
 **Left.** If the summary and the verdicts are both lost, nothing is left to compare with, and the campaign is a new one.
+
+**The first fix was incomplete.** An independent test restored a shared farm to before a revision and deleted one exported file. The farm still
+had the campaign, so the older verdicts were exported over the newer. Every export now compares the verdicts if the farm has only lost revisions.

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::id::{CampaignId, ClusterId};
+use syncsim_farm::id::ClusterId;
 use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
@@ -240,32 +240,11 @@ impl CampaignRun<'_> {
         signals.exit_on_signal("during the export");
         self.client = self.client.with_deadline(self.deadline);
         let analysis = self.create_analysis();
-        let export = async {
-            self.check_earlier_verdicts(campaign).await?;
-            analysis
-                .export_campaign(&self.client, campaign, tasks)
-                .await
-        };
         let summary = tokio::select! {
-            summary = export => summary?,
+            summary = analysis.export_campaign(&self.client, campaign, tasks) => summary?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
         Ok((summary, self.directory))
-    }
-
-    async fn check_earlier_verdicts(&self, campaign: CampaignId) -> CliResult<()> {
-        let directory = &self.directory;
-        let is_recomputing = directory.record.is_recomputing;
-        let Some(verdicts) = is_recomputing
-            .then(|| EarlierVerdicts::find(directory))
-            .flatten()
-        else {
-            return Ok(());
-        };
-        let status = self.client.get_campaign(campaign).await?;
-        verdicts
-            .check_campaign(&self.client, &status, &directory.path)
-            .await
     }
 
     fn create_analysis(&self) -> Analysis<'_> {

@@ -9,6 +9,7 @@ use syncsim_problems::CoverageSampler;
 use syncsim_report::summary::Summary;
 
 use super::directory::OutputDirectory;
+use super::earlier_verdicts::check_export;
 use super::export::export_campaign;
 use super::integrity::SavedResults;
 use super::paths::GATE_PROGRESS_FILE_NAME;
@@ -83,6 +84,7 @@ impl Analysis<'_> {
         campaign: CampaignId,
         tasks: BackgroundTasks,
     ) -> CliResult<Summary> {
+        check_export(client, campaign, self.directory).await?;
         let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
         let start_sampler =
             || (self.input).start_coverage_sampler(limit_waiting(options.clone()), self.deadline);

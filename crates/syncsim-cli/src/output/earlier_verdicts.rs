@@ -8,11 +8,13 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use syncsim_farm::client::FarmClient;
+use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{CampaignState, CampaignStatus};
 
 use super::directory::OutputDirectory;
 use super::integrity::{check_file_digest, load_summary};
 use super::paths::{SUMMARY_FILE_NAME, VERDICTS_FILE_NAME};
+use super::provenance::has_unsaved_changes;
 use super::saved_verdict::SavedVerdict;
 use super::verdicts::write_verdicts;
 use crate::error::{CliError, CliResult};
@@ -55,7 +57,7 @@ impl EarlierVerdicts {
     }
 
     /// Returns an error unless the campaign of `status` is complete and has these verdicts.
-    pub async fn check_campaign(
+    async fn check_campaign(
         &self,
         client: &FarmClient,
         status: &CampaignStatus,
@@ -69,9 +71,9 @@ impl EarlierVerdicts {
         }
         let create_error = |difference: String| {
             CliError::Harness(format!(
-                "the campaign ran again for the lost files of {path}, and {difference}. That is \
-                 nondeterminism or a machine's fault, so the saved verdicts are unchanged; pass \
-                 --overwrite to delete them"
+                "the results of {path} were computed again, and {difference}. That is \
+                 nondeterminism, a machine's fault or a restore of the farm, so the saved verdicts \
+                 are unchanged; pass --overwrite to delete them"
             ))
         };
         let counts = status.overview.counts;
@@ -101,6 +103,35 @@ impl EarlierVerdicts {
             }
         };
         write_verdicts(client, status, compare_line).await.map(drop)
+    }
+}
+
+/// Returns an error if exporting `campaign` would change saved verdicts, unless the farm has revised them.
+pub async fn check_export(
+    client: &FarmClient,
+    campaign: CampaignId,
+    directory: &OutputDirectory,
+) -> CliResult<()> {
+    let summary = load_summary(&directory.path, &directory.record).ok();
+    let revised_summary = summary.filter(|summary| summary.revision > 0);
+    if !directory.record.is_recomputing && revised_summary.is_none() {
+        return Ok(());
+    }
+    let status = client.get_campaign(campaign).await?;
+    // Only a restored farm lacks a revision that it has exported.
+    if let Some(summary) = revised_summary.filter(|_| !directory.record.is_recomputing)
+        && (status.overview.revision >= summary.revision
+            || has_unsaved_changes(client, &status, directory, &summary).await?)
+    {
+        return Ok(());
+    }
+    match EarlierVerdicts::find(directory) {
+        Some(verdicts) => {
+            verdicts
+                .check_campaign(client, &status, &directory.path)
+                .await
+        }
+        None => Ok(()),
     }
 }
 

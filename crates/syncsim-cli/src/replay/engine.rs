@@ -36,7 +36,7 @@ enum Site {
     Local(Engine),
     /// The queue closes before its runtime ends.
     Farm {
-        queue: OwnedQueue,
+        queue: Box<OwnedQueue>,
         _runtime: Runtime,
     },
 }
@@ -72,7 +72,7 @@ impl SubjectEngine {
             build,
             description: queue.describe_engine()?,
             site: Site::Farm {
-                queue,
+                queue: Box::new(queue),
                 _runtime: runtime,
             },
         })

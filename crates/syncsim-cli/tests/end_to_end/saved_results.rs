@@ -5,6 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
+use crate::workers::{start_store, start_worker};
 use crate::workspace::{FAILING_RUN, RUN, Workspace, assert_contains};
 
 const UNFINISHED_RUN: &str =
@@ -137,11 +138,24 @@ fn lost_report_is_written_again_without_executing_a_seed() {
 
 #[test]
 fn seeds_that_run_again_for_a_lost_file_change_no_verdict() {
-    let command = format!("{RUN} --seed-count 4 --output-directory out");
-    for lost_name in ["summary.json", "harness_errors.jsonl", "verdicts.jsonl"] {
+    for (lost_name, has_shared_farm) in [
+        ("summary.json", false),
+        ("harness_errors.jsonl", false),
+        ("verdicts.jsonl", false),
+        ("harness_errors.jsonl", true),
+    ] {
         let workspace = Workspace::new();
+        let _farm =
+            has_shared_farm.then(|| (start_store(&workspace), start_worker(&workspace, "machine")));
+        let command = match has_shared_farm {
+            true => "run --farm farm --scenario small.toml --timeout 5m",
+            false => RUN,
+        };
+        let command = format!("{command} --seed-count 4 --output-directory out");
         let mut summary = workspace.run_json_command(&command, 0);
         // The results are those of a campaign in which one execution happened to differ.
+        // A shared farm without that revision has been restored.
+        summary["revision"] = 1.into();
         summary["pass_count"] = 3.into();
         summary["harness_error_count"] = 1.into();
         workspace.write_file("out/summary.json", summary.to_string());
