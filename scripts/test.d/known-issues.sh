@@ -2,5 +2,4 @@
 # Runs the expected-failure test of each open bug. `--help` lists the arguments.
 set -euo pipefail
 
-scripts/require-program cc gcc
 exec python3 -B tests/known-issues/run.py "$@"

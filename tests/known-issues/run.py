@@ -23,7 +23,7 @@ from pathlib import Path
 from types import ModuleType
 
 from support.commands import CHECKOUT
-from support.outcome import KnownFailure, TimingError, UnavailableError
+from support.outcome import KnownFailure, TimingError
 from support.processes import become_subreaper, kill_descendants
 
 BUG_DIRECTORY = Path(__file__).resolve().parent / "bugs"
@@ -37,8 +37,7 @@ class Outcome(IntEnum):
     PASSED = 10
     FAILED = 11
     INCONCLUSIVE = 12
-    UNAVAILABLE = 13
-    ERROR = 14
+    ERROR = 13
 
 
 def import_test(name: str) -> ModuleType:
@@ -70,9 +69,6 @@ def execute_test(name: str, is_control: bool) -> Outcome:
     except (KnownFailure, TimingError) as error:
         print(" ".join(str(error).split()))
         return Outcome.FAILED if isinstance(error, KnownFailure) else Outcome.INCONCLUSIVE
-    except UnavailableError as error:
-        print(error)
-        return Outcome.UNAVAILABLE
     except Exception:
         traceback.print_exc()
         return Outcome.ERROR
@@ -84,8 +80,6 @@ def classify_outcome(name: str, status: int, is_control: bool) -> tuple[str, boo
     """Returns the label of a test's exit status, and whether the suite accepts it."""
     if status == Outcome.INCONCLUSIVE and is_intermittent(name):
         return "inconclusive", True
-    if status == Outcome.UNAVAILABLE:
-        return "NOT RUN", True
     if status not in (Outcome.PASSED, Outcome.FAILED):
         return "ERROR", False
     has_passed = status == Outcome.PASSED

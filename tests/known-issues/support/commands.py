@@ -89,7 +89,3 @@ def run_campaign(
 
 def read_json(path: Path | str) -> Any:
     return json.loads(Path(path).read_text())
-
-
-def read_json_lines(path: Path | str) -> list[Any]:
-    return [json.loads(line) for line in Path(path).read_text().splitlines()]

@@ -2,12 +2,11 @@
 
 import json
 import os
-import random
 import shutil
 from pathlib import Path
 
 from support.commands import CHECKOUT, Result, run_campaign, run_syncsim
-from support.files import FIXTURES, copy_directory, insert_after, write_file
+from support.files import insert_after, write_file
 from support.outcome import SetupError
 
 CONFORMANCE = CHECKOUT / "tests/conformance"
@@ -36,23 +35,6 @@ def create_typescript_template() -> None:
     run_syncsim("init engine --language typescript")
 
 
-def create_javascript_project(test_path: str, fixture: str = "", **settings: str) -> None:
-    """Copies the files of `fixture`, and then those beside `test_path`."""
-    if fixture:
-        copy_directory(FIXTURES / fixture, "engine")
-    copy_directory(Path(test_path).parent, "engine")
-    manifest = {"type": "module", "syncsim": {"entry": "engine.js", **settings}}
-    write_file("engine/package.json", json.dumps(manifest))
-
-
-def create_process_project(test_path: str, fixture: str = "") -> None:
-    """Copies the process host's Python engine, `fixture`, and the files beside `test_path`."""
-    copy_directory(CONFORMANCE / "process/python", "engine")
-    if fixture:
-        copy_directory(FIXTURES / fixture, "engine")
-    copy_directory(Path(test_path).parent, "engine")
-
-
 def create_stdio_project(
     request_statement: str = "pass",
     *,
@@ -69,29 +51,8 @@ def create_stdio_project(
     )
 
 
-def create_large_project(file_count: int, total_bytes: int) -> None:
-    """Creates a stdio project with `file_count` incompressible files."""
-    create_stdio_project()
-    for index in range(file_count):
-        content = random.Random(index).randbytes(total_bytes // file_count)
-        Path(f"engine/data/{index}.bin").write_bytes(content)
-
-
 def create_runtime(directory: str, name: str, command: str) -> dict[str, str]:
     """Writes a script `name` that executes `command`. Returns an environment that finds it."""
     path = write_file(f"{directory}/bin/{name}", f"#!/bin/sh\nexec {command}\n")
     path.chmod(0o755)
     return os.environ | {"PATH": f"{path.parent}:{os.environ['PATH']}"}
-
-
-def create_project_with_runtimes() -> tuple[dict[str, str], dict[str, str]]:
-    """Returns the environments of an intact runtime and of one in which every edit fails."""
-    create_stdio_project(
-        'assert request["type"] != "apply_edit" or "--damaged" not in sys.argv',
-        command="engine-runtime engine.py",
-    )
-    python = Path(shutil.which("python3") or "python3").resolve()
-    return (
-        create_runtime("intact", "engine-runtime", f'{python} "$@"'),
-        create_runtime("damaged", "engine-runtime", f'{python} "$@" --damaged'),
-    )

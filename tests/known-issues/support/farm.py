@@ -15,8 +15,7 @@ from support.commands import (
     run_syncsim,
     start_syncsim,
 )
-from support.outcome import SetupError, wait_until
-from support.processes import Process, list_descendants
+from support.outcome import SetupError
 
 # These are below the ephemeral ports, so no outgoing connection takes one while a node restarts.
 PORT_RANGE = range(27000, 28000)
@@ -54,11 +53,6 @@ class Farm:
         with open(f"{name}.log", "a") as log:
             self.processes[name] = start_syncsim(*arguments, stdout=log, stderr=log, **options)
 
-    def kill_process(self, name: str) -> None:
-        process = self.processes.pop(name)
-        process.kill()
-        process.wait()
-
     def start_store(self, node_id: int, **options: Any) -> None:
         name = f"store-{node_id}"
         self.start_process(name, f"store --config farm/{name}/store.toml", **options)
@@ -77,14 +71,6 @@ class Farm:
             **options,
         )
 
-    def find_leader(self) -> int:
-        def get_leader() -> int | None:
-            result = run_syncsim("farm status --json", self.get_client_config(), expected=(0, 4))
-            leader: int | None = json.loads(result.stdout)["leader"]
-            return leader
-
-        return wait_until(get_leader, "a leader")
-
     def run_command(self, *arguments: object, team: str = "notes", **options: Any) -> Result:
         return run_syncsim(*arguments, "--farm", self.get_client_config(team), **options)
 
@@ -102,38 +88,12 @@ class Farm:
         command = f"campaign wait {campaign_id} --timeout {timeout_seconds}s"
         return self.run_command(command, expected=(*VERDICT_STATUSES, INCOMPLETE_STATUS), **options)
 
-    def export_campaign(self, campaign_id: int, output_directory: str = "output") -> Result:
-        """Waits for the campaign's end, and exports it."""
-        self.wait_for_campaign(campaign_id)
-        command = f"campaign export {campaign_id} --output-directory {output_directory}"
-        return self.run_command(command, expected=VERDICT_STATUSES)
-
     def get_counts(self, campaign_id: int) -> dict[str, int]:
         command = f"campaign status {campaign_id} --json"
         result = self.run_command(command, expected=(*VERDICT_STATUSES, INCOMPLETE_STATUS))
         status = json.loads(result.stdout)
         counts: dict[str, int] = status.get("overview", status).get("counts", status)
         return counts
-
-    def discard_results(self, machine_name: str) -> None:
-        run_syncsim("farm discard-results farm --machine", machine_name)
-
-    def list_executing_engines(self, worker_name: str) -> list[Process]:
-        """Returns the worker's stdio engines that are in the delay of `create_delay_statement`."""
-        descendants = list_descendants(self.processes[worker_name].pid)
-        return [process for process in descendants if process.name == DELAYED_PROCESS_NAME]
-
-
-DELAYED_PROCESS_NAME = "delayed-engine"
-
-
-def create_delay_statement(seconds: float) -> str:
-    """Returns a statement with which a stdio engine sets its process name and sleeps once."""
-    # Request 1 is `configure`, and option 15 of `prctl` is PR_SET_NAME.
-    return (
-        'if request["id"] == 5: import ctypes, time; '
-        f'ctypes.CDLL(None).prctl(15, b"{DELAYED_PROCESS_NAME}"); time.sleep({seconds})'
-    )
 
 
 def start_farm(store_count: int = 1, **options: Any) -> Farm:

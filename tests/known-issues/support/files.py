@@ -6,18 +6,12 @@ from pathlib import Path
 from support.commands import read_json
 from support.outcome import SetupError
 
-FIXTURES = Path(__file__).resolve().parent.parent / "fixtures"
-
 
 def write_file(path: Path | str, content: str) -> Path:
     path = Path(path).absolute()
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text(content)
     return path
-
-
-def append_text(path: Path | str, text: str) -> None:
-    write_file(path, Path(path).read_text() + text)
 
 
 def prepend_text(path: Path | str, text: str) -> None:
@@ -40,11 +34,6 @@ def insert_line_after(path: Path | str, anchor: str, text: str) -> None:
     """Inserts `text` after the first line that contains `anchor`."""
     line_end = Path(path).read_text().partition(anchor)[2].partition("\n")[0]
     insert_after(path, f"{anchor}{line_end}\n", text)
-
-
-def copy_directory(source: Path | str, destination: Path | str) -> None:
-    ignore = shutil.ignore_patterns("test.py", "target", "__pycache__")
-    shutil.copytree(source, destination, ignore=ignore, dirs_exist_ok=True)
 
 
 def accept_problems(output_directory: str, max_count: int | None = None) -> None:

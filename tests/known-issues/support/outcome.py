@@ -19,10 +19,6 @@ class TimingError(SetupError):
     """A timeout expired or a race was lost before the test could observe either result."""
 
 
-class UnavailableError(SetupError):
-    """The kernel denies a feature that the test needs."""
-
-
 def check_outcome(description: str, *, is_correct: bool, has_symptom: bool) -> None:
     if is_correct:
         print(description)

@@ -1,4 +1,4 @@
-"""A failure saved under Node 20.20 does not replay under Node 20.18."""
+"""A failure that depends on the Unicode tables of Node 20.20 does not replay under Node 20.18."""
 
 import os
 
@@ -11,13 +11,8 @@ from support.engines import (
 )
 from support.files import prepend_text, replace_text
 
-KEY_PAIR = '(await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]))'
-# The client adds these values to each request.
-EXPRESSIONS = [
-    f'await crypto.subtle.exportKey("jwk", {KEY_PAIR}.publicKey)',
-    'new TextDecoder("latin1").decode(Uint8Array.of(0x80))',
-    r'/\p{Emoji}/u.test("\u{1FAE9}")',
-]
+# The client adds this value to each request. U+1FAE9 is an emoji since Unicode 16.
+EXPRESSION = r'/\p{Emoji}/u.test("\u{1FAE9}")'
 
 
 def install_node(version: str) -> str:
@@ -36,9 +31,7 @@ def test_behavior(is_control: bool) -> None:
     old_path = install_node("20.18")
     os.environ["PATH"] = install_node("20.20")
     create_typescript_template()
-    prepend_text(
-        TYPESCRIPT_SOURCE, f"const device = [{'' if is_control else ', '.join(EXPRESSIONS)}];\n"
-    )
+    prepend_text(TYPESCRIPT_SOURCE, f"const device = [{'' if is_control else EXPRESSION}];\n")
     replace_text(
         TYPESCRIPT_SOURCE,
         "return { notebook, cursor, edits:",
