@@ -36,11 +36,11 @@ All are from `scripts/benchmark-gate` with a development build at a load near 11
 | --- | --- |
 | Reference engine, the known bug alone, unchanged | 5 of 60 |
 | The same after a harmless change | 31 of 60; 9 of 16 with `--seed 101` and files of 300 seeds. The first gate had 2 of 60, on other seeds. |
-| Reference engine, pairs | 24 of 24 before the run was stopped; 24 of 24 with `--seed 101` |
+| Reference engine, pairs | 27 of 27 before the run was stopped; 24 of 24 with `--seed 101` |
 | The engine of the independent test, 12 of its bugs, pairs of 60 seeds | 60 of 60. In 58 the added bug fails a seed that passes without it. |
 
 These runs precede two small changes: the early end of the search for a plain regression, which only chooses between `regression` and `new`, and the real event limit for leaks.
-The parts `large`, `old` and `disturbed` were not run again, so the manual no longer has their figures.
+The parts `large`, `old`, `repeated` and `disturbed` were not run again, so the manual no longer has their figures.
 
 ## `move_cycle` behind `retry_after_close`
 
