@@ -63,7 +63,7 @@ impl Versions {
     }
 
     /// Returns the updates whose read lacked their client's previous update, before that was due, or
-    /// showed a version that builds on a rejected edit.
+    /// showed a version that only a rejected edit explains.
     fn list_rebased_updates(&self, report: &Report<'_>) -> Vec<usize> {
         let writes = &self.register.writes;
         let mut last_updates = BTreeMap::<_, (&Write<_>, bool)>::new();
@@ -84,7 +84,10 @@ impl Versions {
             let is_rebased = is_update && last_updates.get(&author).is_some_and(may_follow);
             has_rejected_base[index] = is_update
                 && (write.base_index).is_some_and(|base_index| {
-                    has_rejected_base[base_index] || report.is_rejected(writes[base_index].edit)
+                    let equal_indexes = self.register.list_write_indexes(&writes[base_index].value);
+                    (equal_indexes.iter().take_while(|&&other| other < index)).all(|&other| {
+                        has_rejected_base[other] || report.is_rejected(writes[other].edit)
+                    })
                 });
             indexes.extend((is_rebased || has_rejected_base[index]).then_some(index));
             last_updates.insert(author, (write, is_rebased));

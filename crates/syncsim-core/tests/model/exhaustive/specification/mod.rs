@@ -100,7 +100,7 @@ impl<'a> ItemRules<'a> {
         get_value: impl Fn(&'a Item) -> V,
         classify_read: fn(V) -> Read<V>,
     ) -> Unit<V> {
-        Unit::derive(
+        let unit = Unit::derive(
             self.history,
             1 << writes.trailing_zeros(),
             if self.is_causal() { self.binding } else { 0 },
@@ -115,7 +115,14 @@ impl<'a> ItemRules<'a> {
                 self.find_read(edit)
                     .map_or(Read::Nothing, |item| classify_read(get_value(item)))
             },
-        )
+        );
+        let seen_values = (0..self.history.events.len())
+            .map(|edit| self.find_read(edit).map(&get_value))
+            .collect();
+        Unit {
+            seen_values,
+            ..unit
+        }
     }
 
     fn derive_text_unit(
@@ -177,9 +184,15 @@ impl<'a> ItemRules<'a> {
     }
 
     fn select_unit_winners<V: PartialEq>(&self, unit: &Unit<V>, binding: EditSet) -> EditSet {
-        select_winners(unit.writes & self.accepted, binding, &|first, second| {
-            self.is_superseded_by(unit, first, second)
-        })
+        select_winners(
+            unit.writes & self.accepted,
+            binding,
+            &|first, second| match self.history.policy.scope {
+                ConflictScope::ServerWins => (unit.seen_values[second].as_ref())
+                    .is_some_and(|seen| self.is_direct_base(unit, seen, first, second)),
+                _ => self.is_superseded_by(unit, first, second),
+            },
+        )
     }
 
     /// An update can outlive an optional creation, so empty text may stand for the initial write.
@@ -222,12 +235,12 @@ impl<'a> ItemRules<'a> {
         }
     }
 
-    /// Returns the updates of a version that a rejected edit wrote, or that builds on one.
+    /// Returns the updates of a version that only rejected edits, or updates of their versions, wrote.
     fn select_rebased_updates(&self, versions: &Unit<Option<Item>>) -> EditSet {
         list_edits(self.updates).fold(0, |rebased, update| {
             let bases = versions.select_writes(&self.find_read_version(update));
-            let base = list_edits(bases & select_earlier_edits(update)).next_back();
-            let is_rebased = base.is_some_and(|base| contains_edit(rebased | !self.accepted, base));
+            let bases = bases & select_earlier_edits(update);
+            let is_rebased = bases != 0 && bases & self.accepted & !rebased == 0;
             rebased | EditSet::from(is_rebased) << update
         })
     }
@@ -279,18 +292,8 @@ impl<'a> ItemRules<'a> {
     /// Judges the set, counter, text or list of `item`.
     fn allows_collection(&self, item: &Item) -> bool {
         let tag = self.derive_shared_tag();
-        let precedes = |first, second| match self.history.policy.scope {
-            ConflictScope::ServerWins => {
-                let seen = self.find_read(second).is_some_and(has_shared_tag);
-                self.is_direct_base(&tag, &seen, first, second)
-            }
-            _ => self.is_superseded_by(&tag, first, second),
-        };
-        select_winners(
-            tag.writes & self.accepted,
-            self.binding & !self.creations,
-            &precedes,
-        ) & tag.select_writes(&has_shared_tag(item))
+        self.select_unit_winners(&tag, self.binding & !self.creations)
+            & tag.select_writes(&has_shared_tag(item))
             != 0
             && item
                 .get_set(FIELD)

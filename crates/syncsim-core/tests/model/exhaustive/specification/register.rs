@@ -17,6 +17,8 @@ pub struct Unit<V> {
     /// The value that each edit writes, if any.
     pub values: Vec<Option<V>>,
     pub writes: EditSet,
+    /// The value that the author of each edit read. Only the units of fields have it.
+    pub seen_values: Vec<Option<V>>,
     /// For each edit, the writes that happen before it.
     pub known: Vec<EditSet>,
 }
@@ -38,6 +40,7 @@ impl<V: PartialEq> Unit<V> {
         let mut unit = Self {
             values,
             writes,
+            seen_values: Vec::new(),
             known: Vec::new(),
         };
         let decisive = decisive & writes;
