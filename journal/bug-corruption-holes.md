@@ -14,3 +14,7 @@ the re-created item. The specification is unchanged.
 **Test.** The two plans in tests/verdicts/tests/corruption/plans.
 
 **Other options and limits.** The first attempt at 33,327 extended only `follows_last_creation`, which an earlier return never reached.
+
+**New seeds.** The seeds 70,000 to 72,999 gave no forbidden pass for rows, and one for notes. In 72,446, a tag is lost after a re-creation
+while another client's deletion is still pending. The documented rule for lifetimes allows that, but the wrapper's specification does so only
+after a lost disk. Neither was changed.

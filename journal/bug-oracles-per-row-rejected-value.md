@@ -15,3 +15,7 @@ that outcome failed `unknown_value`.
 
 **Other options and limits.** An edit that is rejected after a restore of the backend is exempt, because another client may have built on
 it. A rejected removal that a later version inherits still passes: no value shows it, and the insertion is optional in this check.
+
+**Larger runs.** 60,000 histories found three more disagreements. The specification ordered the fields of a rebased version by clocks under
+`ServerWins`. Both sides took an update for rebased although an accepted write explained its read too. And the checker let a deletion that
+an update may undo rule out the version before it as a base.

@@ -165,8 +165,9 @@ impl<F: FieldHistory> ItemHistory<F> {
             let has_value =
                 |index: usize| contents[index].field_hashes.get(field) == hashes.get(field);
             let may_be_base = |index: usize| {
-                !(order.list_superseding_indexes(index, report))
-                    .any(|other| order.precedes(other, update, report))
+                !(order.list_superseding_indexes(index, report)).any(|other| {
+                    order.must_apply_write(other) && order.precedes(other, update, report)
+                })
             };
             match self.collection.fields[field].field_type {
                 FieldType::Reference(_) => true,

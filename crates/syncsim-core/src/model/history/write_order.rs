@@ -173,6 +173,11 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         })
     }
 
+    /// Returns false if the write at `index` may have no effect, although no other write wins over it.
+    pub(super) fn must_apply_write(&self, index: usize) -> bool {
+        (self.is_always_applied)(&self.register.writes[index].value)
+    }
+
     /// Returns true if the write at `index` is neither rejected nor superseded.
     pub(super) fn may_be_final(&self, index: usize, report: &Report<'_>) -> bool {
         let may_be_ignored = |write: &Write<V>| !(self.is_always_applied)(&write.value);
