@@ -143,9 +143,10 @@ async fn gate_judges_on_this_machine_while_the_team_has_too_many_queues() {
             break;
         }
     }
+    std::fs::create_dir(workspace.get_path("empty")).unwrap();
     let output = workspace.run_command(
-        &format!("campaign export {campaign} --farm farm --output-directory export --known-failures out --baseline out"),
-        0,
+        &format!("campaign export {campaign} --farm farm --output-directory export --known-failures empty --baseline out"),
+        1,
     );
     assert_contains(&output.stderr, "the farm refuses the task queue");
 }
