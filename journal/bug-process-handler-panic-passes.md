@@ -9,7 +9,8 @@ A forked child that died of `SIGSEGV` passed too.
 signal of a fault or of `abort`, unless another process sent it. After a storage error under `exits_on_storage_error` the program goes on,
 as it would on Linux.
 
-**Cost.** Two substring searches for each line of output. A program whose children crash on purpose now fails.
+**Cost.** Two substring searches for each line of output. A program whose children crash on purpose now fails, as do 3 of CPython's
+2,961 tests. At first the node ran on to the end of its handler, so a later test was blamed; it now stops at the crash.
 
 **Test.** `process_host::panic_that_the_program_catches_is_an_engine_error`, `crash_names_its_source_line` and
 `child_that_exits_or_is_killed_has_not_crashed`. The last child of the action `repeated_fork` now proves its fault through a signal handler.

@@ -32,7 +32,7 @@ const MAX_SPIN_NANOS: u64 = 10_000_000_000;
 /// After a call, another thread may run with a probability of one in one of these.
 const PREEMPTION_DIVISORS: [u64; 4] = [2, 8, 32, 128];
 
-/// Runs the node until no thread can, or its main process has ended.
+/// Runs the node until no thread can, its main process has ended, or the crash of a child fails it.
 pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
     let pause_time = kernel.boot.get_simulator_time(context) + MAX_LEAD_NANOS;
     let divisor_index = kernel
@@ -43,7 +43,8 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
     loop {
         kernel.expire_timers();
         let thread_count = kernel.runnable_threads.len() as u64;
-        if thread_count == 0 || kernel.ending.is_some() {
+        let has_crashed = kernel.child_crash.is_some() && !context.may_exit_process();
+        if thread_count == 0 || kernel.ending.is_some() || has_crashed {
             kernel.busy_call_count = 0;
             return;
         } else if kernel.now > pause_time && kernel.busy_call_count < MAX_BUSY_CALL_COUNT {

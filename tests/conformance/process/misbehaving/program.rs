@@ -240,8 +240,6 @@ fn run_child(signal_number: i32, action: fn()) -> String {
         syscall(SYS_KILL, child_id, signal_number);
         wait(&mut status);
     }
-    // An error of the driver would precede the host's.
-    std::thread::sleep(Duration::from_secs(1));
     status.to_string()
 }
 
