@@ -70,10 +70,12 @@ impl Job {
 
 #[derive(Clone, Debug, Default)]
 pub struct JobOutput {
-    /// One outcome for each of the job's first seeds. Without `host_error`, there is at least one.
+    /// One outcome for each of the job's first seeds. Without an error, there is at least one.
     pub outcomes: Vec<(Seed, TaskOutcome)>,
     /// The build no longer starts on this host. That says nothing about the next seed.
     pub host_error: Option<String>,
+    /// The build starts, but this host lacks something that the job's campaign needs, such as its memory limit.
+    pub campaign_error: Option<String>,
 }
 
 impl JobOutput {
@@ -84,7 +86,9 @@ impl JobOutput {
             matches!(outcome, TaskOutcome::Attempt(Attempt::Failed(attempt))
                 if attempt.cause == AttemptFailureCause::Killed)
         };
-        self.host_error.is_some() || self.outcomes.iter().any(is_killed)
+        self.host_error.is_some()
+            || self.campaign_error.is_some()
+            || self.outcomes.iter().any(is_killed)
     }
 }
 

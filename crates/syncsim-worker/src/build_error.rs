@@ -39,6 +39,9 @@ pub enum BuildError {
     /// The build was ready, and no longer starts.
     #[error("{reason}")]
     Restart { reason: String },
+    /// The build starts, and other campaigns can use it.
+    #[error(transparent)]
+    IncompatibleCampaign(ExecutorError),
     #[error("the job was canceled")]
     Canceled,
 }

@@ -44,8 +44,8 @@ impl Backend for FakeBackend {
                 ENDLESS_SEED => std::future::pending().await,
                 HOST_ERROR_SEED => {
                     return JobOutput {
-                        outcomes: vec![],
                         host_error: Some("disk full".into()),
+                        ..JobOutput::default()
                     };
                 }
                 TIMEOUT_SEED => Attempt::Failed(FailedAttempt {
@@ -70,7 +70,7 @@ impl Backend for FakeBackend {
             };
             JobOutput {
                 outcomes: vec![(seed, TaskOutcome::Attempt(attempt))],
-                host_error: None,
+                ..JobOutput::default()
             }
         })
     }

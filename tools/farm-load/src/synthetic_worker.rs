@@ -81,7 +81,7 @@ impl Backend for SyntheticBackend {
                 outcomes: seeds
                     .map(|seed| (seed, create_report(seed, std::mem::take(&mut coverage))))
                     .collect(),
-                host_error: None,
+                ..JobOutput::default()
             }
         };
         run.boxed()

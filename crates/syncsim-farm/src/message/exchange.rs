@@ -59,6 +59,10 @@ pub struct WorkerState {
     /// The name whose hash is `machine`.
     #[serde(default, with = "since_version_4")]
     pub machine_name: Option<String>,
+    /// The campaigns that the worker cannot run although their build starts, each with the reason.
+    /// It forgets them after a while.
+    #[serde(default, with = "since_version_4")]
+    pub rejected_campaigns: Vec<(CampaignId, String)>,
 }
 
 impl ExchangeRequest {
@@ -72,6 +76,7 @@ impl ExchangeRequest {
             .leases
             .len()
             .max(worker.builds.len())
+            .max(worker.rejected_campaigns.len())
             .max(worker.known_campaigns.len());
         let message = if !(1..=MAX_JOB_COUNT).contains(&worker.job_count) {
             format!(

@@ -4,19 +4,16 @@ use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::limits::MAX_HELD_LEASE_COUNT;
-use syncsim_farm::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
+use syncsim_farm::message::{BuildState, ExchangeResponse, Lease};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
-use super::build_holders::SETTLING_TIME;
-use super::campaign::{Campaign, TaskSelection};
+use super::campaign::TaskSelection;
 use super::lease::ActiveLease;
 use super::ranking::JobSlot;
 use super::state::{Scheduler, Worker};
 use super::task_table::Requester;
 
-/// With two, a small build does not wait behind a large one.
-const MAX_PREPARING_BUILD_COUNT: usize = 2;
 /// A reply whose specifications have this size gets no further lease. So one more specification and
 /// one task input of the largest size still fit.
 const MAX_EARLIER_DOCUMENT_BYTES: usize = 1 << 20;
@@ -115,7 +112,8 @@ impl Scheduler {
             return false;
         }
         let is_prefetch = slot == JobSlot::Prefetch;
-        let mut other_builds = Vec::new();
+        let mut missing_builds = Vec::new();
+        let mut has_granted = false;
         for (selection, id) in self.rank_campaigns(worker, slot, now) {
             let campaign = &self.campaigns[&id];
             let holders = self.builds.get(&campaign.build_key);
@@ -124,50 +122,22 @@ impl Scheduler {
             match holders.and_then(|holders| holders.get_state(worker.state.id)) {
                 // Granting a lease of a lower rank instead would keep every job slot busy, and a
                 // campaign that cannot be prefetched would starve.
-                Some(BuildState::Ready) if is_prefetch && !allows_prefetch => {
-                    return false;
-                }
+                Some(BuildState::Ready) if is_prefetch && !allows_prefetch => break,
                 Some(BuildState::Ready) => {
-                    if self.grant_lease(worker, id, selection, response, now) {
-                        return true;
+                    has_granted = self.grant_lease(worker, id, selection, response, now);
+                    if has_granted {
+                        break;
                     }
                 }
                 Some(BuildState::Preparing | BuildState::Rejected(_)) => {}
-                None if self.needs_holder(campaign, worker, now) => {
-                    self.offer_build(worker, id, response, now);
-                }
-                None => other_builds.push(id),
+                None => missing_builds.push(id),
             }
         }
-        // Affinity yields only for a worker that would otherwise be idle.
-        let has_spare_tasks = |id: &&CampaignId| {
-            let campaign = &self.campaigns[id];
-            let holders = self.builds.get(&campaign.build_key);
-            holders.map_or(0, |holders| holders.count_preparing_jobs())
-                < campaign.count_unleased_tasks()
-        };
-        if !matches!(slot, JobSlot::Prefetch | JobSlot::Shared)
-            && count_preparing_builds(worker) == 0
-            && let Some(&id) = other_builds.iter().find(has_spare_tasks)
-        {
-            self.offer_build(worker, id, response, now);
+        self.offer_needed_builds(worker, &missing_builds, response, now);
+        if !has_granted && !matches!(slot, JobSlot::Prefetch | JobSlot::Shared) {
+            self.offer_spare_build(worker, &missing_builds, response, now);
         }
-        false
-    }
-
-    /// Returns whether `worker` should fetch the campaign's build although it may have other work.
-    fn needs_holder(&self, campaign: &Campaign, worker: &Worker, now: Instant) -> bool {
-        let Some(holders) = self.builds.get(&campaign.build_key) else {
-            return true;
-        };
-        let fair_job_count = self.job_count.div_ceil(self.teams.len() as u64);
-        let target_job_count = fair_job_count.min(campaign.count_unleased_tasks());
-        // Two new builds on the same workers would each get half of their share.
-        let is_settled = worker
-            .last_offer_at
-            .is_none_or(|time| now >= time + SETTLING_TIME);
-        holders.lacks_machine(worker.state.machine)
-            || (is_settled && holders.is_short_of(target_job_count, campaign.lease_count, now))
+        has_granted
     }
 
     fn grant_lease(
@@ -229,39 +199,4 @@ impl Scheduler {
         self.mark_blocked_campaigns(id);
         true
     }
-
-    fn offer_build(
-        &mut self,
-        worker: &mut Worker,
-        id: CampaignId,
-        response: &mut ExchangeResponse,
-        now: Instant,
-    ) {
-        if count_preparing_builds(worker) >= MAX_PREPARING_BUILD_COUNT {
-            return;
-        }
-        let campaign = &self.campaigns[&id];
-        let key = campaign.build_key.clone();
-        let fanout = self.config.chunk_tree_fanout as usize;
-        let holders = self.builds.entry(key.clone()).or_default();
-        response.build_offers.push(BuildOffer {
-            manifest: campaign.definition.manifest.clone(),
-            environment: key.environment.clone(),
-            peer_addresses: holders.add_offer(&worker.state, fanout, now),
-        });
-        worker.last_offer_at = Some(now);
-        worker.state.builds.push(HeldBuild {
-            key,
-            state: BuildState::Preparing,
-        });
-    }
-}
-
-fn count_preparing_builds(worker: &Worker) -> usize {
-    worker
-        .state
-        .builds
-        .iter()
-        .filter(|build| build.state == BuildState::Preparing)
-        .count()
 }

@@ -37,7 +37,7 @@ impl Scheduler {
         for worker in self.workers.values() {
             let machine = worker.state.machine;
             let has_rejected = holders.is_some_and(|holders| holders.has_rejected(machine));
-            match self.is_eligible(worker, campaign) && !has_rejected {
+            match self.is_eligible(worker, id, campaign) && !has_rejected {
                 true => eligible_machines.insert(machine),
                 false => excluded_machines.insert(machine),
             };

@@ -5,6 +5,7 @@
 
 mod assignment;
 mod build_holders;
+mod build_offers;
 mod campaign;
 mod confinement;
 mod cost_model;

@@ -87,7 +87,7 @@ impl Scheduler {
             let oldest = self.find_oldest_campaign(team, now);
             let campaigns = self.list_running_campaigns(team);
             for (id, campaign) in
-                campaigns.filter(|(_, campaign)| self.is_eligible(worker, campaign))
+                campaigns.filter(|&(id, campaign)| self.is_eligible(worker, id, campaign))
             {
                 let may_expedite = oldest.as_ref().is_some_and(|oldest| {
                     team_lease_count - oldest.lease_count < oldest.lease_count
@@ -159,9 +159,10 @@ impl Scheduler {
     }
 
     /// Returns whether `worker` may run `campaign` at all.
-    pub(super) fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
+    pub(super) fn is_eligible(&self, worker: &Worker, id: CampaignId, campaign: &Campaign) -> bool {
         let spec = &campaign.definition.spec;
         worker.has_version_of(campaign)
+            && worker.find_campaign_rejection(id).is_none()
             && !campaign.discarded_machines.contains(&worker.state.machine)
             && self.find_confinement_problem(worker, spec).is_none()
     }
@@ -185,7 +186,7 @@ impl Scheduler {
     }
 
     /// The IDs of queues follow those of all campaigns, and a team has few queues.
-    fn list_running_campaigns<'a>(
+    pub(super) fn list_running_campaigns<'a>(
         &'a self,
         team: &'a Team,
     ) -> impl Iterator<Item = (CampaignId, &'a Campaign)> {

@@ -99,6 +99,9 @@ impl Scheduler {
 
     fn update_builds(&mut self, worker: &WorkerState, previous: &[HeldBuild], now: Instant) {
         for build in &worker.builds {
+            if !previous.contains(build) {
+                self.record_build_state(worker.id, build, now);
+            }
             let holders = self.builds.entry(build.key.clone()).or_default();
             holders.set_state(worker, build.state.clone(), now);
         }

@@ -31,6 +31,8 @@ pub(super) struct Scheduler {
     pub teams: BTreeMap<TeamName, Team>,
     pub workers: BTreeMap<WorkerId, Worker>,
     pub builds: BTreeMap<BuildKey, BuildHolders>,
+    /// For the builds that have a campaign.
+    pub rejections: BTreeMap<BuildKey, BuildRejections>,
     /// For each machine whose results were discarded, the newest campaign that it may not run.
     pub discarded_machines: BTreeMap<MachineId, CampaignId>,
     /// The same for all boots of a host.
@@ -54,6 +56,14 @@ pub(super) struct Scheduler {
     pub hedged_lease_count: u64,
     pub last_tick_at: Instant,
     pub has_ticked: bool,
+}
+
+/// The workers that have rejected one build and not started it since, also if they have forgotten that.
+#[derive(Default)]
+pub(super) struct BuildRejections {
+    /// Each worker's latest rejection.
+    pub times: BTreeMap<WorkerId, Instant>,
+    pub reason: String,
 }
 
 #[derive(Default)]
@@ -83,6 +93,12 @@ impl Worker {
         leases.any(|lease| lease.is_isolated && lease.task.get_kind() == kind)
     }
 
+    /// Returns why the worker cannot run the campaign `id`, although it can run its build.
+    pub fn find_campaign_rejection(&self, id: CampaignId) -> Option<&str> {
+        let mut rejections = self.state.rejected_campaigns.iter();
+        rejections.find_map(|(other, reason)| (*other == id).then_some(reason.as_str()))
+    }
+
     /// Returns whether the worker knows the scenario keys and verdicts that `campaign` may have.
     pub fn has_version_of(&self, campaign: &Campaign) -> bool {
         self.state.protocol_version >= campaign.definition.spec.protocol_version
@@ -97,6 +113,7 @@ impl Scheduler {
             teams: BTreeMap::new(),
             workers: BTreeMap::new(),
             builds: BTreeMap::new(),
+            rejections: BTreeMap::new(),
             discarded_machines: BTreeMap::new(),
             discarded_hosts: BTreeMap::new(),
             inherited_leases: Vec::new(),
@@ -267,15 +284,29 @@ impl Scheduler {
         let is_too_old = |worker: &&Worker| !worker.has_version_of(campaign);
         let is_discarded =
             |worker: &&Worker| campaign.discarded_machines.contains(&worker.state.machine);
+        let find_rejection = |worker| Worker::find_campaign_rejection(worker, id);
         // Such a worker may hold the build for another campaign.
         let is_eligible = |id: &WorkerId| {
-            (self.workers.get(id))
-                .is_none_or(|worker| !is_too_old(&worker) && !is_discarded(&worker))
+            (self.workers.get(id)).is_none_or(|worker| {
+                !is_too_old(&worker) && !is_discarded(&worker) && find_rejection(worker).is_none()
+            })
         };
         let holders = self.builds.get(&campaign.build_key);
         let mut status =
             (holders.map(|holders| holders.get_status(is_eligible))).unwrap_or_default();
         status.lease_count = campaign.lease_count;
+        if let Some(rejections) = self.rejections.get(&campaign.build_key) {
+            let is_connected = |id: &&WorkerId| self.workers.contains_key(id) && is_eligible(id);
+            for &worker in rejections.times.keys().filter(is_connected) {
+                let state = holders.and_then(|holders| holders.get_state(worker));
+                status.rejecting_worker_count += u64::from(state.is_none());
+                (status.rejection_reason).get_or_insert_with(|| rejections.reason.clone());
+            }
+        }
+        for reason in self.workers.values().filter_map(find_rejection) {
+            status.rejecting_worker_count += 1;
+            (status.rejection_reason).get_or_insert_with(|| reason.to_owned());
+        }
         if let old_worker_count @ 1.. = self.workers.values().filter(is_too_old).count() {
             status.rejecting_worker_count += old_worker_count as u64;
             let reason = "their version of syncsim is older than the submitter's; upgrade them";
@@ -323,6 +354,10 @@ impl Scheduler {
         holders.map_or(0, BuildHolders::count_jobs)
     }
 
+    pub fn has_campaign_of(&self, key: &BuildKey) -> bool {
+        (self.campaigns.values()).any(|campaign| campaign.build_key == *key)
+    }
+
     fn has_unleased_task(&self) -> bool {
         !self.is_leasing_paused
             && self
@@ -364,6 +399,10 @@ impl Scheduler {
             status.build_distribution_seconds,
             "campaign ended"
         );
+        let key = &campaign.build_key;
+        if self.rejections.contains_key(key) && !self.has_campaign_of(key) {
+            self.rejections.remove(key);
+        }
         let name = &campaign.definition.team;
         if let Some(team) = self.teams.get_mut(name) {
             team.campaigns.remove(&id);

@@ -131,8 +131,8 @@ impl Slot {
             let _guard = guard;
             let host_error = Some("the job slot's thread has ended".to_owned());
             receiver.await.unwrap_or(JobOutput {
-                outcomes: Vec::new(),
                 host_error,
+                ..JobOutput::default()
             })
         }
     }
@@ -229,6 +229,10 @@ impl SlotThread {
             };
             match outcome {
                 Ok(outcome) => output.outcomes.push((seed, outcome)),
+                Err(BuildError::IncompatibleCampaign(error)) => {
+                    output.campaign_error = Some(error.to_string());
+                    break;
+                }
                 Err(error) => output.host_error = Some(error.to_string()),
             }
             if output.host_error.is_some() || started_at.elapsed() >= Job::TARGET_DURATION {
@@ -254,6 +258,7 @@ impl SlotThread {
     ) -> Result<TaskOutcome, BuildError> {
         let mut message = String::new();
         let mut was_rejected = false;
+        let mut was_incompatible = false;
         let shrink_host = self.shrink_host.clone();
         let _core = shrink_host.occupy_core();
         for _ in 0..MAX_HOST_FAULT_COUNT {
@@ -284,7 +289,13 @@ impl SlotThread {
                     }
                     message
                 }
-                Ok(Err(error @ ExecutorError::IncompatibleHost(_))) => return Err(error.into()),
+                // If a new runner passes its self-test and agrees, the cause is in the job's limits.
+                Ok(Err(error @ ExecutorError::IncompatibleHost(_))) => {
+                    if std::mem::replace(&mut was_incompatible, true) {
+                        return Err(BuildError::IncompatibleCampaign(error));
+                    }
+                    error.to_string()
+                }
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "the executor panicked; the worker's log has the location".to_owned(),
             };

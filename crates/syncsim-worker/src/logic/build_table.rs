@@ -1,9 +1,10 @@
-//! The builds that the worker holds, prepares or has rejected.
+//! The builds that the worker holds, prepares or has rejected, and the campaigns that it has rejected.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use syncsim_farm::limits::MAX_BUILD_BYTES;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::limits::{MAX_BUILD_BYTES, MAX_HELD_LEASE_COUNT};
 use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, HeldBuild};
 use tokio::time::Instant;
 
@@ -16,6 +17,8 @@ const MAX_TOTAL_BYTES: u64 = 2 * MAX_BUILD_BYTES;
 const UNUSED_BUILD_TIMEOUT: Duration = Duration::from_secs(600);
 /// After this long the worker accepts a rejected build again, because the cause may have passed.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each further try of a campaign takes a job slot, and restarts its runner.
+const CAMPAIGN_REJECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REASON_BYTES: usize = 1024;
 
 struct BuildEntry {
@@ -27,6 +30,8 @@ struct BuildEntry {
 #[derive(Default)]
 pub(super) struct BuildTable {
     entries: BTreeMap<BuildKey, BuildEntry>,
+    /// Each with the time and the reason.
+    rejected_campaigns: BTreeMap<CampaignId, (Instant, String)>,
 }
 
 impl BuildTable {
@@ -69,6 +74,19 @@ impl BuildTable {
                 BuildState::Rejected(reason)
             }
         };
+    }
+
+    pub fn reject_campaign(&mut self, campaign: CampaignId, mut reason: String, now: Instant) {
+        tracing::warn!(%campaign, reason, "cannot run the campaign");
+        truncate_text(&mut reason, MAX_REASON_BYTES);
+        self.rejected_campaigns.insert(campaign, (now, reason));
+    }
+
+    /// Forgets old rejections of campaigns, and returns the others.
+    pub fn list_rejected_campaigns(&mut self, now: Instant) -> Vec<(CampaignId, String)> {
+        (self.rejected_campaigns).retain(|_, (time, _)| now < *time + CAMPAIGN_REJECTION_TIMEOUT);
+        let rejections = self.rejected_campaigns.iter().take(MAX_HELD_LEASE_COUNT);
+        (rejections.map(|(&campaign, (_, reason))| (campaign, reason.clone()))).collect()
     }
 
     /// Records a use of the build. Returns `false` if it is not ready.

@@ -193,6 +193,7 @@ impl WorkerLogic {
             machine_name: self.outbox.get_machine_name(),
             confinement_problem: self.options.confinement_problem.clone(),
             shrink_states: self.take_shrink_states(),
+            rejected_campaigns: self.builds.list_rejected_campaigns(now),
         };
         ExchangeRequest {
             batches: self.outbox.list_next_batches(),
@@ -285,8 +286,13 @@ impl WorkerLogic {
             local.lease.seeds.count -= 1;
         }
         let build_key = local.build_key.clone();
+        let campaign = local.lease.campaign;
         self.builds.use_build(&build_key, now);
         self.remove_leases(|local| local.lease.seeds.count == 0);
+        if let Some(reason) = output.campaign_error {
+            self.builds.reject_campaign(campaign, reason, now);
+            self.remove_leases(|local| local.lease.campaign == campaign);
+        }
         if let Some(reason) = output.host_error {
             self.builds
                 .set_result(&build_key, Err(BuildError::Restart { reason }), now);

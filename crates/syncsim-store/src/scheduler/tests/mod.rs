@@ -3,5 +3,6 @@ mod faults;
 pub(super) mod fixture;
 mod machines;
 mod policy;
+mod rejections;
 mod sharing;
 mod shrinking;
