@@ -37,6 +37,8 @@ use crate::runner_file::RunnerFile;
 const MAX_SINGLE_BLOB_BYTES: u64 = 512 << 20;
 /// The limit of the files if each repetition counts as a copy.
 const MAX_EXTRACTED_BYTES: u64 = 8 * MAX_BUILD_BYTES;
+/// The name of a file that stands for its empty directory. It is not extracted.
+pub(crate) const EMPTY_DIRECTORY_MARKER: &str = ".syncsim-empty-directory";
 
 /// What a build is made from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

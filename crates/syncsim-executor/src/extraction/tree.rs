@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use syncsim_blob::{Blob, BlobCache, BlobId, map_in_parallel};
 
 use crate::Build;
-use crate::build::{FileContent, MIN_LARGE_FILE_BYTES};
+use crate::build::{EMPTY_DIRECTORY_MARKER, FileContent, MIN_LARGE_FILE_BYTES};
 
 pub const RUNNER_FILE_NAME: &str = "runner";
 pub const FILES_DIRECTORY_NAME: &str = "files";
@@ -41,6 +41,7 @@ impl<'a> FileTree<'a> {
                 }
             }
         }
+        files.retain(|(path, _)| !path.ends_with(EMPTY_DIRECTORY_MARKER));
         files.push((root.join(RUNNER_FILE_NAME), runner));
         Self { directories, files }
     }

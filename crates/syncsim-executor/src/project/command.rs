@@ -1,6 +1,6 @@
 //! Packages an engine that speaks the stdio protocol, as its `syncsim.toml` describes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -11,7 +11,7 @@ use walkdir::{DirEntry, WalkDir};
 use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
 use crate::Build;
 use crate::ExecutorError::{self, InvalidInput};
-use crate::build::{SizeBudget, store_file};
+use crate::build::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -70,18 +70,38 @@ pub fn create_stdio_build(
     mut metadata: BTreeMap<String, String>,
 ) -> Result<Build, ExecutorError> {
     let mut file_paths = BTreeMap::new();
+    let mut directory_prefixes = BTreeSet::new();
     let mut budget = SizeBudget::default();
     for root in paths.iter().map(|path| directory.join(path)) {
         for entry in walk_project_files(&root, |_| true) {
             let entry = entry.map_err(|error| InvalidInput(error.to_string()))?;
             let path = entry.path();
             let components = path.strip_prefix(directory).unwrap_or(path).iter();
-            let names: Vec<_> = components.map(|name| name.to_string_lossy()).collect();
+            let names = components.map(|name| name.to_str());
+            let name = names
+                .collect::<Option<Vec<_>>>()
+                .ok_or_else(|| {
+                    InvalidInput(format!(
+                        "cannot add {}: its name is not UTF-8",
+                        path.display()
+                    ))
+                })?
+                .join("/");
             if entry.file_type().is_file() {
-                file_paths.insert(names.join("/"), path.to_owned());
+                file_paths.insert(name, path.to_owned());
+            } else if entry.file_type().is_dir() && !name.is_empty() {
+                directory_prefixes.insert(name + "/");
             }
         }
     }
+    let is_empty = |prefix: &&String| {
+        let next_file = file_paths.range((*prefix).clone()..).next();
+        next_file.is_none_or(|(name, _)| !name.starts_with(*prefix))
+    };
+    let markers = Vec::from_iter((directory_prefixes.iter().filter(is_empty)).map(|prefix| {
+        let content = store_file(Vec::new(), 0);
+        Ok((format!("{prefix}{EMPTY_DIRECTORY_MARKER}"), content))
+    }));
     file_paths.values().for_each(|path| budget.add_file(path));
     budget.check_limit()?;
     let read_file = |(name, path): (String, PathBuf)| match std::fs::read(&path) {
@@ -91,7 +111,9 @@ pub fn create_stdio_build(
             path.display()
         ))),
     };
-    let files = map_in_parallel(file_paths, read_file).into_iter();
+    let files = map_in_parallel(file_paths, read_file)
+        .into_iter()
+        .chain(markers);
     metadata.insert("command".into(), serde_json::json!(command).to_string());
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
 }
