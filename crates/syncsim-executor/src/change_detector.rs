@@ -39,6 +39,19 @@ impl From<Metadata> for FileVersion {
     }
 }
 
+impl FileVersion {
+    /// Ignores what a new hard link or mode changes.
+    fn has_same_data(&self, other: &Self) -> bool {
+        (self.inode, self.length, self.modified_at)
+            == (other.inode, other.length, other.modified_at)
+    }
+}
+
+/// A read of any other kind of file might block.
+fn read_regular_file(path: &Path) -> Option<Vec<u8>> {
+    path.is_file().then(|| std::fs::read(path).ok())?
+}
+
 type Entry = (PathBuf, FileVersion);
 
 fn read_entry(path: PathBuf) -> io::Result<Entry> {
@@ -90,6 +103,8 @@ pub struct ChangeDetector {
     unwatched_entries: Vec<Entry>,
     /// Each directory follows its content, so that the first changed entry is the most specific.
     entries: Vec<Entry>,
+    /// Only a runtime has these.
+    contents: BTreeMap<PathBuf, BlobId>,
     watch: Option<DirectoryWatch>,
     changed_path: Option<PathBuf>,
 }
@@ -126,6 +141,7 @@ impl ChangeDetector {
                 .collect::<Result<_, _>>()?,
             unwatched_entries: unwatched_paths.map(read_entry).collect::<Result<_, _>>()?,
             entries: paths.map(read_entry).collect::<Result<_, _>>()?,
+            contents: BTreeMap::new(),
             watch,
             changed_path: None,
         })
@@ -145,22 +161,52 @@ impl ChangeDetector {
             linked_files: Vec::new(),
             unwatched_entries: unwatched_files.into_iter().flat_map(read_entry).collect(),
             entries: files.into_iter().flat_map(read_entry).collect(),
+            contents: BTreeMap::new(),
             watch,
             changed_path: None,
         }
     }
 
-    /// Returns a file that is missing or was overwritten with another length, rather than replaced.
+    /// Records the content of the first files, up to `max_bytes` in all, for [`Self::find_damaged_path`].
+    pub fn record_contents(&mut self, owner: &Path, mut max_bytes: u64) {
+        let entries = self.unwatched_entries.iter().chain(&self.entries);
+        let selected = entries.filter(|(path, version)| {
+            let remaining_bytes = max_bytes
+                .checked_sub(version.length)
+                .filter(|_| path != owner);
+            remaining_bytes.map(|bytes| max_bytes = bytes).is_some()
+        });
+        let hash_file = |(path, _): &Entry| {
+            Some((
+                path.clone(),
+                BlobId::from_content(&read_regular_file(path)?),
+            ))
+        };
+        let contents = map_in_parallel(Vec::from_iter(selected), hash_file);
+        self.contents = contents.into_iter().flatten().collect();
+    }
+
+    /// Returns a file that is missing, unreadable, overwritten, or replaced by one without data.
     /// Returns `None` if `owner`, one of the recorded files, has changed too.
     pub fn find_damaged_path(&self, owner: &Path) -> Option<&Path> {
         let mut entries = self.unwatched_entries.iter().chain(&self.entries);
-        let owner_entry = entries.clone().find(|(path, _)| path == owner)?;
-        if find_changed_entry(std::slice::from_ref(owner_entry)).is_some() {
+        let (_, owner_version) = entries.clone().find(|(path, _)| path == owner)?;
+        if !FileVersion::from(owner.metadata().ok()?).has_same_data(owner_version) {
             return None;
         }
-        let is_damaged = |(path, version): &&Entry| {
-            (path.metadata()).map_or(true, |metadata| {
-                metadata.ino() == version.inode && metadata.len() != version.length
+        let is_damaged = |(path, recorded): &&Entry| {
+            let Ok(current) = path.metadata().map(FileVersion::from) else {
+                return true;
+            };
+            if current == *recorded || path == owner {
+                return false;
+            }
+            let Some(expected) = self.contents.get(path) else {
+                return current.inode == recorded.inode && !current.has_same_data(recorded);
+            };
+            read_regular_file(path).is_none_or(|bytes| {
+                BlobId::from_content(&bytes) != *expected
+                    && (current.inode == recorded.inode || bytes.iter().all(|&byte| byte == 0))
             })
         };
         entries.find(is_damaged).map(|(path, _)| path.as_path())

@@ -1,20 +1,21 @@
 //! A native runner that is restarted after it has died or its files have changed.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use syncsim_runner::ContainmentLevel;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
 use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::session::{TaskRunner, TaskStream};
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::Termination;
+use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_sandbox::RunnerProcess;
 
 use crate::confinement::create_runner_command;
 use crate::extraction::Extraction;
 use crate::monitor::RunnerMonitor;
-use crate::programs::{has_child_processes, list_runtime_files};
+use crate::programs::{add_reported_programs, has_child_processes, list_runtime_files};
 use crate::resource_limits::{check_memory_limits, check_runner_limits};
 use crate::runtime_files::RuntimeFiles;
 use crate::symbols::Symbolizer;
@@ -22,6 +23,8 @@ use crate::{AbortHandle, Build, ExecutorError};
 
 pub struct NativeRunner {
     build: Build,
+    /// The programs of this machine that the build starts.
+    programs: Vec<PathBuf>,
     level: ContainmentLevel,
     codec: Codec,
     abort_handle: AbortHandle,
@@ -51,17 +54,21 @@ impl RunnerFiles {
     }
 }
 
+fn watch_runtimes(programs: &[PathBuf]) -> Result<Vec<Arc<RuntimeFiles>>, ExecutorError> {
+    let programs = programs.iter().map(PathBuf::as_path);
+    programs.map(RuntimeFiles::get_or_create).collect()
+}
+
 fn start_process(
     build: &Build,
+    programs: &[PathBuf],
     level: Option<ContainmentLevel>,
 ) -> Result<(StartedRunner, ContainmentReport), ExecutorError> {
     let file_lengths = build.list_files().map(|(_, file)| file.get_size());
     let largest_file_bytes = file_lengths.fold(build.get_runner().get_size(), u64::max);
     check_runner_limits(largest_file_bytes, has_child_processes(build))?;
     let files = RunnerFiles {
-        runtimes: (list_runtime_files(build).iter())
-            .map(|program| RuntimeFiles::get_or_create(program))
-            .collect::<Result<_, _>>()?,
+        runtimes: watch_runtimes(programs)?,
         extraction: Extraction::get_or_create(build)?,
     };
     let result = RunnerProcess::start_command(
@@ -85,9 +92,11 @@ impl NativeRunner {
         level: Option<ContainmentLevel>,
         abort_handle: &AbortHandle,
     ) -> Result<(Self, ContainmentReport), ExecutorError> {
-        let (started, report) = start_process(build, level)?;
+        let programs = list_runtime_files(build);
+        let (started, report) = start_process(build, &programs, level)?;
         let runner = Self {
             build: build.clone(),
+            programs,
             level: report.level,
             codec: started.process.get_codec().clone(),
             abort_handle: abort_handle.clone(),
@@ -105,7 +114,7 @@ impl NativeRunner {
         self.abort_handle.check_not_aborted()?;
         let mut runner = match self.process.take() {
             Some(runner) if runner.files.check_intact().is_ok() => runner,
-            _ => start_process(&self.build, Some(self.level))?.0,
+            _ => start_process(&self.build, &self.programs, Some(self.level))?.0,
         };
         (self.abort_handle).set_process(runner.process.create_abort_handle()?);
         let result = call(&mut runner);
@@ -123,7 +132,22 @@ impl TaskRunner for NativeRunner {
     }
 
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
-        self.call_process(|runner| runner.process.generate_plan(request))
+        self.call_process(|runner| {
+            let generate_plan = || runner.process.generate_plan(request);
+            (runner
+                .monitor
+                .observe_task(ExecutionLimits::default(), generate_plan))
+            .0
+        })
+    }
+
+    fn watch_programs(&mut self, paths: &[String]) -> Result<(), ExecutorError> {
+        add_reported_programs(&mut self.programs, paths);
+        if let Some(runner) = &mut self.process {
+            let runtimes = &mut runner.files.runtimes;
+            runtimes.extend(watch_runtimes(&self.programs[runtimes.len()..])?);
+        }
+        Ok(())
     }
 
     fn run_task(
@@ -139,7 +163,7 @@ impl TaskRunner for NativeRunner {
                 *address += extraction.base_address;
             }
             let (result, stalls) =
-                (runner.monitor).observe_task(|| runner.process.run_task(request, stream));
+                (runner.monitor).observe_task(limits, || runner.process.run_task(request, stream));
             let mut termination = result?;
             stalls.attribute_timeout(&mut termination.cause, limits);
             let addresses = termination.backtrace.iter_mut();

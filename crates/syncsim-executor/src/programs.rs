@@ -1,7 +1,7 @@
 //! The programs that a build starts as child processes.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use syncsim_confinement::Policy;
 use syncsim_process::manifest::is_process_build;
@@ -43,4 +43,42 @@ pub(crate) fn list_runtime_files(build: &Build) -> Vec<PathBuf> {
         .filter(|program| program.starts_with('/') || !program.contains('/'))
         .filter_map(find_file)
         .collect()
+}
+
+/// Adds to `programs` those of `reported_paths` that are further programs of this machine, such as the
+/// interpreter behind a script. The build chooses these paths too, so they must be in the runtime paths.
+pub(crate) fn add_reported_programs(programs: &mut Vec<PathBuf>, reported_paths: &[String]) {
+    for path in reported_paths.iter().map(Path::new) {
+        let target = path.canonicalize().ok();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if path.is_absolute()
+            && path.is_file()
+            && (programs.iter()).all(|program| program.canonicalize().ok() != target)
+            && Policy::for_runtime(Some(&name)).allows_reading(path)
+        {
+            programs.push(path.to_owned());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reported_program_is_added_once_and_only_from_the_runtime_paths() {
+        let private_file = tempfile::NamedTempFile::new().unwrap();
+        let private_path = private_file.path().to_str().unwrap();
+        let relative_path = format!("/usr/bin/../..{private_path}");
+        let paths = [
+            private_path,
+            &relative_path,
+            "sh",
+            "/bin/sh",
+            "/bin/../bin/sh",
+        ];
+        let mut programs = Vec::new();
+        add_reported_programs(&mut programs, &paths.map(String::from));
+        assert_eq!(programs, [Path::new("/bin/sh")]);
+    }
 }

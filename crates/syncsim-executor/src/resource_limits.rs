@@ -93,8 +93,13 @@ pub fn check_runner_limits(
         return Limit::FileSize.require_value(largest_file_bytes);
     }
     // V8 reserves 10 GiB of address space for each wasm memory, and shared memory counts as a file.
-    // A shell turns the signal of the CPU limit into an exit status.
-    for limit in [Limit::AddressSpace, Limit::FileSize, Limit::CpuTime] {
+    // Its untouched pages count as data. A shell turns the signal of the CPU limit into an exit status.
+    for limit in [
+        Limit::AddressSpace,
+        Limit::Data,
+        Limit::FileSize,
+        Limit::CpuTime,
+    ] {
         limit.require_value(UNLIMITED)?;
     }
     Limit::Descriptors.require_value(MIN_DESCRIPTOR_COUNT)?;

@@ -20,6 +20,8 @@ const IGNORED_NAMES: [&str; 2] = ["__pycache__", "node_modules"];
 /// It bounds the cost of a check on a machine with large packages. The files nearest to the root of
 /// the installation are watched.
 const MAX_FILE_COUNT: usize = 10_000;
+/// Of further files, only the length and the modification time show that they were overwritten.
+const MAX_HASHED_BYTES: u64 = 256 << 20;
 /// The shared libraries of native modules are watched down to this depth: `lib-dynload/NAME.so`.
 const MAX_NATIVE_MODULE_DEPTH: usize = 2;
 
@@ -74,7 +76,10 @@ fn create_detector(program: &Path) -> ChangeDetector {
     let native_modules = modules.iter().filter(is_native).map(DirEntry::path);
     let mut libraries = list_shared_libraries(program, native_modules);
     libraries.insert(program.to_owned());
-    ChangeDetector::from_files(modules.into_iter().map(DirEntry::into_path), libraries)
+    let modules = modules.into_iter().map(DirEntry::into_path);
+    let mut detector = ChangeDetector::from_files(modules, libraries);
+    detector.record_contents(program, MAX_HASHED_BYTES);
+    detector
 }
 
 /// Returns the files of the directories that are named after the program in its installation or its
@@ -164,9 +169,12 @@ mod tests {
                 Err(ExecutorError::Host(_))
             ));
 
-            let damages: [fn(&Path); 2] = [
+            let damages: [fn(&Path); 5] = [
                 |path| fs::remove_file(path).unwrap(),
                 |path| fs::write(path, "").unwrap(),
+                |path| fs::write(path, "c").unwrap(),
+                |path| replace_file(path, ""),
+                |path| replace_file(path, "\0"),
             ];
             for damage_file in damages {
                 let runtime = get_runtime().unwrap();
@@ -178,6 +186,13 @@ mod tests {
                 ));
                 replace_file(&module, "b");
             }
+
+            // A new link to the program is no upgrade, and the original content ends the refusal.
+            get_runtime().unwrap();
+            fs::hard_link(&program, prefix.path().join("link")).unwrap();
+            fs::write(&module, "c").unwrap();
+            assert!(get_runtime().is_err());
+            fs::write(&module, "b").unwrap();
 
             get_runtime().unwrap();
             fs::remove_file(&module).unwrap();

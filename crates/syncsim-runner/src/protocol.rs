@@ -164,6 +164,8 @@ pub enum TaskMessage<'a> {
     },
     /// The following observations are void if the output is [`TaskOutput::ProbePassed`].
     ProbeStarted,
+    /// The path of a program that an engine's command has started. Only a description has these.
+    ChildProgram(String),
 }
 
 /// What a task yields.

@@ -19,6 +19,9 @@ use crate::error_kind::add_error_frame;
 use crate::source_path::SourceFrame;
 use crate::termination::{Termination, TerminationCause};
 
+/// Each reported program costs the executor a scan of its installation.
+const MAX_CHILD_PROGRAM_COUNT: usize = 32;
+
 /// What to execute.
 #[derive(Clone, Copy, Debug)]
 pub enum PlanSource<'a> {
@@ -41,6 +44,11 @@ pub trait TaskRunner: Send {
         request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, RunnerError>;
+
+    /// Is told the programs that the engine's command has started, as the runner reports them.
+    fn watch_programs(&mut self, _paths: &[String]) -> Result<(), RunnerError> {
+        Ok(())
+    }
 
     fn resolve_backtrace(&mut self, _termination: &Termination) -> Vec<SourceFrame> {
         Vec::new()
@@ -134,7 +142,16 @@ impl Session {
             settings: TaskSettings::default(),
             breakpoints: Cow::default(),
         };
-        let ended_task = run_task(&mut *runner, request, &mut |_| ControlFlow::Continue(()))?;
+        let mut program_paths = Vec::new();
+        let ended_task = run_task(&mut *runner, request, &mut |message| {
+            if let TaskMessage::ChildProgram(path) = message
+                && program_paths.len() < MAX_CHILD_PROGRAM_COUNT
+            {
+                program_paths.push(path);
+            }
+            ControlFlow::Continue(())
+        })?;
+        runner.watch_programs(&program_paths)?;
         let Some(TaskOutput::Description {
             engine_name,
             model_name,

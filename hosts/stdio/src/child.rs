@@ -65,6 +65,7 @@ impl ChildSession {
             )));
         }
         session.end_configuration(&configuration);
+        task.report_child_programs(session.list_programs());
         session.reads_storage_by_calls = configuration.reads_storage_by_calls;
         session.reports_state = configuration.reports_state || !configuration.invariants.is_empty();
         let Configuration {
@@ -141,6 +142,7 @@ impl Drop for ChildSession {
     fn drop(&mut self) {
         if let Ok(mut session) = self.session.try_borrow_mut() {
             session.report_coverage();
+            session.end_processes();
         }
     }
 }
@@ -172,11 +174,7 @@ fn spawn_process(
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }
-    let spawn = || ChildProcess::spawn(command, task);
-    let result = match metadata.contains_key(PRELOAD_LIBRARY_KEY) {
-        true => spawn_with_raised_data_limit(spawn),
-        false => spawn(),
-    };
+    let result = spawn_with_raised_data_limit(|| ChildProcess::spawn(command, task));
     result.map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \

@@ -7,12 +7,15 @@ use std::process::{Child, Command};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, kill_process, setrlimit, waitpid,
+};
 use syncsim::runner::{Task, is_stack_requested};
 
+use crate::memory::{MemoryLimitError, MemoryMonitor};
 use crate::protocol::binary;
 use crate::spawn::spawn_with_pipes;
-use crate::usage::{find_innermost_process, read_usage};
+use crate::usage::{Usage, find_engine_process, read_usage};
 
 /// A line may have this length under any memory limit.
 const MIN_LINE_LIMIT_BYTES: u64 = 256 << 20;
@@ -28,8 +31,9 @@ const STACK_POLL_COUNT: u32 = 3 * POLLS_PER_SECOND;
 const MAX_DUMP_BYTES: usize = 1 << 20;
 const STACK_DESCRIPTOR_VARIABLE: &str = "SYNCSIM_STACK_DESCRIPTOR";
 const STDERR_TAIL_BYTES: usize = 4096;
-/// The child's memory is also checked whenever it takes longer than one poll.
 const LINES_PER_MEMORY_CHECK: u32 = 1024;
+/// This protects the machine. The peaks are also checked whenever the child logs, or takes longer than one poll.
+const READS_PER_PEAK_CHECK: u32 = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProcessError {
@@ -51,8 +55,8 @@ pub enum ProcessError {
     Blocked,
     #[error("exceeded the handler timeout")]
     Hung,
-    #[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
-    MemoryLimit { used_bytes: u64, limit_bytes: u64 },
+    #[error(transparent)]
+    MemoryLimit(#[from] MemoryLimitError),
     #[error("cannot be reached: {0}")]
     Io(#[from] std::io::Error),
 }
@@ -69,7 +73,11 @@ pub struct ChildProcess {
     returned_length: usize,
     read_buffer: Box<[u8]>,
     line_count: u32,
-    memory_limit_bytes: u64,
+    read_count: u32,
+    pub memory: MemoryMonitor,
+    /// Whether the child had descendants when it answered `configure`.
+    pub has_descendants: bool,
+    is_reaped: bool,
     is_configured: bool,
     /// From the result of `configure`.
     pub uses_binary_messages: bool,
@@ -94,6 +102,7 @@ impl ChildProcess {
         // A child that does not read must not block the runner where it cannot time out.
         rustix::io::ioctl_fionbio(&pipes.stdin, true)?;
         Ok(Self {
+            memory: MemoryMonitor::new(child.id(), task.get_memory_limit_bytes()),
             stderr: Some(pipes.stderr),
             child,
             stdin: pipes.stdin,
@@ -103,7 +112,9 @@ impl ChildProcess {
             returned_length: 0,
             read_buffer: vec![0; 1 << 16].into(),
             line_count: 0,
-            memory_limit_bytes: task.get_memory_limit_bytes(),
+            read_count: 0,
+            has_descendants: false,
+            is_reaped: false,
             is_configured: false,
             uses_binary_messages: false,
             stack_requests: stack_pipe.map(|(_, writer)| writer),
@@ -113,6 +124,9 @@ impl ChildProcess {
     /// From now on only the handler timeout limits how long the child may sleep.
     pub fn end_configuration(&mut self, answers_stack_requests: bool) {
         self.is_configured = true;
+        // A later check finds the same peak.
+        let _ = self.memory.scan_processes();
+        self.has_descendants = self.memory.process_ids.len() > 1;
         self.stack_requests.take_if(|_| !answers_stack_requests);
     }
 
@@ -133,7 +147,7 @@ impl ChildProcess {
     /// Aborts a hung child, and returns what its runtime then writes to stderr.
     pub fn abort_for_dump(&mut self) -> String {
         // The engine's command may be a script that starts the engine.
-        let process_id = Pid::from_raw(find_innermost_process(self.child.id()) as i32);
+        let process_id = find_engine_process(&self.memory.process_ids).and_then(Pid::from_raw);
         let (Some(process_id), Some(stderr)) = (process_id, &mut self.stderr) else {
             return String::new();
         };
@@ -158,7 +172,7 @@ impl ChildProcess {
         self.output.drain(..self.returned_length);
         self.line_count += 1;
         if self.line_count.is_multiple_of(LINES_PER_MEMORY_CHECK) {
-            self.check_usage(&mut IdleDetector::default())?;
+            self.memory.check_between_requests()?;
         }
         let mut idle_detector = IdleDetector::default();
         let mut scanned_length = 0;
@@ -185,12 +199,44 @@ impl ChildProcess {
                 }
             }
             match self.wait_for_pipes(!input.is_empty())? {
-                Readiness::Stdout => self.read_stdout()?,
-                Readiness::Stderr => self.read_stderr(),
+                Readiness::Stdout => {
+                    self.read_stdout()?;
+                    self.read_count = self.read_count.wrapping_add(1);
+                    if self.read_count.is_multiple_of(READS_PER_PEAK_CHECK) {
+                        self.memory.check_peaks()?;
+                    }
+                }
+                Readiness::Stderr => {
+                    self.read_stderr();
+                    self.memory.check_peaks()?;
+                }
                 Readiness::Stdin => {}
                 Readiness::Timeout => self.check_usage(&mut idle_detector)?,
             }
         }
+    }
+
+    /// Kills the child and its descendants, and checks the memory that they have used.
+    pub fn end_processes(&mut self) -> Result<(), MemoryLimitError> {
+        if self.is_reaped {
+            return Ok(());
+        }
+        self.memory.check_between_requests()?;
+        self.memory.ignore_reaped_peaks();
+        let descendant_ids = self.memory.process_ids[1..].iter();
+        let descendant_ids = Vec::from_iter(descendant_ids.filter_map(|&id| Pid::from_raw(id)));
+        // The runner then inherits each descendant, and with it the peaks of those that it has reaped.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        self.is_reaped = true;
+        for id in descendant_ids {
+            if kill_process(id, Signal::KILL).is_ok() {
+                let _ = waitpid(Some(id), WaitOptions::empty());
+            }
+        }
+        self.memory.check_reaped_peaks()
     }
 
     /// Returns the last lines that the child wrote to stderr.
@@ -210,7 +256,7 @@ impl ChildProcess {
     }
 
     fn check_response_length(&self, length: usize) -> Result<(), ProcessError> {
-        let limit_bytes = MIN_LINE_LIMIT_BYTES.max(self.memory_limit_bytes / LINE_MEMORY_FACTOR);
+        let limit_bytes = MIN_LINE_LIMIT_BYTES.max(self.memory.limit_bytes / LINE_MEMORY_FACTOR);
         if length as u64 > limit_bytes {
             return Err(ProcessError::LineTooLong { limit_bytes });
         }
@@ -273,6 +319,7 @@ impl ChildProcess {
 
     /// Returns how the child ended, after it has closed stdout.
     fn wait_for_exit(&mut self) -> Result<ProcessError, ProcessError> {
+        self.memory.ignore_reaped_peaks();
         let mut idle_detector = IdleDetector::default();
         while self.stderr.is_some() {
             let mut descriptors: Vec<_> = (self.stderr.iter())
@@ -286,6 +333,8 @@ impl ChildProcess {
         }
         loop {
             if let Some(status) = self.child.try_wait()? {
+                self.is_reaped = true;
+                self.memory.check_reaped_peaks()?;
                 return Ok(match (status.code(), status.signal()) {
                     (Some(code), _) => ProcessError::Exited(code),
                     (None, signal) => ProcessError::Signaled(signal.unwrap_or(0)),
@@ -296,19 +345,19 @@ impl ChildProcess {
         }
     }
 
-    fn check_usage(&self, idle_detector: &mut IdleDetector) -> Result<(), ProcessError> {
+    fn check_usage(&mut self, idle_detector: &mut IdleDetector) -> Result<(), ProcessError> {
         if is_stack_requested() {
             return Err(ProcessError::Hung);
         }
-        let Some(usage) = read_usage(self.child.id()) else {
+        self.memory.scan_processes()?;
+        let usages = self
+            .memory
+            .process_ids
+            .iter()
+            .filter_map(|&id| read_usage(id));
+        let Some(usage) = usages.reduce(Usage::add_process) else {
             return Ok(());
         };
-        if usage.resident_bytes > self.memory_limit_bytes {
-            return Err(ProcessError::MemoryLimit {
-                used_bytes: usage.resident_bytes,
-                limit_bytes: self.memory_limit_bytes,
-            });
-        }
         if self.is_configured || !usage.is_sleeping || usage.cpu_ticks != idle_detector.cpu_ticks {
             idle_detector.cpu_ticks = usage.cpu_ticks;
             idle_detector.poll_count = 0;

@@ -18,9 +18,11 @@ use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
 use crate::exact_json::{ExactJsonError, parse_exact_json};
+use crate::exit_signal::{is_crash_signal, is_crash_status, is_external_kill};
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::call::CallAnswer;
 use crate::protocol::{Configuration, Effect, Envelope, Failure, Frame, Request, Response, binary};
+use crate::usage::list_program_paths;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
@@ -193,6 +195,19 @@ impl Session {
         )))
     }
 
+    /// Returns the programs that the child consisted of when it answered `configure`.
+    pub fn list_programs(&self) -> impl Iterator<Item = String> {
+        let process_ids = self.process.memory.process_ids.iter();
+        process_ids.flat_map(|&id| list_program_paths(id))
+    }
+
+    /// Ends the child. If it has exceeded the memory limit at any time, the execution has no result.
+    pub fn end_processes(&mut self) {
+        if let Err(error) = self.process.end_processes() {
+            report_child_memory_limit(&format!("the child process {error}"));
+        }
+    }
+
     pub fn intern_timer_name(&mut self, name: String) -> &'static str {
         if let Some(interned) = self.timer_names.get(name.as_str()) {
             return interned;
@@ -229,11 +244,21 @@ impl Session {
             _ => format!("{kind}; its stderr ends with:\n{stderr_tail}"),
         };
         match error {
-            ProcessError::MemoryLimit { .. } | ProcessError::LineTooLong { .. } => {
+            ProcessError::MemoryLimit(_) | ProcessError::LineTooLong { .. } => {
                 report_child_memory_limit(&message)
             }
             ProcessError::Signaled(signal) if !is_crash_signal(signal) => {
                 abandon_execution(&message)
+            }
+            ProcessError::Exited(status)
+                if is_external_kill(status, &stderr_tail, self.process.has_descendants) =>
+            {
+                abandon_execution(&message)
+            }
+            ProcessError::Exited(status)
+                if is_crash_status(status) && stderr_tail.contains("out of memory") =>
+            {
+                report_child_memory_limit(&message)
             }
             // The heap limit of a runtime depends on the machine.
             ProcessError::Signaled(_) if stderr_tail.contains("out of memory") => {
@@ -247,19 +272,6 @@ impl Session {
             }
         }
     }
-}
-
-fn is_crash_signal(signal: i32) -> bool {
-    use rustix::process::Signal;
-    let crash_signals = [
-        Signal::ABORT,
-        Signal::BUS,
-        Signal::FPE,
-        Signal::ILL,
-        Signal::SEGV,
-        Signal::TRAP,
-    ];
-    crash_signals.iter().any(|crash| crash.as_raw() == signal)
 }
 
 pub fn create_protocol_error(problem: impl AsRef<str>) -> EngineError {

@@ -30,8 +30,8 @@ pub fn spawn_with_pipes(mut command: Command) -> io::Result<(Child, Pipes)> {
     Ok((spawn_child_process(&mut command)?, pipes))
 }
 
-/// `RLIMIT_DATA` also counts untouched pages, such as most of a wasm instance's memory. Use this for a child
-/// that starts no process, because the runner limits only the resident memory of the child itself.
+/// `RLIMIT_DATA` also counts untouched pages, such as most of a wasm instance's memory, and a child sees it
+/// as an ordinary error. So the runner limits the child's resident memory instead.
 pub fn spawn_with_raised_data_limit<T>(spawn: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     let limit = getrlimit(Resource::Data);
     let current = limit.maximum;

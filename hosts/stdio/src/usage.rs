@@ -2,41 +2,52 @@
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Usage {
-    /// True if the main thread waits for something other than a core or a disk.
+    /// True if the main thread waits for something other than a core or a disk, or has ended.
     pub is_sleeping: bool,
     /// The user and system time of all threads.
     pub cpu_ticks: u64,
-    pub resident_bytes: u64,
+}
+
+impl Usage {
+    pub fn add_process(self, other: Self) -> Self {
+        Self {
+            is_sleeping: self.is_sleeping && other.is_sleeping,
+            cpu_ticks: self.cpu_ticks + other.cpu_ticks,
+        }
+    }
 }
 
 /// Returns `None` if the process is gone or the platform has no `/proc`.
-pub fn read_usage(process_id: u32) -> Option<Usage> {
+pub fn read_usage(process_id: i32) -> Option<Usage> {
     let text = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    parse_usage(&text, rustix::param::page_size() as u64)
+    parse_usage(&text)
 }
 
-/// Returns the process that a chain of shells, each with one child, ends in.
-pub fn find_innermost_process(mut process_id: u32) -> u32 {
-    let find_child = |id: u32| {
-        let children = std::fs::read_to_string(format!("/proc/{id}/task/{id}/children")).ok()?;
-        let name = std::fs::read_to_string(format!("/proc/{id}/comm")).ok()?;
-        name.ends_with("sh\n")
-            .then(|| children.trim().parse().ok())?
+/// Returns the first of `process_ids` that is no shell, or else the last one.
+pub fn find_engine_process(process_ids: &[i32]) -> Option<i32> {
+    let is_shell = |id: &&i32| {
+        std::fs::read_to_string(format!("/proc/{id}/comm")).is_ok_and(|name| name.ends_with("sh\n"))
     };
-    while let Some(child_id) = find_child(process_id) {
-        process_id = child_id;
-    }
-    process_id
+    let engine_id = process_ids.iter().find(|id| !is_shell(id));
+    engine_id.or(process_ids.last()).copied()
 }
 
-fn parse_usage(text: &str, page_bytes: u64) -> Option<Usage> {
+/// Returns the path by which a process was started, which may be in a virtual environment, and its executable.
+pub fn list_program_paths(process_id: i32) -> impl Iterator<Item = String> {
+    let arguments = std::fs::read_to_string(format!("/proc/{process_id}/cmdline")).ok();
+    let first_argument = arguments.and_then(|text| Some(text.split_once('\0')?.0.to_owned()));
+    let executable = std::fs::read_link(format!("/proc/{process_id}/exe")).ok();
+    let executable = executable.and_then(|path| path.into_os_string().into_string().ok());
+    first_argument.into_iter().chain(executable)
+}
+
+fn parse_usage(text: &str) -> Option<Usage> {
     // The command name, which is field 2 in proc_pid_stat(5), may contain any character.
     let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
     let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     Some(Usage {
-        is_sleeping: fields.first() == Some(&"S"),
+        is_sleeping: matches!(fields.first(), Some(&"S" | &"Z")),
         cpu_ticks: parse_field(14)? + parse_field(15)?,
-        resident_bytes: parse_field(24)? * page_bytes,
     })
 }
 
@@ -50,9 +61,8 @@ mod tests {
         let expected = Usage {
             is_sleeping: true,
             cpu_ticks: 42,
-            resident_bytes: 3 * 4096,
         };
-        assert_eq!(parse_usage(text, 4096), Some(expected));
-        assert_eq!(parse_usage("7 (a) S 1", 4096), None);
+        assert_eq!(parse_usage(text), Some(expected));
+        assert_eq!(parse_usage("7 (a) S 1"), None);
     }
 }

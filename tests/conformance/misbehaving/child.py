@@ -3,12 +3,28 @@
 The option `skipped_edit_count` makes it ignore that many edits before.
 """
 
+import functools
 import json
 import os
 import signal
+import subprocess
 import sys
 import time
 from typing import Any
+
+
+@functools.cache
+def start_forks(has_private_memory: bool) -> None:
+    """Starts five sleeping forks, once, that have 20 MiB each or that share 20 MiB."""
+    block = b"x" * (20 << 20)
+    reader, writer = os.pipe()
+    for _ in range(5):
+        if os.fork() == 0:
+            if has_private_memory:
+                block = block.upper()
+            os.write(writer, b".")
+            time.sleep(3600)
+        os.read(reader, 1)
 
 
 def misbehave(misbehavior: str, request_id: int) -> None:
@@ -58,6 +74,20 @@ def misbehave(misbehavior: str, request_id: int) -> None:
         case "allocate":
             blocks = [b"x" * (1 << 20) for _ in range(512)]
             time.sleep(len(blocks))
+        case "brief_peak":
+            del [b"x" * (72 << 20)][0]
+        case "brief_peak_then_exception":
+            raise RuntimeError(len(b"x" * (72 << 20)))
+        case "brief_peak_in_subprocess":
+            subprocess.run([sys.executable, "-c", "b'x' * (72 << 20)"], check=True)
+        case "double":
+            text = b"x"
+            while True:
+                text += text
+        case "private_forks" | "shared_forks":
+            start_forks(has_private_memory=misbehavior == "private_forks")
+        case "terminated":
+            os.kill(os.getpid(), signal.SIGTERM)
 
 
 def main() -> None:

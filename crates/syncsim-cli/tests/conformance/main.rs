@@ -23,6 +23,8 @@ mod process_examples;
 mod process_faults;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod process_host;
+#[cfg(target_os = "linux")]
+mod process_tree;
 mod project;
 mod schemas;
 mod stdio_calls;

@@ -33,7 +33,7 @@ fn hard_limit_is_refused_by_name_and_soft_limit_is_raised() {
     let run = format!("run {PYTHON_CAMPAIGN} --jobs 1");
     let limits = [
         ("-v", 8_000_000),
-        ("-d", 1_000_000),
+        ("-d", 8_000_000),
         ("-n", 200),
         ("-s", 4096),
         ("-f", 4_000_000),
@@ -46,6 +46,52 @@ fn hard_limit_is_refused_by_name_and_soft_limit_is_raised() {
     }
     let soft_limits = limits.map(|(option, value)| format!("ulimit -S {option} {value}"));
     use_shell_setup(&workspace, &soft_limits.join(" && ")).run_command(&run, 0);
+}
+
+#[test]
+fn memory_limit_that_a_worker_cannot_give_blocks_only_its_campaign() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let _worker = start_worker(&use_shell_setup(&workspace, "ulimit -d 8388608"), "limited");
+    let campaign = "--scenario small.toml --farm farm --seed-count 20";
+    let submit = format!("campaign submit {campaign} --memory-limit 8192");
+    let id = workspace.run_command(&submit, 0).stdout;
+    let get_status = format!("campaign status {} --farm farm", id.trim());
+    let has_reason = || {
+        workspace
+            .run_command(&get_status, 4)
+            .stdout
+            .contains("ulimit -d")
+    };
+    wait_until(|| has_reason().then_some(()));
+    workspace.run_command(&format!("run {campaign} --timeout 3m"), 0);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn damaged_runtime_behind_a_script_is_refused() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let setup = "test -e venv || python3 -m venv --without-pip venv; \
+        mkdir -p shims && printf '#!/bin/sh\\nexec \"%s/venv/bin/python3\" \"$@\"\\n' \"$PWD\" > shims/python3 \
+        && chmod +x shims/python3 && for directory in venv/lib/python3*; do echo 1 > $directory/lazy.py; done \
+        && export PATH=\"$PWD/shims:$PATH\" SYNCSIM_RUNTIME_PATHS=\"$PWD/venv:$PWD/shims\"";
+    let _worker = start_worker(&use_shell_setup(&workspace, setup), "worker");
+    workspace.run_command(&format!("run {PYTHON_CAMPAIGN} --farm farm"), 0);
+
+    let library = workspace.list_directory("venv/lib").remove(0);
+    workspace.write_file(&format!("venv/lib/{library}/lazy.py"), "\0\0");
+    let (campaign, _) = PYTHON_CAMPAIGN.split_once(" --seed-count").unwrap();
+    let submit = format!("campaign submit {campaign} --seed-count 3 --farm farm");
+    let id = workspace.run_command(&submit, 0).stdout;
+    let get_status = format!("campaign status {} --farm farm", id.trim());
+    let has_reason = || {
+        workspace
+            .run_command(&get_status, 4)
+            .stdout
+            .contains("lazy.py")
+    };
+    wait_until(|| has_reason().then_some(()));
 }
 
 #[test]
@@ -104,9 +150,12 @@ fn farm_status_says_that_no_worker_can_run_a_build_and_tells_only_its_team_why()
     assert_contains(&get_status("notes"), "No worker is connected");
 
     let _worker = start_worker(&use_shell_setup(&workspace, "ulimit -v 8000000"), "limited");
-    for (team, has_reason) in [("notes", true), ("search", false)] {
-        let is_blocked = |text: &String| text.contains("No worker can run the build of 1 campaign");
-        let status = wait_until(|| Some(get_status(team)).filter(is_blocked));
-        assert_eq!(status.contains("ulimit -v"), has_reason, "{status}");
-    }
+    let is_blocked = |text: &String| text.contains("No worker can run the build of 1 campaign");
+    let status = wait_until(|| Some(get_status("notes")).filter(is_blocked));
+    assert_contains(&status, "ulimit -v");
+    let status = get_status("search");
+    assert!(
+        !is_blocked(&status) && !status.contains("ulimit -v"),
+        "{status}"
+    );
 }

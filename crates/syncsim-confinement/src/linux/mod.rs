@@ -69,6 +69,7 @@ pub(crate) fn confine_process(
     let ruleset = ruleset.transpose()?;
     let needs_supervisor = support.has_seccomp_notifications && !support.has_signal_scope();
     let supervisor = needs_supervisor.then(SignalSupervisor::start).transpose()?;
+    let has_child_processes = policy.has_child_processes;
     let confine_child = move || {
         close_descriptors_on_exec();
         reset_signals(1..=MAX_SIGNAL);
@@ -79,6 +80,8 @@ pub(crate) fn confine_process(
         }
         match &supervisor {
             Some(supervisor) => supervisor.enter_session()?,
+            // The session identifies the runner's descendants, which are killed with it.
+            None if has_child_processes => drop(rustix::process::setsid()?),
             None => rustix::process::setpgid(None, None)?,
         }
         if let Some(ruleset) = &ruleset {

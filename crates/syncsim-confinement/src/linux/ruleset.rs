@@ -52,7 +52,10 @@ fn build_ruleset(policy: &Policy, support: HostSupport) -> Result<Option<OwnedFd
             grants.listable_directories,
             AccessFs::ReadDir,
         ))?
-        .add_rules(path_beneath_rules(process_directory, AccessFs::ReadFile))?
+        .add_rules(path_beneath_rules(
+            process_directory,
+            AccessFs::ReadFile | AccessFs::ReadDir,
+        ))?
         .add_rules(path_beneath_rules(["/dev/null"], AccessFs::WriteFile))?;
     Ok(ruleset.into())
 }

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock, Mutex, Weak, mpsc};
 use std::time::Instant;
 
 use procfs::process::Stat;
+use rustix::process::{Signal, kill_process};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use syncsim_runner::watchdog::WALL_TIME_FACTOR;
 
@@ -22,6 +23,35 @@ struct SampledRunner {
     allowed_cores: CpuSet,
     /// The CPU time of the tree at the previous sample, unless the runner was idle.
     cpu_ticks: Option<u64>,
+    /// The samples in a row in which the server did not run. A pause of the whole machine adds none.
+    server_stall_count: u32,
+}
+
+impl SampledRunner {
+    /// The executor then reads the end of the server's socket, which is a fault of the host.
+    fn kill_stalled_server(
+        &mut self,
+        server: Option<&Stat>,
+        has_used_cpu: bool,
+        state: &RunnerState,
+    ) {
+        let is_stalled = server.is_some_and(|server| match server.state {
+            'T' => true,
+            'D' | 't' => !has_used_cpu,
+            _ => false,
+        });
+        self.server_stall_count = if is_stalled {
+            self.server_stall_count + 1
+        } else {
+            0
+        };
+        if state.is_busy
+            && SAMPLE_INTERVAL * self.server_stall_count > state.server_stall_timeout
+            && let Some(process_id) = Pid::from_raw(self.process_id)
+        {
+            _ = kill_process(process_id, Signal::KILL);
+        }
+    }
 }
 
 pub(super) fn add_runner(process_id: u32, monitor: &RunnerMonitor) {
@@ -37,6 +67,7 @@ pub(super) fn add_runner(process_id: u32, monitor: &RunnerMonitor) {
         state: Arc::downgrade(&monitor.0),
         allowed_cores: sched_getaffinity(None).unwrap_or_default(),
         cpu_ticks: None,
+        server_stall_count: 0,
     });
 }
 
@@ -74,6 +105,8 @@ fn sample_runners(receiver: &mpsc::Receiver<SampledRunner>) {
             let Some(previous_ticks) = runner.cpu_ticks.replace(cpu_ticks) else {
                 continue;
             };
+            let has_used_cpu = cpu_ticks != previous_ticks;
+            runner.kill_stalled_server(tree.first(), has_used_cpu, &monitor.lock_state());
             let cpu_percent = 100 * cpu_ticks.saturating_sub(previous_ticks) / elapsed_ticks.max(1);
             let is_stalled = cpu_percent < STALLED_CPU_PERCENT && has_delayed_thread(&tree);
             monitor.lock_state().stalls.add_sample(is_stalled);

@@ -13,6 +13,7 @@ mod platform;
 mod platform;
 mod polling;
 mod process;
+mod process_tree;
 mod remote;
 mod remote_channel;
 mod role;
@@ -43,6 +44,7 @@ pub use self::platform::shared_memory::{
     report_guest_cpu_micros, report_guest_memory_bytes, reserve_reused_heap, run_in_shared_memory,
 };
 pub use self::process::{AbortHandle, RunnerProcess};
+pub use self::process_tree::{list_process_trees, read_reaped_peak_bytes};
 pub use self::remote_channel::{RemoteChannel, find_remote_channel};
 pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugger};
 pub use self::shared::is_stack_requested;

@@ -19,6 +19,7 @@ use syncsim_runner::protocol::{
 use syncsim_runner::session::{TaskRunner, TaskStream};
 use syncsim_runner::termination::Termination;
 
+use super::process_tree::kill_session_members;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,6 +31,7 @@ const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
 /// A running fork server. It exits, with its task, as soon as this value or its process is gone.
 pub struct RunnerProcess {
     child: Child,
+    is_stopped: bool,
     stderr_thread: Option<JoinHandle<()>>,
     socket: BufReader<UnixStream>,
     codec: Codec,
@@ -128,6 +130,7 @@ impl RunnerProcess {
         let stderr_thread = std::thread::Builder::new().spawn(|| forward_stderr(stderr))?;
         Ok(Self {
             child,
+            is_stopped: false,
             stderr_thread: Some(stderr_thread),
             socket: BufReader::with_capacity(128 << 10, socket),
             codec: Codec::default(),
@@ -188,8 +191,12 @@ impl RunnerProcess {
     }
 
     fn stop(&mut self) -> io::Result<std::process::ExitStatus> {
-        // The running task has asked the kernel for a `SIGKILL` when the server dies.
+        // The running task has asked the kernel for a `SIGKILL` when the server dies, but the
+        // descendants of its child have not.
         self.child.kill()?;
+        if !std::mem::replace(&mut self.is_stopped, true) {
+            kill_session_members(self.child.id() as libc::pid_t);
+        }
         self.child.wait()
     }
 }

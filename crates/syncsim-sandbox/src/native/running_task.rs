@@ -3,6 +3,7 @@
 use std::io::{self, PipeReader, Read};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 use std::{mem, ptr};
 
 use syncsim_runner::ContainmentLevel;
@@ -12,12 +13,15 @@ use syncsim_runner::watchdog::{Activity, HandlerWatchdog};
 
 use super::platform;
 use super::polling::{has_exited, poll_descriptors, retry_interrupted};
+use super::process_tree::{kill_session_members, list_process_trees};
 use super::shared::get_shared_state;
 use super::stack_sampling::locate_hang;
 
 const POLL_INTERVAL_MILLIS: u64 = 50;
 /// A short handler timeout is checked at least this often.
 const MIN_CHECK_COUNT: u64 = 8;
+/// How often the descendants of the task's child processes are listed.
+const TREE_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 
 pub type OutputSink<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
 
@@ -29,6 +33,9 @@ pub struct RunningTask {
     pub received_bytes: usize,
     /// The CPU time that the process had used before this task.
     start_cpu_micros: u64,
+    /// The task's child processes and their descendants, at `scanned_at`.
+    descendant_ids: Vec<libc::pid_t>,
+    scanned_at: Option<Instant>,
 }
 
 impl RunningTask {
@@ -38,6 +45,8 @@ impl RunningTask {
             pipe: Some(pipe),
             received_bytes: 0,
             start_cpu_micros,
+            descendant_ids: Vec::new(),
+            scanned_at: None,
         }
     }
 
@@ -75,15 +84,15 @@ impl RunningTask {
             } else if has_exited(self.process_id)? {
                 return Ok(None);
             }
+            self.scan_descendants();
             let cpu_micros = self.read_cpu_micros();
             let activity = Activity::from(&get_shared_state().progress);
             let waited_millis = match has_output {
                 true => 0,
                 false => {
-                    watchdog.exclude_run_queue_time(sum_over_processes(
-                        self.process_id,
-                        platform::read_run_queue_micros,
-                    ));
+                    watchdog.exclude_run_queue_time(
+                        self.sum_over_processes(platform::read_run_queue_micros),
+                    );
                     interval_millis
                 }
             };
@@ -135,18 +144,27 @@ impl RunningTask {
 
     /// Returns the CPU time of this task and its child processes.
     fn read_cpu_micros(&self) -> u64 {
-        let total_micros = sum_over_processes(self.process_id, platform::read_cpu_micros);
+        let total_micros = self.sum_over_processes(platform::read_cpu_micros);
         let guest_micros = get_shared_state().guest_cpu_micros.load(Relaxed);
         (total_micros + guest_micros).saturating_sub(self.start_cpu_micros)
     }
-}
 
-/// Sums `read_value` over the task with `process_id` and its child processes.
-fn sum_over_processes(process_id: libc::pid_t, read_value: fn(libc::pid_t) -> Option<u64>) -> u64 {
-    (get_shared_state().list_child_processes())
-        .chain([process_id])
-        .filter_map(read_value)
-        .sum()
+    /// A task without child processes causes no system call and no allocation here.
+    fn scan_descendants(&mut self) {
+        let mut child_ids = get_shared_state().list_child_processes().peekable();
+        if child_ids.peek().is_some()
+            && (self.scanned_at).is_none_or(|time| time.elapsed() >= TREE_SCAN_INTERVAL)
+        {
+            self.descendant_ids = list_process_trees(child_ids);
+            self.scanned_at = Some(Instant::now());
+        }
+    }
+
+    /// Sums `read_value` over the task and its descendants.
+    fn sum_over_processes(&self, read_value: fn(libc::pid_t) -> Option<u64>) -> u64 {
+        let process_ids = self.descendant_ids.iter().chain([&self.process_id]);
+        process_ids.filter_map(|&id| read_value(id)).sum()
+    }
 }
 
 /// Kills a child and all that it spawned. Returns its wait status and what they used.
@@ -163,14 +181,30 @@ pub fn reap_process(
     }
     let (status, mut usage) = wait_for_process(process_id)?;
     if level == ContainmentLevel::Sdk {
+        let mut reap_orphans = |target| {
+            while let Ok((_, orphan_usage)) = wait_for_process(target) {
+                usage.cpu_micros += orphan_usage.cpu_micros;
+                usage.peak_memory_bytes += orphan_usage.peak_memory_bytes;
+            }
+        };
         // The server is a subreaper, so it inherits the processes that the task left.
-        while let Ok((_, orphan_usage)) = wait_for_process(-process_id) {
-            usage.cpu_micros += orphan_usage.cpu_micros;
-            usage.peak_memory_bytes += orphan_usage.peak_memory_bytes;
+        reap_orphans(-process_id);
+        // A launcher such as `timeout` leaves the task's process group.
+        if has_child_process() {
+            let killed_ids = kill_session_members(platform::get_process_id());
+            killed_ids.into_iter().for_each(reap_orphans);
         }
     }
     usage.peak_memory_bytes += get_shared_state().guest_memory_bytes.load(Relaxed);
     Ok((status, usage))
+}
+
+fn has_child_process() -> bool {
+    // SAFETY: all zeros is a valid `siginfo_t`, and the pointer is valid for writes.
+    unsafe {
+        let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+        libc::waitid(libc::P_ALL, 0, &mut mem::zeroed(), options) == 0
+    }
 }
 
 pub struct ResourceUsage {

@@ -24,6 +24,9 @@ pub use syncsim_sandbox::{RunnerDefinition, define_runner};
 use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};
 #[cfg(unix)]
 pub use syncsim_sandbox::{is_stack_requested, spawn_child_process};
+#[cfg(unix)]
+#[doc(hidden)]
+pub use syncsim_sandbox::{list_process_trees, read_reaped_peak_bytes};
 
 use self::observer::TaskObserver;
 use crate::{Engine, EngineOptions};
@@ -111,6 +114,14 @@ impl Task {
             VirtualTime(999_999),
             plan.barrier + plan.settlement.timeout,
         ])
+    }
+
+    /// Tells the executor which programs a child process consists of, if this task describes the engine.
+    #[doc(hidden)]
+    pub fn report_child_programs(&self, paths: impl Iterator<Item = String>) {
+        if self.plan.is_none() {
+            paths.for_each(|path| write_message(&TaskMessage::ChildProgram(path)));
+        }
     }
 
     /// Returns the first message to a remote engine that takes part in this task.

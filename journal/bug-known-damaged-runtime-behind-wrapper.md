@@ -1,0 +1,15 @@
+# A damaged runtime behind a wrapper script gave verdicts
+
+**Found.** A test of the known issues. With a shim as `python3`, a deleted module failed a correct engine, and revised an earlier campaign.
+
+**Cause.** The watched directories were derived from the command's first word, which was the shim or `sh`.
+
+**Fix.** In its self-test, the runner reports the programs of the child and its descendants. The executor watches those that are in the
+runtime paths, up to 32, and `ldd` stays confined.
+
+**Cost.** A new message of the runner protocol, which older executors skip. Saved builds do not send it.
+
+**Test.** `machine_faults::damaged_runtime_behind_a_script_is_refused` end to end, and `programs::tests` in the executor for paths outside
+the runtime paths.
+
+**Other options and limits.** Parsing scripts cannot follow a version manager. A program that starts only after `configure` is not watched.

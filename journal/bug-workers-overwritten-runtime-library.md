@@ -1,0 +1,16 @@
+# A runtime library that was overwritten with the same length gave verdicts
+
+**Found.** An independent test of the workers. A lazily imported module was filled with zeros, and a correct engine got `fail` and
+`nondeterminism`.
+
+**Cause.** A file counted as damaged only if it was missing or had another length. Any other state became the new baseline.
+
+**Fix.** The baseline has the digests of the files. One that is unreadable, has other content in the same inode, or was replaced by an empty
+or zeroed file is damaged until its content is back. A new hard link to the program no longer counts as an upgrade.
+
+**Cost.** Each process hashes up to 256 MiB of a runtime once. Beyond that, the length and the modification time decide.
+
+**Test.** `runtime_files::tests::replaced_library_is_detected_and_damaged_library_is_refused` in the executor.
+
+**Other options and limits.** Refusing every replacement would stop a fleet at each update of libc. So a rename of a file with other damage
+still counts as an upgrade.
