@@ -329,8 +329,8 @@ async fn revocation_covers_the_keys_of_every_copy_of_the_directory() {
     farm.run_command(|authority| authority.revoke(&get_team()))
         .await;
     // No store node hears of these keys.
-    let clients = copies.each_ref().map(|copy| {
-        for _ in 0..2 {
+    let clients = [(&copies[0], 1), (&copies[1], 3)].map(|(copy, key_count)| {
+        for _ in 0..key_count {
             copy.directory.add_team(&TeamName::default()).unwrap();
         }
         copy.copy_role(&get_team())

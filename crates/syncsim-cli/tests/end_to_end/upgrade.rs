@@ -199,6 +199,48 @@ fn interrupted_run_of_the_released_program_resumes() {
     );
 }
 
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn backup_of_a_released_farm_is_restored() {
+    let current = Workspace::new();
+    let released = use_released_program(&current);
+    released.run_command(&format!("farm init farm --store-count {STORE_COUNT}"), 0);
+    let start_stores =
+        |program| Vec::from_iter((1..=STORE_COUNT).map(|id| start_store(program, id)));
+    let stores = start_stores(&released);
+    let worker = start_worker(&released);
+    let status_command = "farm status farm --wait 5m";
+    current.run_command(status_command, 0);
+    let run = format!("run --farm farm {FAILING_SPEC} --seed-count {SMALL_SEED_COUNT}");
+    let summary = released.run_json_command(&format!("{run} --output-directory expected"), 1);
+    // A released node does not report its blobs.
+    let leader = current.run_json_command(status_command, 0)["leader"].as_u64();
+    let count_blobs = |id: usize| {
+        let names = current.list_directory(&format!("farm/store-{id}/data"));
+        (names.iter().filter(|name| name.starts_with("build-"))).count()
+    };
+    let backup_id = leader.unwrap() as usize;
+    wait_until(|| {
+        (1..=STORE_COUNT)
+            .all(|id| count_blobs(id) == count_blobs(backup_id))
+            .then_some(())
+    });
+    drop((worker, stores));
+
+    for id in (1..=STORE_COUNT).filter(|&id| id != backup_id) {
+        fs::remove_dir_all(current.get_path(&format!("farm/store-{id}/data"))).unwrap();
+    }
+    let _stores = start_stores(&current);
+    current.run_command(status_command, 0);
+    let campaign = summary["campaign_id"].as_str().unwrap();
+    let export = format!("campaign export {campaign} --farm farm --output-directory restored");
+    current.run_command(&export, 1);
+    assert_eq!(
+        read_released_fields(&current, "restored"),
+        read_released_fields(&current, "expected")
+    );
+}
+
 /// Returns the verdicts without `problem`, which the first release does not write.
 fn read_released_fields(workspace: &Workspace, directory: &str) -> Vec<serde_json::Value> {
     let mut verdicts = workspace.read_verdicts(directory);
