@@ -13,4 +13,7 @@ had this defect, and now wait for the writeback.
 
 **Test.** `typescript_browser_defects::flush_makes_no_new_name_durable`.
 
+**Wrong guess.** An engine that appends to one file was taken for correct, and now fails 12 of 50 seeds, because it acknowledges right after creating that file. Chromium lost
+that file too. With a wait of 40 s after the creation, it passes 50 of 50.
+
 **Other options.** A log of names in one file would need a parser and a cache, and its own handling of torn writes.

@@ -3,13 +3,15 @@
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
 
-use crate::project::{assert_contains, create_minimal_scenario, execute_seed};
+use crate::project::{assert_contains, execute_seed};
 use crate::typescript::{SDK_TEST, execute_misuse};
 
 /// A runner that reused a process after its first executions would do so in the later ones of these.
 const EXECUTION_COUNT: usize = 8;
 
-fn assert_repeatable_pass(misuse: &str, scenario: &Scenario) {
+/// Each `misuse` takes effect after a day, which a short plan for a warm-up would not reach.
+fn assert_repeatable_pass(misuse: &str) {
+    let scenario = &Scenario::parse("client_count = 2\nedit_count = 3\nduration = '3d'").unwrap();
     let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
     let expected = execute_seed(&mut executor, scenario, 0);
     assert_eq!(expected.outcome, Outcome::Pass);
@@ -20,13 +22,12 @@ fn assert_repeatable_pass(misuse: &str, scenario: &Scenario) {
 
 #[test]
 fn change_of_a_class_of_node_reaches_no_later_execution() {
-    let scenario = Scenario::parse("client_count = 2\nedit_count = 3\nduration = '3d'").unwrap();
-    assert_repeatable_pass("shared_state", &scenario);
+    assert_repeatable_pass("shared_state");
 }
 
 #[test]
 fn stack_overflows_at_the_same_depth_in_every_execution() {
-    assert_repeatable_pass("stack_overflow", &create_minimal_scenario());
+    assert_repeatable_pass("stack_overflow");
 }
 
 #[test]

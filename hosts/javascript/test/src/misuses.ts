@@ -47,7 +47,8 @@ function measureStackDepth(): void {
     (maxDepth = depth) < limit ? descend(depth + 1, limit) + 1 : 0;
   for (let round = 0; round < 2000; round++) descend(0, 1000);
   try {
-    descend(0, Infinity);
+    // A limit that is no small integer would discard the optimized code.
+    descend(0, 1_000_000);
   } catch {
     setTimeout(() => undefined, maxDepth);
   }
@@ -85,6 +86,6 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   unhandled_rejection: () => void Promise.reject(new RangeError("nobody waits for this")),
   lone_surrogate: () => void Promise.reject(new RangeError("😀".slice(0, 1))),
   shared_state: markSharedClass,
-  stack_overflow: measureStackDepth,
+  stack_overflow: () => setTimeout(measureStackDepth, 86_400_000),
   exit: () => process.exit(0),
 };
