@@ -10,9 +10,13 @@
 
 **Rejected.** `npm ls` alone ignores the lock file, and calls the `workspace:` ranges of pnpm invalid. `npm ci` before each build takes seconds and undoes `npm link`.
 
-**Left.** A change of only yarn.lock or pnpm-lock.yaml is not noticed.
+**Left.** A change of only yarn.lock or pnpm-lock.yaml is not noticed, nor is [a changed `file:` specifier](bug-npm-changed-specifier-not-noticed.md) there.
 
 **The first fix was incomplete.** An independent test of it found five bugs. It ran `npm install` over a pnpm installation with an
 override, which replaced the package or failed. It took an absent package of the lock file for current, although a hoisted or outer
 one of that name was then bundled. And it checked an enclosing application only for packages from outside the checkout. Now another
 manager's installation is never changed, an absent package must not be shadowed, and every enclosing package gets the same check.
+
+The same test found three more, which are fixed too. A nested checkout got an outer package that only a sibling member declared. `npm install`
+ran in a workspace's member and left the root's outdated package. And a fresh checkout of a pnpm project got the newest versions from npm, not
+its locked ones; that is now refused.

@@ -1,0 +1,10 @@
+# The gate exited with 1 for an unchanged build with its own files
+
+**Found by** a review of the journal and the history. With `bug=stale_connection_state`, 200 `quick` seeds and the problem files of the same campaign, the gate reported a masked failure as new.
+
+**Cause.** No committed file covered that masked failure.
+
+**Fix.** One judgement lists every masked symptom, and the same build and seeds exit with 0 once the files of `masked_failures/` are committed too. Without them the status is still 1, on purpose: see
+[The gate fails closed](gate-fails-closed.md), which also has the rate of false alarms on other seeds.
+
+**Test.** `same_build_and_seeds_pass_once_the_masked_files_are_committed`.
