@@ -48,10 +48,6 @@ def is_intermittent(name: str) -> bool:
     return bool(getattr(import_test(name), "IS_INTERMITTENT", False))
 
 
-def uses_cargo(name: str) -> bool:
-    return "support.rust" in (BUG_DIRECTORY / name / "test.py").read_text()
-
-
 def raise_timeout(*_: object) -> None:
     raise TimingError(f"the test exceeded its timeout of {TEST_TIMEOUT_SECONDS} s")
 
@@ -162,19 +158,11 @@ def main() -> int:
         sys.exit(f"error: no test name contains one of {filters}")
     # The intermittent tests wait longest.
     names.sort(key=is_intermittent, reverse=True)
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        ThreadPoolExecutor(options.jobs) as pool,
-        # Tests that wait for the lock of Cargo's target directory must not occupy all of `pool`.
-        ThreadPoolExecutor(min(options.jobs, 3)) as cargo_pool,
-    ):
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(options.jobs) as pool:
         # Another script may link the programs again while this one runs.
         for program_name in PROGRAM_NAMES:
             shutil.copy(options.program_directory / program_name, directory)
-        futures = [
-            (cargo_pool if uses_cargo(name) else pool).submit(run_test, name, directory, options)
-            for name in names
-        ]
+        futures = [pool.submit(run_test, name, directory, options) for name in names]
         results = [future.result() for future in futures]
     label_counts = Counter(label for label, _ in results)
     print(f"{len(names)} tests:", ", ".join(f"{n} {label}" for label, n in label_counts.items()))

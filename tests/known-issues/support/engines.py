@@ -1,7 +1,6 @@
 """Creates TypeScript and stdio projects in the directory `engine`."""
 
 import json
-import os
 import shutil
 from pathlib import Path
 
@@ -56,10 +55,3 @@ def create_stdio_project(
         f"{directory}/syncsim.toml",
         f'version = 1\ncommand = {json.dumps(command.split())}\nfiles = ["engine.py", "data"]\n',
     )
-
-
-def create_runtime(directory: str, name: str, command: str) -> dict[str, str]:
-    """Writes a script `name` that executes `command`. Returns an environment that finds it."""
-    path = write_file(f"{directory}/bin/{name}", f"#!/bin/sh\nexec {command}\n")
-    path.chmod(0o755)
-    return os.environ | {"PATH": f"{path.parent}:{os.environ['PATH']}"}

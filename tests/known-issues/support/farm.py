@@ -1,16 +1,11 @@
 """A farm on loopback. Its processes end with the test."""
 
-import json
 import random
 import socket
-import subprocess
-from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 from support.commands import (
-    INCOMPLETE_STATUS,
-    VERDICT_STATUSES,
     Result,
     run_syncsim,
     start_syncsim,
@@ -38,68 +33,37 @@ def allocate_port() -> int:
 
 
 class Farm:
-    """The directory `farm`, with the teams `notes` and `search`."""
+    """The directory `farm`, with one store node and the teams `notes` and `search`."""
 
-    def __init__(self, store_count: int = 1, **options: Any) -> None:
-        self.ports = {node_id: allocate_port() for node_id in range(1, store_count + 1)}
-        self.processes: dict[str, subprocess.Popen[str]] = {}
-        addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
-        run_syncsim("farm init farm --team notes,search --store-address", addresses, **options)
+    def __init__(self) -> None:
+        address = f"127.0.0.1:{allocate_port()}"
+        run_syncsim("farm init farm --team notes,search --store-address", address)
 
-    def get_client_config(self, team: str = "notes") -> Path:
-        return Path(f"farm/clients/{team}/client.toml")
+    def get_client_config(self) -> Path:
+        return Path("farm/clients/notes/client.toml")
 
-    def start_process(self, name: str, *arguments: object, **options: Any) -> None:
+    def start_process(self, name: str, *arguments: object) -> None:
         with open(f"{name}.log", "a") as log:
-            self.processes[name] = start_syncsim(*arguments, stdout=log, stderr=log, **options)
+            start_syncsim(*arguments, stdout=log, stderr=log)
 
-    def start_store(self, node_id: int, **options: Any) -> None:
-        name = f"store-{node_id}"
-        self.start_process(name, f"store --config farm/{name}/store.toml", **options)
-
-    def wait_for_stores(self) -> None:
-        run_syncsim("farm status --wait 10m", self.get_client_config())
-
-    def start_worker(
-        self, name: str, job_count: int = 1, machine_name: str = "", **options: Any
-    ) -> None:
+    def start_worker(self, name: str) -> None:
         self.start_process(
             name,
-            f"worker --config farm/worker/worker.toml --jobs {job_count}",
-            f"--machine-name {machine_name or name} --listen-address 127.0.0.1:0 --cache-directory",
+            f"worker --config farm/worker/worker.toml --jobs 1 --machine-name {name}",
+            "--listen-address 127.0.0.1:0 --cache-directory",
             Path(f"{name}-cache").absolute(),
-            **options,
         )
 
-    def run_command(self, *arguments: object, team: str = "notes", **options: Any) -> Result:
-        return run_syncsim(*arguments, "--farm", self.get_client_config(team), **options)
+    def run_command(self, *arguments: object, **options: Any) -> Result:
+        return run_syncsim(*arguments, "--farm", self.get_client_config(), **options)
 
-    def submit_campaign(self, *arguments: object, **options: Any) -> int:
-        return int(self.run_command("campaign submit", *arguments, **options).stdout)
-
-    def wait_for_campaign(
-        self, campaign_id: int, expected: Collection[int] = VERDICT_STATUSES, **options: Any
-    ) -> Result:
-        command = f"campaign wait {campaign_id} --timeout 10m"
-        return self.run_command(command, expected=expected, **options)
-
-    def poll_campaign(self, campaign_id: int, timeout_seconds: int, **options: Any) -> Result:
-        """Waits at most `timeout_seconds` for a campaign that may never end."""
-        command = f"campaign wait {campaign_id} --timeout {timeout_seconds}s"
-        return self.run_command(command, expected=(*VERDICT_STATUSES, INCOMPLETE_STATUS), **options)
-
-    def get_counts(self, campaign_id: int) -> dict[str, int]:
-        command = f"campaign status {campaign_id} --json"
-        result = self.run_command(command, expected=(*VERDICT_STATUSES, INCOMPLETE_STATUS))
-        status = json.loads(result.stdout)
-        counts: dict[str, int] = status.get("overview", status).get("counts", status)
-        return counts
+    def submit_campaign(self, *arguments: object) -> int:
+        return int(self.run_command("campaign submit", *arguments).stdout)
 
 
-def start_farm(store_count: int = 1, **options: Any) -> Farm:
-    """Creates a farm, and starts its store nodes with the `subprocess.Popen` options `options`."""
-    farm = Farm(store_count)
-    for node_id in farm.ports:
-        farm.start_store(node_id, **options)
-    farm.wait_for_stores()
+def start_farm() -> Farm:
+    """Creates a farm, and waits until its store node has started."""
+    farm = Farm()
+    farm.start_process("store-1", "store --config farm/store-1/store.toml")
+    run_syncsim("farm status --wait 10m", farm.get_client_config())
     return farm

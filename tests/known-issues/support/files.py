@@ -36,8 +36,8 @@ def insert_line_after(path: Path | str, anchor: str, text: str) -> None:
     insert_after(path, f"{anchor}{line_end}\n", text)
 
 
-def accept_problems(output_directory: str, max_count: int | None = None) -> None:
-    """Copies the failure files of the campaign's first `max_count` problems to known-failures/."""
+def accept_problems(output_directory: str) -> None:
+    """Copies the failure files of the campaign's problems to known-failures/."""
     Path("known-failures").mkdir()
-    for problem in read_json(f"{output_directory}/summary.json")["problems"][:max_count]:
+    for problem in read_json(f"{output_directory}/summary.json")["problems"]:
         shutil.copy(Path(output_directory, problem["failure_file"]), "known-failures")

@@ -15,9 +15,6 @@ PR_SET_CHILD_SUBREAPER = 36
 class Process:
     process_id: int
     parent_id: int
-    cpu_seconds: float
-    name: str
-    is_zombie: bool
 
     def send_signal(self, signal_number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -34,12 +31,8 @@ def list_descendants(root_process_id: int) -> list[Process]:
     children: dict[int, list[Process]] = defaultdict(list)
     for name in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, IndexError):
-            head, _, tail = Path(f"/proc/{name}/stat").read_text(errors="replace").rpartition(") ")
-            fields = tail.split()
-            cpu_seconds = int(fields[11]) / os.sysconf("SC_CLK_TCK")
-            process = Process(
-                int(name), int(fields[1]), cpu_seconds, head.partition("(")[2], fields[0] == "Z"
-            )
+            tail = Path(f"/proc/{name}/stat").read_text(errors="replace").rpartition(") ")[2]
+            process = Process(int(name), int(tail.split()[1]))
             children[process.parent_id].append(process)
     descendants = children.pop(root_process_id, [])
     for process in descendants:
