@@ -91,7 +91,7 @@ pub fn list_shrink_states() -> Vec<Vec<u8>> {
 /// The checksum of a line of the gate's progress is that of its encoding, so a conclusion must round-trip.
 pub fn check_conclusion(input: &[u8]) {
     if let Ok(conclusion) = serde_json::from_slice::<Conclusion>(input) {
-        if let Some((_, failure)) = conclusion.get_masked_failure() {
+        for (_, failure) in conclusion.list_masked_failures() {
             failure.get_group_key();
             failure.get_signature();
         }
@@ -113,8 +113,8 @@ pub fn list_conclusions() -> Vec<Vec<u8>> {
     ];
     error.violation.details = details.map(String::from).into();
     let conclusions = [
-        Conclusion::Cleared(None),
-        Conclusion::New(failure),
+        Conclusion::Cleared(Default::default()),
+        Conclusion::MaskedNew(Vec::from_iter(failure.map(|failure| *failure))),
         Conclusion::Regression(Some(error)),
     ];
     conclusions.iter().map(samples::encode_json).collect()
