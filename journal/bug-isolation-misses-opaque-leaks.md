@@ -1,0 +1,7 @@
+# `isolation` misses leaks in opaque messages
+
+**Found by** a review of the journal and the history. A leak in an opaque type of message passes if it only repeats values that other messages carry, and the check is not listed as untested.
+
+**Cause.** Decoding is two levels deep, and the values are found in the other messages.
+
+**Not fixed.** It has no test yet. See [Late revocations, encoded leaks and caches of revoked notebooks](late-revocations-and-encoded-leaks.md).

@@ -1,0 +1,7 @@
+# One seed can hold the gate for minutes
+
+**Found by** a review of the journal and the history. The last six seeds of a PostgreSQL campaign took 360 s on 128 cores.
+
+**Cause.** A judgement is a serial chain of up to 20 remainders and their shrinks.
+
+**Not fixed.** It has no test yet. See [The gate of known failures](gate.md) and [The campaign on 1,000 machines](fleet-campaign.md).

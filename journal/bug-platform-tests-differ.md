@@ -1,0 +1,7 @@
+# Platform tests differ without `unsupported`
+
+**Found by** a review of the journal and the history. 62 web platform tests differ from Chromium, and 11 of CPython's tests fail in the process host.
+
+**Cause.** The hosts implement these calls differently, or not at all, and do not report that.
+
+**Not fixed.** The files `differences.txt` of tests/platform list them; CI runs neither suite. See [Where the browser platform differed from Chromium](chromium-fidelity.md) and [Fidelity of the process host](linux-fidelity.md).

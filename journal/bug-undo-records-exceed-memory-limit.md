@@ -1,0 +1,7 @@
+# The harness's undo records give a correct engine `memory_limit`
+
+**Found by** a review of the journal and the history. Evolu's `release` seeds 29, 65, 88 and 198 exceeded the limit.
+
+**Cause.** Each write of a handler keeps an undo record until its sync completes. Only a WebSocket yields after 32 blocking syncs; a stream of `node:net` does not.
+
+**Not fixed.** It has no test yet. See [Campaigns on the web stacks](web-stack-campaigns.md).
