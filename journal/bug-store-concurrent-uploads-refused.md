@@ -7,7 +7,7 @@ An independent test of the store submitted one new build twice at once. Both com
 **Fix.** It ends the upload and removes any partial file. An incomplete upload of an unsaved blob stays, because another client may
 be sending its other chunks. It costs nothing.
 
-A first attempt removed the entry unless another operation held its lock. On a loaded machine the script still failed, presumably
+A first attempt removed the entry unless another operation held its lock. On a loaded machine concurrent uploads were still refused, presumably
 because the second operation ran before the first had dropped its reference. An ended upload is now marked, does not count, and
 is collected within a second.
 

@@ -1,5 +1,7 @@
 # The gate of known failures
 
+The presumptions below were later removed; see [the gate that fails closed](gate-fails-closed.md).
+
 One saved failure made its whole cluster known, and clusters depend on fitted weights, a time limit and failed attempts. A new bug
 exited with 0 in 3 of 59 pairs, and the known bug alone with 1 in 18 of 78. Now each seed is judged by executions on a baseline.
 

@@ -1,5 +1,7 @@
 # The process model of the JavaScript host
 
+The forks of a warm Node were later removed, because they [kept an engine's state](bug-known-warm-node-keeps-state.md).
+
 ## Problem
 
 A `quick` seed of Yjs has about 1,000 events and took 300 ms. In a profile, the engine's own code was 16% of that. Compiling Node's

@@ -1,5 +1,7 @@
 # What a fork of Node inherits
 
+The forks of a warm Node were later removed, because they [kept an engine's state](bug-known-warm-node-keeps-state.md).
+
 ## Problem
 
 After [binary messages](javascript-binary-messages.md), the tuned stacks were 1.7 to 2.1 times as fast as on 823fabe, and the goal was 4 to 5. The warm-up
