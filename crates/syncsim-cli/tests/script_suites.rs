@@ -35,6 +35,7 @@ define_suites! {
     demo: "demo.sh",
     farm_load: "farm-load.sh",
     installation: "installation.sh",
+    known_issues: "known-issues.sh",
     mutation: "mutation.sh",
     process_host: "process-host.sh",
     released_engines: "released-engines.sh",
