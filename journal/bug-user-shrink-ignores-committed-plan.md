@@ -6,3 +6,6 @@ Found by an independent test of a user's workflow. Another release generates ano
 `replay --original` does not report nondeterminism. The file keeps its `problem_members` on another build too. It costs one more pair of executions.
 
 Test: `shrink_on_another_build_starts_from_the_plan_of_the_file`.
+
+**A fault of the fix.** The farm's audit alters a campaign's failure file to a trace hash of 0, which now also meant that the whole plan has no result.
+`replay --original` then verified nothing. A hash of 0 has that meaning only outside a campaign's output directory, and is reported as unverified.

@@ -14,7 +14,6 @@ use crate::recording::execute_plan;
 use crate::{AbortHandle, Build, Executor};
 
 /// An execution that is no longer predicted is aborted only after this time, because its runner must then start again.
-/// A JavaScript engine's needs seconds to warm up.
 const MIN_ABORT_AGE: Duration = Duration::from_secs(5);
 const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 

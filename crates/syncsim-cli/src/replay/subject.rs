@@ -52,12 +52,12 @@ impl ReplaySubject {
     }
 
     /// Returns what the plan gave on the build that it was saved with. A hang gave no result, and the whole plan
-    /// has none if only the file's own plan failed.
+    /// has none if only the file's own plan failed, which is never so for a campaign's file.
     pub fn get_saved_result(&self) -> Option<(&Violation, TraceHash)> {
         let (_, failure) = self.saved_failure.as_ref().filter(|_| !self.is_hang())?;
         match self.get_shrunk_failure() {
             Some(shrunk) => Some((&shrunk.violation, shrunk.trace_hash)),
-            None => (failure.trace_hash != TraceHash::default())
+            None => (failure.trace_hash != TraceHash::default() || self.saved_verdict.is_some())
                 .then_some((&failure.violation, failure.trace_hash)),
         }
     }

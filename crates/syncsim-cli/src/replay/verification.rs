@@ -146,7 +146,7 @@ impl<'a> Replay<'a> {
             return None;
         }
         match subject.get_shrunk_failure() {
-            None => Some(OriginalVerification::Execution),
+            None => (subject.get_saved_result()).map(|_| OriginalVerification::Execution),
             Some(_) => compare_with_saved_verdict(subject)?
                 .ok()
                 .map(|()| OriginalVerification::SavedVerdict),
