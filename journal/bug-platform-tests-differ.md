@@ -1,6 +1,6 @@
 # Platform tests differ without `unsupported`
 
-**Found by** a review of the journal and the history. 62 web platform tests differ from Chromium, and 11 of CPython's tests fail in the process host.
+**Found by** a review of the journal and the history. 62 web platform tests differ from Chromium, and 14 of CPython's tests fail in the process host, 3 of them because a child aborts on purpose. `headersTimeout` and `requestTimeout` of `node:http` never expire, and socket options for tuning have no effect.
 
 **Cause.** The hosts implement these calls differently, or not at all, and do not report that.
 

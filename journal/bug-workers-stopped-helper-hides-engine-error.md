@@ -1,0 +1,7 @@
+# A script that terminates another process hides an engine's error
+
+**Found by** an independent test of the hosts' fixes. The script killed a background process and waited for it after the engine had exited with 1. 5 of 6 seeds got `attempts_exhausted` and no failure file. Release 0.2.0 gives `engine_error`.
+
+**Cause.** [The detection of kills behind a script](bug-workers-killed-engine-behind-script.md) takes any `Terminated` line at the end of stderr for a kill of the engine.
+
+**Not fixed.** `tests/known-issues/bugs/workers_stopped_helper_hides_engine_error` is expected to fail.

@@ -1,0 +1,21 @@
+"""A briefly mapped file counts towards `--memory-limit`, unless a poll happens to see it."""
+
+from pathlib import Path
+
+from support.engines import SMALL_SCENARIO, create_stdio_project, run_engine
+from support.files import prepend_text
+
+IS_INTERMITTENT = True
+SOURCE = """import mmap, time
+with open("data/pages", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+    sum(pages[offset] for offset in range(0, len(pages), 1 << 16))
+    time.sleep(DELAY_SECONDS)
+"""
+
+
+def test_behavior(is_control: bool) -> None:
+    create_stdio_project()
+    Path("engine/data/pages").write_bytes(bytes(64 << 20))
+    prepend_text("engine/engine.py", SOURCE.replace("DELAY_SECONDS", "1" if is_control else "0"))
+    result = run_engine(3, "--memory-limit 32", scenario=str(SMALL_SCENARIO))
+    result.expect_pass(symptom="memory_limit")

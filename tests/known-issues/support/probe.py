@@ -1,0 +1,32 @@
+"""Observes system calls in the process host."""
+
+from support.engines import run_engine
+from support.files import write_file
+from support.outcome import check_outcome
+
+MANIFEST = """version = 1
+host = "process"
+model = "rows"
+files = ["probe.py"]
+contract.transport_mode = "ordered"
+backend.command = ["python3", "probe.py"]
+client.command = ["sleep", "infinity"]
+"""
+REPORT_SOURCE = """
+import json, os, signal
+os.write(3, json.dumps({"error": {"kind": f"result={result};", "message": ""}}).encode() + b"\\n")
+signal.pause()
+"""
+
+
+def check_probe(source: str, *, expected: str, symptom: str) -> None:
+    """Runs the Python code `source` as a backend, and compares its variable `result`."""
+    write_file("engine/syncsim.toml", MANIFEST)
+    write_file("engine/probe.py", source + REPORT_SOURCE)
+    write_file("engine/scenario.toml", 'client_count = 1\nedit_count = 2\nduration = "1m"\n')
+    line = run_engine(1).find_line("result=|Harness error: unsupported")
+    check_outcome(
+        f"expected result={expected}: {line}",
+        is_correct=f"result={expected};" in line or "unsupported" in line,
+        has_symptom=f"result={symptom};" in line,
+    )
