@@ -7,7 +7,7 @@ from support.files import prepend_text, write_file
 
 def test_behavior(is_control: bool) -> None:
     create_typescript_template()
-    literal = "A" * (1_000_000 if is_control else 12_000_000)
+    literal = "AAA+" * (250_000 if is_control else 3_000_000)
     write_file("engine/src/data.js", f'globalThis.data = ["{literal}", import.meta.url];\n')
     prepend_text(TYPESCRIPT_SOURCE, 'import "./data.js";\n')
     result = run_syncsim("build engine --output engine.build", expected=(0, 2))
