@@ -15,3 +15,6 @@ them after formatting.
 **Other options and limits.** Restoring all thread-local variables would leave dangling pointers in those that the formatting code has
 grown. Formatting in every execution would make logging costly. In wasm and on other platforms the order still changes, and any other effect
 of formatting code, such as a panic, still happens only in a trace.
+
+The test engine first created a `RandomState` in the log line of every action. That showed the open wasm case in an older test of wasm builds, so only
+`read_hash_order` does it now.

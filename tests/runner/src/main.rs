@@ -78,7 +78,9 @@ impl Engine for MisbehavingEngine {
             }
             // Only a trace formats this, which must not change what the action observes.
             let allocating_text = std::fmt::from_fn(|formatter| {
-                std::hint::black_box(std::hash::RandomState::new());
+                if action == "read_hash_order" {
+                    std::hint::black_box(std::hash::RandomState::new());
+                }
                 formatter.write_str(format!("about to {action}").leak())
             });
             context.log(format_args!("{allocating_text}"));
