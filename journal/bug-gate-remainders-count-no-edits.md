@@ -4,4 +4,8 @@
 
 **Cause.** [The check for a vacuous campaign](bug-gate-known-failure-hides-vacuous-campaign.md) reads the coverage of a remainder, which crates/syncsim-task/src/execution.rs clears for every candidate.
 
-**Not fixed.** `tests/known-issues/bugs/gate_remainders_count_no_edits` is expected to fail.
+**Fix.** A candidate keeps its two counts of edits.
+
+**Test.** `known_bug_of_every_seed_is_accepted_by_the_edits_of_its_remainders` in crates/syncsim-cli/tests/end_to_end/saved_results.rs. The first fix had been tested only with summaries that a test had filled in.
+
+**Left.** Workers and summaries of 0.2.0 have no such counts, so a gated campaign of theirs without a passing seed still has exit status 3.

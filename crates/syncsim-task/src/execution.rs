@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
+use syncsim_core::result::Coverage;
 use syncsim_core::stage::Stage;
 use syncsim_executor::{
     Build, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
@@ -70,7 +71,13 @@ fn execute_candidate(
     }
     let mut attempt = executor.execute_candidate(&plan, limits, last_stage, recording.as_mut())?;
     if let Attempt::Completed(report) = &mut attempt {
-        report.result.coverage = Default::default();
+        // The gate reads these two counts of a passing remainder. The rest would only enlarge the output.
+        let coverage = &mut report.result.coverage;
+        *coverage = Coverage {
+            required_edit_count: coverage.required_edit_count,
+            checked_edit_count: coverage.checked_edit_count,
+            ..Coverage::default()
+        };
     }
     Ok(TaskOutput::Candidate(attempt, recording))
 }

@@ -17,7 +17,8 @@ export const LOCATION_MARKERS = {
 /** Matches the end of a string literal that may be a relative path, unless that is code. */
 const FILE_NAME_PATTERN = /[\w@./-]*\w\.(?![cm]?[jt]sx?\b)\w+(?=["'`])/g;
 /** Matches the content of a string literal, or the end of a template after its last substitution. */
-const LITERAL_PATTERN = /"((?:[^"\\\n]|\\.)*)"|\}(\/[^`$\n]+)`/g;
+const LITERAL_PATTERN = /"([^"\\\n]*(?:\\.[^"\\\n]*)*)"|\}(\/[^`$\n]+)`/g;
+const MAX_PATH_LENGTH = 4096;
 /** Matches the string literals of a call such as `join(__dirname, "..", "a.json")`. */
 const PATH_ARGUMENTS_PATTERN = /(?:,\s*"[^"\n]+"){2,8}(?=\s*\))/g;
 /** Code is in the bundle, and a hidden file such as `.env` may have secrets. */
@@ -44,7 +45,8 @@ function listFileNames(code) {
       String.fromCodePoint(parseInt(sequence.replace(/[^\dA-F]/g, ""), 16)),
     ),
   );
-  const names = [...literals, ...literals.map(decodeUrlPath)];
+  const paths = literals.filter((text) => text.length <= MAX_PATH_LENGTH);
+  const names = [...paths, ...paths.map(decodeUrlPath)];
   return [
     ...(code.match(FILE_NAME_PATTERN) ?? []),
     ...names.filter((name) => !EXCLUDED_FILE_PATTERN.test(name)),

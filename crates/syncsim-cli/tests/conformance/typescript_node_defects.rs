@@ -133,6 +133,18 @@ fn file_with_any_name_becomes_part_of_the_build() {
 }
 
 #[test]
+fn module_with_a_location_may_have_a_long_literal() {
+    let literal = "AAA+".repeat(3_000_000);
+    let entry = format!(
+        "globalThis.data = [\"{literal}\", import.meta.url];\nconsole.log(data[0].length);"
+    );
+    assert_eq!(
+        read_backend_log(&[("src/backend.js", &entry)]),
+        ["12000000"]
+    );
+}
+
+#[test]
 fn own_stack_formatter_gets_no_frame_of_the_host() {
     let entry = "Error.prepareStackTrace = (_, sites) => [...new Set(sites.map((site) => site.getFileName()))];
         console.log(new Error().stack.join());";

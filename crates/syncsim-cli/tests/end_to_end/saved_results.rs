@@ -277,3 +277,14 @@ fn companion_files_of_macos_and_emacs_are_no_failure_files() {
         0
     );
 }
+
+#[test]
+fn known_bug_of_every_seed_is_accepted_by_the_edits_of_its_remainders() {
+    let workspace = Workspace::new();
+    let run = "run --scenario quick --seed-count 3 --jobs 2 --engine-option bug=retry_after_close";
+    let summary = workspace.run_json_command(&format!("{run} --output-directory old"), 1);
+    assert_eq!(summary["pass_count"], 0);
+    let gate = format!("{run} --baseline old --known-failures");
+    workspace.query_json(&format!("{gate} old --output-directory masked"));
+    workspace.run_command(&format!("{gate} masked --output-directory new"), 0);
+}
