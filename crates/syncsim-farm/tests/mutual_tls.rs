@@ -2,9 +2,12 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use axum::Router;
+use axum::http::StatusCode;
 use syncsim_farm::config::*;
+use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::http::*;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, ClusterId};
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::message::*;
@@ -20,6 +23,19 @@ struct TestFarm {
 
 impl TestFarm {
     async fn start() -> Self {
+        Self::start_with_router(|cluster_id| {
+            create_rpc_router(cluster_id, move |identity: Identity, _| async move {
+                Reply {
+                    cluster_id,
+                    log_id: None,
+                    result: Err(FarmError::NotFound(identity.to_string())),
+                }
+            })
+        })
+        .await
+    }
+
+    async fn start_with_router(create_router: impl FnOnce(ClusterId) -> Router) -> Self {
         let root = tempfile::tempdir().unwrap();
         let listener = bind_listener("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -28,14 +44,7 @@ impl TestFarm {
         let farm = StoreConfig::load(&directory.get_store_config_path(1))
             .unwrap()
             .farm;
-        let cluster_id = farm.cluster_id;
-        let router = create_rpc_router(cluster_id, move |identity: Identity, _| async move {
-            Reply {
-                cluster_id,
-                log_id: None,
-                result: Err(FarmError::NotFound(identity.to_string())),
-            }
-        });
+        let router = create_router(farm.cluster_id);
         tokio::spawn(serve_router(
             listener,
             TlsContext::load(&farm).unwrap(),
@@ -242,4 +251,27 @@ fn invalid_store_addresses_are_named() {
             .unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+#[tokio::test]
+async fn rejection_by_a_node_of_an_older_version_is_decoded() {
+    let expected = FarmError::PermissionDenied("revoked".into());
+    let farm = TestFarm::start_with_router(|cluster_id| {
+        let version = ProtocolVersion(3);
+        let reply = Reply {
+            cluster_id,
+            log_id: None,
+            result: Err(expected.clone()),
+        };
+        let body = version.encode(&reply).unwrap();
+        let handler = move || async move { (StatusCode::FORBIDDEN, body) };
+        Router::new()
+            .route(&format_rpc_path(version), axum::routing::post(handler))
+            .fallback(|| async { (StatusCode::FORBIDDEN, "revoked") })
+    })
+    .await;
+    let error = farm
+        .get_error(&farm.load_client(), &Request::GetFarmStatus)
+        .await;
+    assert_eq!(error, expected);
 }

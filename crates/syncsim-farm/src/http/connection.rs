@@ -124,8 +124,12 @@ impl Connection {
                 break;
             };
             let (status, body) = self.post(&format_rpc_path(version), body.into()).await?;
-            if status != StatusCode::NOT_FOUND || !body.is_empty() {
-                return version.decode(&body).map_err(|error| {
+            let reply = version.decode(&body);
+            // A node that rejects the certificate answers an unknown version with 403 and plain text.
+            let is_unknown_version = (status == StatusCode::NOT_FOUND && body.is_empty())
+                || (status == StatusCode::FORBIDDEN && reply.is_err());
+            if !is_unknown_version {
+                return reply.map_err(|error| {
                     TransportError(format!("{address}: reply with status {status}: {error}"))
                 });
             }
