@@ -11,6 +11,6 @@ holder, and counts the loss as its own. The first loss is not saved, so the verd
 
 Saving every lease was rejected: it would add a commit to each exchange. This costs a resumed campaign about one log entry for each
 lease at its front. A farm of one node saves none, because an interrupted local run stops the node and the workers together,
-and seven interruptions of one long seed must not exhaust it.
+and seven interruptions of one long seed must not exhaust it. [Nor does a local run with several nodes](bug-run-interruptions-exhaust-seed.md).
 
 **Test.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not`.

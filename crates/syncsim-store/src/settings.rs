@@ -1,4 +1,4 @@
-//! Sizes and intervals that tests and the simulation scale down.
+//! What no configuration file sets, such as the sizes and intervals that tests and the simulation scale down.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub struct Settings {
     pub snapshot_chunk_bytes: usize,
     /// The state file is rewritten only if that frees at least this much.
     pub min_reclaimed_bytes: u64,
+    /// Whether the node belongs to one `syncsim run`, whose interruption stops all nodes and workers.
+    pub is_local_run: bool,
     #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
 }
@@ -29,6 +31,7 @@ impl Default for Settings {
             state_cache_bytes: 256 << 20,
             snapshot_chunk_bytes: 2 << 20,
             min_reclaimed_bytes: 256 << 10,
+            is_local_run: false,
             #[cfg(feature = "defects")]
             defect: None,
         }

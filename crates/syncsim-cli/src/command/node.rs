@@ -28,10 +28,15 @@ pub fn run_store_node(arguments: &StoreArguments) -> CliResult<ExitStatus> {
         .then(|| std::io::stdin().as_fd().try_clone_to_owned())
         .transpose();
     let listener = listener.map_err(CliError::from_io("duplicate", Path::new("standard input")))?;
+    let settings = syncsim_store::Settings {
+        is_local_run: arguments.node.parent_process_id.is_some(),
+        ..Default::default()
+    };
     block_on((count_cores() as usize).clamp(2, 16), async {
         let mut signals = SignalListener::install()?;
         let shutdown = async move { _ = signals.wait_for_signal().await };
-        syncsim_store::run_store(config, listener.map(TcpListener::from), shutdown).await?;
+        let listener = listener.map(TcpListener::from);
+        syncsim_store::run_store_with_settings(config, settings, listener, shutdown).await?;
         Ok(ExitStatus::Success)
     })
 }

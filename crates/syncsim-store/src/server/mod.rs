@@ -67,7 +67,7 @@ pub async fn run_store(
     run_store_with_settings(config, Settings::default(), listener, shutdown).await
 }
 
-/// Like [`run_store`], with other sizes and intervals.
+/// Like [`run_store`], with other `settings`.
 pub async fn run_store_with_settings(
     config: StoreConfig,
     settings: Settings,

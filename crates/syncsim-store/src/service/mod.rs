@@ -227,8 +227,9 @@ impl RequestContext<'_> {
         leadership.hide_unknown_queue_leases(&mut worker);
         let worker_id = worker.id;
         let mut response = leadership.scheduler.answer_exchange(worker).await;
-        // A single node stops with its workers whenever a local run is interrupted.
-        if self.node.config.identity.node_count > 1
+        // An interrupted local run stops the leader with its workers, and so may the host of a single node.
+        if !self.node.config.settings.is_local_run
+            && self.node.config.identity.node_count > 1
             && self.node.state.get_enabled_version() >= ProtocolVersion(4)
         {
             for lease in leadership.scheduler.take_unsaved_leases(worker_id) {

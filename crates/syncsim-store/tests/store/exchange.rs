@@ -9,7 +9,7 @@ use syncsim_farm::message::{
     Payload, Request, Response, TaskRequest, WorkerState,
 };
 
-use crate::farm::TestFarm;
+use crate::farm::{TestFarm, wait_until};
 
 /// Returns a worker on `machine` that has started the build of `spec`.
 pub fn create_worker(machine: &str, spec: &CampaignSpec, job_count: u32) -> WorkerState {
@@ -95,4 +95,34 @@ async fn the_largest_specifications_and_task_inputs_all_reach_a_worker() {
         send_task_request(&farm, create_task_request(&spec, Vec::new())).await;
     }
     assert_eq!(worker.leases.len(), 5);
+}
+
+/// A leader that inherited the previous worker's lease would withhold the seed for `lease_timeout`.
+#[tokio::test]
+async fn resumed_local_run_inherits_no_lease() {
+    let mut farm = TestFarm::create(3);
+    farm.settings.is_local_run = true;
+    for config in &mut farm.configs {
+        config.scheduler.lease_timeout *= 100;
+    }
+    for run_index in 0..3 {
+        (1..=3).for_each(|id| farm.start_node(id));
+        let spec = farm.create_spec(0, 1).await;
+        farm.client.submit_campaign("key", &spec).await.unwrap();
+        let mut worker = create_worker(&format!("machine-{run_index}"), &spec, 1);
+        worker.idle_job_count = 1;
+        wait_until(async || {
+            worker.sequence += 1;
+            let request = Request::Exchange(Box::new(ExchangeRequest {
+                batches: Vec::new(),
+                worker: worker.clone(),
+            }));
+            let response = farm.worker.try_call_leader(&request).await;
+            matches!(response, Ok(Response::Exchange(response)) if !response.leases.is_empty())
+        })
+        .await;
+        for id in 1..=3 {
+            farm.stop_node(id).await;
+        }
+    }
 }
