@@ -3,6 +3,6 @@
 Found by an independent test of a user's workflow. A path outside the workspace keeps the directory above `src` as its package's name, and for a crate at a repository's root that is the checkout.
 
 Builds are now compared without that directory. We did not remove it from the kind: it names the crate of a dependency, and saved builds shorten their own paths. So the kind and the problem's ID still
-have the name. The cost is that `client/src/lib.rs` and `server/src/lib.rs` are told apart only by function and message.
+have the name. That equated `client/src/lib.rs` and `server/src/lib.rs`, so [a later fix](bug-gate-packages-with-one-file-name-match.md) limits it to kinds with one qualified function name.
 
-Test: `panic_keeps_its_identity_in_another_build_of_its_source`.
+Test: `directory_above_src_may_differ_only_within_one_crate`.

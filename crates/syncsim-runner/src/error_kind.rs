@@ -90,11 +90,29 @@ pub(crate) fn list_error_words(violation: &Violation) -> Vec<&str> {
     } else {
         None
     };
-    let mut parts = text.unwrap_or_default().split(['\n', '"', '{', '[']);
+    let line = text.unwrap_or_default().lines().next().unwrap_or_default();
     let is_variable = |character: char| character.is_ascii_digit() || character == '/';
-    (parts.next().unwrap_or_default().split_whitespace())
+    list_undelimited_words(line)
         .filter(|word| !word.contains(is_variable))
         .collect()
+}
+
+/// Returns the words of `line` outside double quotes, brackets and braces. An unclosed span ends with `line`.
+fn list_undelimited_words(line: &str) -> impl Iterator<Item = &str> {
+    let (mut depth, mut is_quoted, mut is_escaped) = (0_usize, false, false);
+    let is_separator = move |character: char| {
+        let was_delimited = is_quoted || depth > 0;
+        match character {
+            _ if is_escaped => is_escaped = false,
+            '\\' if is_quoted => is_escaped = true,
+            '"' => is_quoted = !is_quoted,
+            '[' | '{' if !is_quoted => depth += 1,
+            ']' | '}' if !is_quoted => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        was_delimited || is_quoted || depth > 0 || character.is_whitespace()
+    };
+    line.split(is_separator).filter(|word| !word.is_empty())
 }
 
 /// Returns the line of a process's output that has the message of its exception, or of its panic in Rust or Go.

@@ -34,25 +34,31 @@ pub fn is_same_failure(first: &Violation, second: &Violation) -> bool {
 /// The parts of the kind `CAUSE at FUNCTION in FILE` that two builds of one source have in common.
 struct KindParts<'a> {
     cause: &'a str,
-    /// Without its path, which an inlined function lacks.
-    function: Option<String>,
-    file: &'a str,
+    /// Empty if it is unknown. An inlined function lacks its path.
+    function: &'a str,
+    path: &'a str,
 }
 
 impl<'a> KindParts<'a> {
     fn parse(kind: &'a str) -> Self {
         let (cause, location) = kind.rsplit_once(" at ").unwrap_or((kind, ""));
         let (function, path) = location.split_once(" in ").unwrap_or(("", location));
-        // The directory above `src` may be a checkout, whose name is arbitrary.
-        let file = match path.split_once('/') {
-            Some((_, rest)) if rest.starts_with("src/") => rest,
-            _ => path,
-        };
         Self {
             cause,
-            function: find_unqualified_name(function),
-            file,
+            function,
+            path,
         }
+    }
+
+    /// The directory above `src` is either a package or a checkout, whose name is arbitrary. It may therefore differ
+    /// only if one qualified Rust function name shows that both files belong to one crate.
+    fn has_same_file(&self, other: &Self) -> bool {
+        let [first, second] = [self.path, other.path].map(|path| {
+            let (_, file) = path.split_once('/')?;
+            (file.starts_with("src/") && file.ends_with(".rs")).then_some(file)
+        });
+        let is_same_crate = self.function == other.function && self.function.contains("::");
+        self.path == other.path || (is_same_crate && first.is_some() && first == second)
     }
 }
 
@@ -62,9 +68,12 @@ impl Symptom {
     pub fn matches_other_build(&self, other: &Self) -> bool {
         let kinds = [self, other].map(|symptom| symptom.remove_line_numbers().kind);
         let [first, second] = kinds.each_ref().map(|kind| KindParts::parse(kind));
+        let names =
+            find_unqualified_name(first.function).zip(find_unqualified_name(second.function));
         self.oracle == other.oracle
-            && (first.cause, first.file) == (second.cause, second.file)
-            && (first.function.zip(second.function)).is_none_or(|(first, second)| first == second)
+            && first.cause == second.cause
+            && first.has_same_file(&second)
+            && names.is_none_or(|(first, second)| first == second)
     }
 
     /// Returns false for a wrong state, which most bugs can cause.
@@ -150,7 +159,6 @@ mod tests {
         );
         for kind in [
             "panic at commit in alice/src/log.rs:52",
-            "panic at commit in build-4711/src/log.rs:51",
             "panic at alice/src/log.rs:51",
             "panic at notes::log::Log<T>::commit::{{closure}} in alice/src/log.rs:51",
         ] {
@@ -160,6 +168,44 @@ mod tests {
             ));
             assert!(is_same_failure(&panic, &other), "{kind}");
         }
+    }
+
+    #[test]
+    fn directory_above_src_may_differ_only_within_one_crate() {
+        for (first_function, second_function, file, expected) in [
+            ("notes::commit in ", "notes::commit in ", "log.rs", true),
+            ("client::apply in ", "server::apply in ", "lib.rs", false),
+            ("apply in ", "apply in ", "lib.rs", false),
+            ("", "", "lib.rs", false),
+            ("validateEdit in ", "validateEdit in ", "index.ts", false),
+            ("notes::apply in ", "notes::apply in ", "main.cpp", false),
+        ] {
+            let [first, second] = [
+                format!("{first_function}first/src/{file}:5"),
+                format!("{second_function}second/src/{file}:5"),
+            ]
+            .map(|location| create_crash(&format!("panic at {location}\nbackend at 1s: no row")));
+            assert_eq!(is_same_failure(&first, &second), expected, "{first:?}");
+        }
+    }
+
+    #[test]
+    fn words_after_a_formatted_value_count_and_the_value_does_not() {
+        let create_error =
+            |text| create_crash(&format!("Error at apply in a.ts:7\nbackend at 1s: {text}"));
+        for (first, second) in [
+            (r#""a""#, r#""b \" ] c""#),
+            ("[a]", "[b, [c], d]"),
+            ("{ id: a }", r#"{ id: "}", tags: [b] }"#),
+        ] {
+            let known = create_error(format!("row {first} has no author"));
+            let same = create_error(format!("row {second} has no author"));
+            let other = create_error(format!("row {first} is locked"));
+            assert!(is_same_failure(&known, &same), "{second}");
+            assert!(!is_same_failure(&known, &other), "{first}");
+        }
+        let [first, second] = ["a", "b"].map(|value| create_error(format!("row [{value}, ")));
+        assert!(is_same_failure(&first, &second));
     }
 
     #[test]
