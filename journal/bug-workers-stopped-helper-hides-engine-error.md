@@ -4,8 +4,7 @@
 
 **Cause.** [The detection of kills behind a script](bug-workers-killed-engine-behind-script.md) takes any `Terminated` line at the end of stderr for a kill of the engine.
 
-**Fix.** `Terminated` counts only if the script exits with 0. A script that passes its engine's status on reports a kill as 143.
+**Not fixed.** `tests/known-issues/bugs/workers_stopped_helper_hides_engine_error` is expected to fail.
 
-**Test.** `notice_of_a_terminated_process_does_not_hide_an_error_status` in hosts/stdio/src/exit_signal.rs.
-
-**Left.** A SIGTERM behind `engine || exit 1` is an `engine_error`, and a script that ends its own child with `kill -9` still hides the engine's error.
+**Tried.** Counting `Terminated` only with status 0 cures this case, but makes a SIGTERM behind `engine || exit 1` an `engine_error`. That lets a machine fault
+become a verdict, which is worse, so it was undone. Status and stderr are equal in both cases; the runner would have to learn which process got the signal.

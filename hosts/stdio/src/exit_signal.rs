@@ -34,10 +34,8 @@ pub fn is_crash_status(status: i32) -> bool {
 pub fn is_external_kill(status: i32, stderr_tail: &str, has_descendants: bool) -> bool {
     EXTERNAL_SIGNALS.iter().any(|(signal, description)| {
         // A launcher in Python exits with the negative number, and a script with its last command's status.
-        // A script that passes on an error status may have stopped a process of its own with `kill`.
         let is_reported_by_launcher = (status == 256 - signal.as_raw() && status < 254)
-            || ((status == 0 || *signal != Signal::TERM)
-                && (stderr_tail.lines()).any(|line| is_shell_notice(line, description)));
+            || (stderr_tail.lines()).any(|line| is_shell_notice(line, description));
         status == SIGNAL_STATUS_OFFSET + signal.as_raw()
             || (has_descendants && is_reported_by_launcher)
     })
@@ -51,25 +49,4 @@ fn is_shell_notice(line: &str, description: &str) -> bool {
         process_id.parse::<u32>().ok().map(|_| notice)
     };
     line == description || find_bash_notice().is_some_and(|notice| notice.starts_with(description))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn notice_of_a_terminated_process_does_not_hide_an_error_status() {
-        for (status, notice, expected) in [
-            (1, "Terminated", false),
-            (0, "Terminated", true),
-            (143, "Terminated", true),
-            (1, "Killed", true),
-        ] {
-            assert_eq!(
-                is_external_kill(status, notice, true),
-                expected,
-                "{status} {notice}"
-            );
-        }
-    }
 }
