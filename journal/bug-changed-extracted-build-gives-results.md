@@ -4,4 +4,5 @@
 
 **Cause.** After the extraction, only the metadata is checked.
 
-**Not fixed.** It has no test yet. See [Keeping a machine's faults out of results](machine-faults.md).
+**Not fixed.** [workers_extracted_build_changes_silently](../tests/known-issues/bugs/workers_extracted_build_changes_silently) changes a file on tmpfs through a shared mapping, which keeps its timestamps.
+See [Keeping a machine's faults out of results](machine-faults.md).

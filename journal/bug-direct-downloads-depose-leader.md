@@ -4,4 +4,6 @@
 
 **Cause.** The leader missed its heartbeats while it served the downloads, which are also every worker's last resort.
 
-**Not fixed.** It has no test yet. See [Distributing builds](build-distribution.md).
+**Not fixed.** In [store_direct_downloads_depose_leader](../tests/known-issues/bugs/store_direct_downloads_depose_leader), 1,000 connections download over a link of 1 Gbit/s with a FIFO queue of
+64 MB, and the term advanced by 2 in 15 s. With 200 Mbit/s and a queue of 50 ms it did not, so the queue's delay is the likely cause: the election timeout is 400 to 800 ms.
+See [Distributing builds](build-distribution.md).

@@ -11,4 +11,5 @@ has 30 s. The case then took 27 s.
 
 **Test:** `nodes_with_slow_disks_elect_a_leader` in `syncsim-cli/tests/end_to_end/store_faults.rs`.
 
-**Remains:** A small append still times out after 3 s, so a slower fsync stops the farm.
+**Remains:** A small append still times out after 3 s. With an fsync of 3.5 s or 5 s on all three nodes, one `campaign cancel` was still confirmed. With 8 s
+it exits with 4, which is not fixed: [store_slow_fsync_stops_farm](../tests/known-issues/bugs/store_slow_fsync_stops_farm).

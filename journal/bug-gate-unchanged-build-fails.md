@@ -8,3 +8,6 @@
 [The gate fails closed](gate-fails-closed.md), which also has the rate of false alarms on other seeds.
 
 **Test.** `same_build_and_seeds_pass_once_the_masked_files_are_committed`.
+
+**Not fixed** after a harmless change of the protocol. In [gate_harmless_change_fails_known_bug](../tests/known-issues/bugs/gate_harmless_change_fails_known_bug), 4 of 40 seeds of the known bug are
+undecided. Exit status 1 for a symptom that no file covers is the documented rule, and no bug.

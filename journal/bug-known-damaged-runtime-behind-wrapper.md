@@ -13,3 +13,5 @@ runtime paths, up to 32, and `ldd` stays confined.
 the runtime paths.
 
 **Other options and limits.** Parsing scripts cannot follow a version manager. A program that starts only after `configure` is not watched.
+
+**Not fixed** for such a program: [workers_late_runtime_is_not_watched](../tests/known-issues/bugs/workers_late_runtime_is_not_watched).

@@ -15,3 +15,6 @@ connection for each item.
 
 **Other options and limits.** A limit on the count after settlement would fail pools. Timers and storage that leak for each edit are not
 probed.
+
+**Not fixed** for timers: [oracles_timer_leak_for_each_edit_passes](../tests/known-issues/bugs/oracles_timer_leak_for_each_edit_passes). Storage that grows a little with each edit is no bug of syncsim. Every
+log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.

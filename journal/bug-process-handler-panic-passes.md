@@ -18,3 +18,5 @@ as it would on Linux.
 **Other options and limits.** `panic = "abort"` in the Cargo profile would miss programs with a `build_command`. It would also turn a
 handler's panic after a storage error into a restart, which hides a poisoned mutex. A hook that prints no such line, or a redirected stderr,
 still hides a panic.
+
+**Not fixed** for such a hook: [process_silent_panic_passes](../tests/known-issues/bugs/process_silent_panic_passes).

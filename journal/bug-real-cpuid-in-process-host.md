@@ -4,4 +4,5 @@
 
 **Cause.** The instructions are not patched in code that is generated at run time, or in a short stripped function between two tables.
 
-**Not fixed.** It has no test yet. See [Fidelity of the process host](linux-fidelity.md).
+**Not fixed.** [process_generated_cpuid_is_real](../tests/known-issues/bugs/process_generated_cpuid_is_real) reads the real brand string from generated code.
+See [Fidelity of the process host](linux-fidelity.md).

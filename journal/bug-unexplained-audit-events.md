@@ -1,7 +1,10 @@
-# Two events of the farm's audit are unexplained
+# A hard link to the runtime makes `trace` exit with 3
 
-**Found by** a review of the journal and the history. One `trace` exited with 3 and passed when repeated, and one upgrade test took 675 s.
+**Found by** the farm's audit, in which one `trace` exited with 3 and passed when repeated. Its message was lost, but the change times of `node` were in that minute.
 
-**Cause.** Unknown. The message of `trace` was lost; a changed `node` is only inferred.
+**Cause.** A new hard link, as conda creates for each environment, changes the program's `ctime`. The executor takes that for a change during the execution, and `trace` does
+not repeat an execution. That this caused the audit's event remains an inference.
 
-**Not fixed.** It has no test yet. See [A black-box audit of the farm](audit.md).
+**Not fixed.** [workers_hard_link_to_runtime_fails_trace](../tests/known-issues/bugs/workers_hard_link_to_runtime_fails_trace) shows it. See [A black-box audit of the farm](audit.md).
+
+One upgrade test also took 675 s once. No log of that run exists, so its cause is unknown. No wrong result was recorded, and no promise bounds that duration, so it is not listed as a bug.

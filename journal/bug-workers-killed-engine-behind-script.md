@@ -19,3 +19,5 @@ every 100 ms while a child runs. Saved builds keep their runner, and so the old 
 **Other options and limits.** Only its parent learns how a process ended; `PIDFD_GET_INFO` needs Linux 6.15. So a launcher that hides the
 signal in both its status and its stderr still gives `engine_error`, as does an external SIGABRT or SIGSEGV. `/proc/PID/task/PID/children`
 is missing in many kernels, so descendants are found among the members of the runner's session.
+
+**Not fixed** for those two cases: [workers_launcher_hides_kill](../tests/known-issues/bugs/workers_launcher_hides_kill) and [workers_external_abort_blames_engine](../tests/known-issues/bugs/workers_external_abort_blames_engine).

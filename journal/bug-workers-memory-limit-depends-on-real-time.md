@@ -18,3 +18,5 @@ data limit, 66 times the memory limit.
 proportional sizes are added only at every 1,024th request and at the end. A cgroup would be exact, but needs delegation. A single
 allocation that the kernel refuses outright is still the engine's own error. A peak within a few MiB of the limit can vary with the
 runtime's allocator.
+
+**Not fixed** for a brief sum: in [workers_brief_sum_exceeds_memory_limit](../tests/known-issues/bugs/workers_brief_sum_exceeds_memory_limit), four children hold 128 MiB under a limit of 64 MiB, and pass.

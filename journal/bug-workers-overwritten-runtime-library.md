@@ -14,3 +14,5 @@ or zeroed file is damaged until its content is back. A new hard link to the prog
 
 **Other options and limits.** Refusing every replacement would stop a fleet at each update of libc. So a rename of a file with other damage
 still counts as an upgrade.
+
+**Not fixed** for such a rename: [workers_renamed_truncated_library_gives_verdict](../tests/known-issues/bugs/workers_renamed_truncated_library_gives_verdict).

@@ -13,3 +13,5 @@ within 6 to 60 s. The task then runs on a new runner. The monitor counts samples
 
 **Other options and limits.** A timeout on the socket would also end a trace whose reader is slow. A process in a sleep that SIGKILL does
 not end, as on a hung local disk, still holds its lease.
+
+**Not fixed** for that sleep: [workers_unkillable_runner_holds_lease](../tests/known-issues/bugs/workers_unkillable_runner_holds_lease) holds the killed runner in a tracer's exit stop.

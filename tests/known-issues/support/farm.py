@@ -2,6 +2,7 @@
 
 import random
 import socket
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -33,21 +34,22 @@ def allocate_port() -> int:
 
 
 class Farm:
-    """The directory `farm`, with one store node and the teams `notes` and `search`."""
+    """The directory `farm`, with `store_count` store nodes and the teams `notes` and `search`."""
 
-    def __init__(self) -> None:
-        address = f"127.0.0.1:{allocate_port()}"
-        run_syncsim("farm init farm --team notes,search --store-address", address)
+    def __init__(self, store_count: int = 1) -> None:
+        addresses = [f"--store-address 127.0.0.1:{allocate_port()}" for _ in range(store_count)]
+        run_syncsim("farm init farm --team notes,search", *addresses)
 
     def get_client_config(self) -> Path:
         return Path("farm/clients/notes/client.toml")
 
-    def start_process(self, name: str, *arguments: object) -> None:
+    def start_process(self, name: str, *arguments: object) -> int:
+        """Returns the process ID."""
         with open(f"{name}.log", "a") as log:
-            start_syncsim(*arguments, stdout=log, stderr=log)
+            return start_syncsim(*arguments, stdout=log, stderr=log).pid
 
-    def start_worker(self, name: str) -> None:
-        self.start_process(
+    def start_worker(self, name: str) -> int:
+        return self.start_process(
             name,
             f"worker --config farm/worker/worker.toml --jobs 1 --machine-name {name}",
             "--listen-address 127.0.0.1:0 --cache-directory",
@@ -57,13 +59,17 @@ class Farm:
     def run_command(self, *arguments: object, **options: Any) -> Result:
         return run_syncsim(*arguments, "--farm", self.get_client_config(), **options)
 
+    def start_command(self, *arguments: object) -> subprocess.Popen[str]:
+        return start_syncsim(*arguments, "--farm", self.get_client_config())
+
     def submit_campaign(self, *arguments: object) -> int:
         return int(self.run_command("campaign submit", *arguments).stdout)
 
 
-def start_farm() -> Farm:
-    """Creates a farm, and waits until its store node has started."""
-    farm = Farm()
-    farm.start_process("store-1", "store --config farm/store-1/store.toml")
+def start_farm(store_count: int = 1) -> Farm:
+    """Creates a farm, and waits until its store nodes have started."""
+    farm = Farm(store_count)
+    for node_id in range(1, store_count + 1):
+        farm.start_process(f"store-{node_id}", f"store --config farm/store-{node_id}/store.toml")
     run_syncsim("farm status --wait 10m", farm.get_client_config())
     return farm

@@ -1,5 +1,8 @@
 """Observes system calls in the process host."""
 
+import json
+from collections.abc import Sequence
+
 from support.engines import run_engine
 from support.files import write_file
 from support.outcome import check_outcome
@@ -7,7 +10,7 @@ from support.outcome import check_outcome
 MANIFEST = """version = 1
 host = "process"
 model = "rows"
-files = ["probe.py"]
+files = FILES
 contract.transport_mode = "ordered"
 backend.command = ["python3", "probe.py"]
 client.command = ["sleep", "infinity"]
@@ -19,9 +22,9 @@ signal.pause()
 """
 
 
-def check_probe(source: str, *, expected: str, symptom: str) -> None:
+def check_probe(source: str, *, expected: str, symptom: str, files: Sequence[str] = ()) -> None:
     """Runs the Python code `source` as a backend, and compares its variable `result`."""
-    write_file("engine/syncsim.toml", MANIFEST)
+    write_file("engine/syncsim.toml", MANIFEST.replace("FILES", json.dumps(["probe.py", *files])))
     write_file("engine/probe.py", source + REPORT_SOURCE)
     write_file("engine/scenario.toml", 'client_count = 1\nedit_count = 2\nduration = "1m"\n')
     line = run_engine(1).find_line("result=|Harness error: unsupported")
