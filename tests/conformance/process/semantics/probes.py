@@ -406,6 +406,19 @@ def probe_descriptor_links() -> object:
     ]
 
 
+def probe_descriptor_link_of_unlinked_file() -> object:
+    descriptor = create_file("file")
+    os.unlink("file")
+    os.write(descriptor, b"abc")
+    results: list[object] = []
+    for path in [f"/proc/self/fd/{descriptor}", f"/dev/fd/{descriptor}"]:
+        reader = os.open(path, os.O_RDONLY)
+        results += [os.read(reader, 9), capture_outcome(partial(os.write, reader, b"x"))]
+        results += [os.stat(path).st_size, os.stat(path).st_nlink]
+        os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b"de")
+    return results, os.lseek(descriptor, 0, os.SEEK_CUR), os.pread(descriptor, 9, 0)
+
+
 def probe_getifaddrs() -> object:
     def read_words(address: int) -> tuple[int, ...]:
         return struct.unpack("5Q", ctypes.string_at(address, 40))

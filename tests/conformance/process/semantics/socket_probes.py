@@ -175,3 +175,28 @@ def probe_bind_in_time_wait() -> object:
     return [
         capture_outcome(partial(bind_after_connection, old, new)) for old in flags for new in flags
     ]
+
+
+def probe_bind_after_reset() -> object:
+    def enable_reset(end: socket.socket) -> None:
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("2i", 1, 0))
+
+    def bind_after_connections(endings: str) -> None:
+        with socket.socket() as listener:
+            listener.bind(LOOPBACK)
+            listener.listen()
+            address = listener.getsockname()
+            for ending in endings.split():
+                with socket.create_connection(address) as client:
+                    with listener.accept()[0] as server:
+                        server.send(b"x" if ending == "unread" else b"")
+                    time.sleep(0.05)
+                    if ending == "send":
+                        client.send(b"x")
+                    elif ending == "linger":
+                        enable_reset(client)
+        time.sleep(0.1)
+        socket.socket().bind(address)
+
+    cases = ["send", "unread", "linger", "close", "close send", "send close"]
+    return [capture_outcome(partial(bind_after_connections, endings)) for endings in cases]

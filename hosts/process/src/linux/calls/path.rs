@@ -11,7 +11,9 @@ use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
 use crate::linux::kernel::file_event::get_type_flag;
-use crate::linux::kernel::file_tree::{Entry, check_permission, is_within};
+use crate::linux::kernel::file_tree::{
+    Entry, check_file_permission, check_permission, is_within, parse_descriptor_path,
+};
 
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
 const O_LARGEFILE: i32 = 0o100_000;
@@ -36,16 +38,6 @@ pub struct GuestPath {
     pub text: String,
     /// Whether it ended in a slash.
     pub needs_directory: bool,
-}
-
-/// Returns the descriptor that a path such as `/dev/fd/3` stands for.
-fn parse_descriptor_path(path: &str) -> Option<i32> {
-    match path.strip_prefix("/dev/")? {
-        "stdin" => Some(0),
-        "stdout" => Some(1),
-        "stderr" => Some(2),
-        name => name.strip_prefix("fd/")?.parse().ok(),
-    }
 }
 
 fn decode_path(bytes: &[u8]) -> CallResult<&str> {
@@ -117,10 +109,11 @@ impl Call<'_, '_> {
         if let Some(number) = parse_descriptor_path(&path.text) {
             let id = self.find_description_id(number)?;
             // A file is opened anew, with its own offset.
-            let Some(file_path) = self.kernel.find_description_path(id) else {
+            if let Some(file_path) = self.kernel.find_description_path(id) {
+                path.text = file_path;
+            } else if !self.kernel.get_description(id).object.is_seekable() {
                 return self.duplicate_descriptor(number, 0, flags & libc::O_CLOEXEC != 0);
-            };
-            path.text = file_path;
+            }
         }
         let is_write = flags & (libc::O_WRONLY | libc::O_RDWR | O_TRUNC) != 0;
         let mut event = libc::IN_OPEN;
@@ -152,7 +145,7 @@ impl Call<'_, '_> {
                 }
                 let is_read = flags & (libc::O_WRONLY | libc::O_PATH) == 0;
                 let access = i32::from(is_read) * libc::R_OK + i32::from(is_write) * libc::W_OK;
-                check_permission(self.context, &path.text, access)?;
+                check_file_permission(self.context, metadata, access)?;
                 if flags & O_TRUNC != 0 {
                     self.kernel.report_path_event(&path.text, libc::IN_OPEN, 0);
                     event = libc::IN_MODIFY;
@@ -321,7 +314,10 @@ impl Call<'_, '_> {
             Entry::ImageFile(_) | Entry::SyntheticFile(_) if mode & libc::W_OK != 0 => {
                 fail_with(EROFS)
             }
-            Entry::DiskFile(_) | Entry::Directory { is_fixed: false } => {
+            Entry::DiskFile(metadata) => {
+                check_file_permission(self.context, metadata, mode).map(|()| 0)
+            }
+            Entry::Directory { is_fixed: false } => {
                 check_permission(self.context, &path.text, mode).map(|()| 0)
             }
             _ => Ok(0),
@@ -378,6 +374,12 @@ impl Call<'_, '_> {
             libc::O_WRONLY => Access::Write,
             _ => Access::ReadWrite,
         };
+        if let Some(&Object::DiskFile(opened)) =
+            self.kernel.find_descriptor_object(self.process_id, path)
+        {
+            let handle = self.context.reopen_handle(opened.handle, access)?;
+            return Ok(DiskFile { handle, ..opened });
+        }
         let handle = self.context.open_path(path, access, OpenMode::Existing)?;
         let file = self.context.get_handle_metadata(handle)?.file;
         self.kernel.file_paths.insert(file, path.to_owned());

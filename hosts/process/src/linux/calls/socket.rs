@@ -285,9 +285,14 @@ impl Call<'_, '_> {
             )?;
             while address.port() == 0 {
                 let port = self.kernel.allocate_port();
-                if !self.kernel.time_waits.iter().any(|(other, (deadline, _))| {
-                    other.port() == port && self.kernel.get_time_until(*deadline) > 0
-                }) {
+                if !self
+                    .kernel
+                    .time_waits
+                    .iter()
+                    .any(|((other, _), (deadline, _))| {
+                        other.port() == port && self.kernel.get_time_until(*deadline) > 0
+                    })
+                {
                     address.set_port(port);
                 }
             }

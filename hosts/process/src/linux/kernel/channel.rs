@@ -141,6 +141,7 @@ impl Kernel {
             // A TCP peer that has closed answers these bytes with a reset.
             Peer::None => {
                 channel.end_connection(EPIPE);
+                self.detach_time_wait(id, true);
                 self.notify_watchers(id, ALL_EVENTS);
                 bytes.len()
             }

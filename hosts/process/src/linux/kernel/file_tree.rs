@@ -10,7 +10,7 @@ use syncsim_core::engine::overlay::{Overlay, get_parent, list_child_names};
 
 use super::attributes::get_attributes;
 use super::description::{DescriptionId, Device, Object};
-use super::error::{CallResult, fail_with, require};
+use super::error::{CallError, CallResult, fail_with, require};
 use super::state::Kernel;
 use super::synthetic_file::HOME_DIRECTORY;
 use crate::linux::image::{ImageEntry, ImageFile};
@@ -72,6 +72,16 @@ pub fn is_within(path: &str, directory: &str) -> bool {
 
 pub fn is_on_disk(path: &str) -> bool {
     (WRITABLE_DIRECTORIES.iter()).any(|directory| is_within(path, directory))
+}
+
+/// Returns the descriptor that a path such as `/dev/fd/3` stands for.
+pub fn parse_descriptor_path(path: &str) -> Option<i32> {
+    match path.strip_prefix("/dev/")? {
+        "stdin" => Some(0),
+        "stdout" => Some(1),
+        "stderr" => Some(2),
+        name => name.strip_prefix("fd/")?.parse().ok(),
+    }
 }
 
 fn list_standard_directories() -> impl Iterator<Item = &'static str> {
@@ -142,6 +152,18 @@ impl Kernel {
                 metadata: None,
             });
         }
+        match self.find_descriptor_object(process_id, path) {
+            Some(Object::DiskFile(opened)) => {
+                return Ok(Entry::DiskFile(context.get_handle_metadata(opened.handle)?));
+            }
+            Some(Object::SyntheticFile(content)) => {
+                return Ok(Entry::SyntheticFile(
+                    String::from_utf8_lossy(content).into(),
+                ));
+            }
+            Some(&Object::Device(device)) => return Ok(Entry::Device(device)),
+            _ => {}
+        }
         let process_name = path.strip_prefix("/proc/");
         match path {
             _ if process_name
@@ -200,6 +222,7 @@ impl Kernel {
                     && let Ok(Entry::Link { target, .. }) =
                         self.find_entry(context, process_id, &resolved)
                 {
+                    self.check_descriptor_link(process_id, &resolved, &target)?;
                     resolved.truncate(if target.starts_with('/') {
                         0
                     } else {
@@ -216,6 +239,28 @@ impl Kernel {
             });
         }
         fail_with(libc::ELOOP)
+    }
+
+    /// Returns what the process `process_id` has open under a path such as `/dev/fd/3`.
+    pub fn find_descriptor_object(&self, process_id: u32, path: &str) -> Option<&Object> {
+        let number = parse_descriptor_path(path)?;
+        let descriptor = self.processes.get(&process_id)?.find_descriptor(number)?;
+        Some(&self.descriptions[&descriptor.description].object)
+    }
+
+    /// Fails if the link at `path` leads to an unlinked file of another process, since `target` then names a
+    /// descriptor of the process `process_id`.
+    fn check_descriptor_link(&self, process_id: u32, path: &str, target: &str) -> CallResult<()> {
+        if let Some((owner, _)) =
+            (path.strip_prefix("/proc/")).and_then(|rest| rest.split_once('/'))
+            && let Some(owner_id) = self.find_process_id(process_id, owner)
+            && owner_id != process_id
+            && let Some(Object::DiskFile(_)) = self.find_descriptor_object(owner_id, target)
+        {
+            let text = "with the descriptor of an unlinked file of another process";
+            return Err(CallError::Unsupported(text.into()));
+        }
+        Ok(())
     }
 
     /// Returns the target of a path such as `/proc/self/exe`.
@@ -284,6 +329,15 @@ pub fn check_permission(context: &Context<'_>, path: &str, access: i32) -> CallR
     let Some(Ok(metadata)) = is_on_disk(path).then(|| context.get_path_metadata(path)) else {
         return Ok(());
     };
+    check_file_permission(context, metadata, access)
+}
+
+/// Fails if the owner of a file lacks one of `R_OK`, `W_OK` and `X_OK` in `access`.
+pub fn check_file_permission(
+    context: &Context<'_>,
+    metadata: Metadata,
+    access: i32,
+) -> CallResult<()> {
     let permissions = (get_attributes(context, metadata).mode >> 6) as i32;
     require(permissions & access == access, libc::EACCES)
 }

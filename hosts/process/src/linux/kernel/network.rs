@@ -150,13 +150,31 @@ impl Kernel {
             && !socket.is_reset_by_close()
         {
             let deadline = self.create_deadline(Clock::Monotonic, TIME_WAIT_NANOS, false);
-            (self.time_waits).insert(address, (deadline, socket.allows_reuse()));
+            let peer = match socket.channel.peer {
+                Peer::Local(peer) => Some(peer),
+                _ => None,
+            };
+            (self.time_waits).insert((address, peer), (deadline, socket.allows_reuse()));
+        }
+    }
+
+    /// Call it when the socket `id`, whose peer may have been closed, sends data or is closed itself. Unless
+    /// `is_reset`, the peer's `TIME_WAIT` continues without it.
+    pub fn detach_time_wait(&mut self, id: DescriptionId, is_reset: bool) {
+        let key = self.time_waits.keys().find(|(_, peer)| *peer == Some(id));
+        if let Some(&(address, peer)) = key
+            && let Some(entry) = self.time_waits.remove(&(address, peer))
+            && !is_reset
+            && (self.time_waits.get(&(address, None)))
+                .is_none_or(|other| self.get_time_until(other.0) < self.get_time_until(entry.0))
+        {
+            self.time_waits.insert((address, None), entry);
         }
     }
 
     /// Returns true if a connection in `TIME_WAIT` keeps `socket` from having its local address.
     pub fn has_time_wait_conflict(&self, socket: &Socket) -> bool {
-        (self.time_waits.iter()).any(|(&address, &(deadline, allows_reuse))| {
+        (self.time_waits.iter()).any(|(&(address, _), &(deadline, allows_reuse))| {
             socket.kind == libc::SOCK_STREAM
                 && self.get_time_until(deadline) > 0
                 && socket.is_bound_to(&SocketAddress::Internet(address))

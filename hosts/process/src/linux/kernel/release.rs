@@ -107,6 +107,9 @@ impl Kernel {
             }
             mut object => {
                 if let Object::Socket(socket) = &object {
+                    // After its own shutdown, the connection is over, and there is nothing to reset.
+                    let is_reset = socket.is_reset_by_close() && !socket.channel.has_output_ended;
+                    self.detach_time_wait(id, is_reset);
                     self.begin_time_wait(socket);
                 }
                 let passed_rights = (object.get_channel_mut())

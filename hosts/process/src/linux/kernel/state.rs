@@ -108,9 +108,9 @@ pub struct Kernel {
     /// The socket of each stream of the simulated network.
     pub streams: BTreeMap<StreamId, DescriptionId>,
     pub bound_sockets: Vec<DescriptionId>,
-    /// By the local address of connections in `TIME_WAIT`: its end, and whether they had `SO_REUSEADDR` or
-    /// `SO_REUSEPORT`.
-    pub time_waits: BTreeMap<SocketAddr, (Deadline, bool)>,
+    /// By the local address of connections in `TIME_WAIT`, and their peer if it is open on this node: the end of
+    /// that state, and whether they had `SO_REUSEADDR` or `SO_REUSEPORT`.
+    pub time_waits: BTreeMap<(SocketAddr, Option<DescriptionId>), (Deadline, bool)>,
     /// The handle that holds the `flock` of a description.
     pub flock_handles: BTreeMap<DescriptionId, FileHandle>,
     /// The handle through which the shared mappings of a file are written back.
