@@ -4,4 +4,5 @@
 
 **Cause.** The simulated disk discards the writes when it reports the error.
 
-**Not fixed.** It has no test yet. See [Storage errors, evictions and tabs](storage-faults.md).
+**Not fixed.** In [oracles_failed_fsync_undoes_writes](../tests/known-issues/bugs/oracles_failed_fsync_undoes_writes), 9 of 24 seeds find a file shorter right after its failed sync.
+See [Storage errors, evictions and tabs](storage-faults.md).

@@ -4,5 +4,5 @@
 
 **Cause.** Decoding is two levels deep, and the values are found in the other messages.
 
-**Not fixed.** In [oracles_isolation_misses_opaque_leak](../tests/known-issues/bugs/oracles_isolation_misses_opaque_leak), the backend follows each reply with a compressed copy of all notebooks.
+**Not fixed.** In [oracles_isolation_misses_opaque_leak](../tests/known-issues/bugs/oracles_isolation_misses_opaque_leak), the backend follows each reply with the reversed bytes of all notebooks.
 See [Late revocations, encoded leaks and caches of revoked notebooks](late-revocations-and-encoded-leaks.md).

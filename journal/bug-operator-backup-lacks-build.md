@@ -15,3 +15,5 @@ lost build would block every restart recipe.
 **Tried:** Listing the missing digests was rejected, because it would show one team the builds of another.
 
 **Remains:** A node of an earlier release does not report its blobs.
+
+**Not fixed** for such a node: [operator_status_ignores_blobs_of_old_node](../tests/known-issues/bugs/operator_status_ignores_blobs_of_old_node).

@@ -18,3 +18,5 @@ of formatting code, such as a panic, still happens only in a trace.
 
 The test engine first created a `RandomState` in the log line of every action. That showed the open wasm case in an older test of wasm builds, so only
 `read_hash_order` does it now.
+
+**Not fixed** for other effects: [replay_log_side_effect_changes_trace](../tests/known-issues/bugs/replay_log_side_effect_changes_trace).

@@ -11,3 +11,5 @@ batch of first executions. Only adding the reruns was rejected, because wrong co
 campaign. Coverage from before version 4 cannot be removed.
 
 **Test.** `coverage_after_a_discard_is_that_of_the_other_machines_and_the_reruns`.
+
+**Not fixed** for that coverage: [store_discard_keeps_old_coverage](../tests/known-issues/bugs/store_discard_keeps_old_coverage).

@@ -4,4 +4,6 @@
 
 **Cause.** The thresholds are fixed defaults that cannot tell these designs from defects.
 
-**Not fixed.** It has no test yet. See [Leaks, and activity that ends late](leaks-and-late-activity.md).
+**Not fixed.** See [Leaks, and activity that ends late](leaks-and-late-activity.md).
+
+**Test.** [oracles_fast_poll_fails_idle_budget](../tests/known-issues/bugs/oracles_fast_poll_fails_idle_budget) has the first design of the table in docs/oracles.md, a poll that an edit starts.

@@ -4,4 +4,5 @@
 
 **Cause.** Each write of a handler keeps an undo record until its sync completes. Only a WebSocket yields after 32 blocking syncs; a stream of `node:net` does not.
 
-**Not fixed.** It has no test yet. See [Campaigns on the web stacks](web-stack-campaigns.md).
+**Not fixed.** In [javascript_undo_records_exceed_memory_limit](../tests/known-issues/bugs/javascript_undo_records_exceed_memory_limit), 400 rewrites of 1 MiB in one handler exceed 256 MiB.
+See [Campaigns on the web stacks](web-stack-campaigns.md).

@@ -4,4 +4,4 @@
 
 **Cause.** The panic hook of crates/syncsim-sandbox/src/wasm.rs converts only the clock's message into a trap. The stubs of `std::fs` and `std::net` return errors without calling the host, so they would need a check at build time. A deadlock, a blocked `recv`, `exit(0)` and a shallow stack overflow also get other kinds than natively.
 
-**Not fixed.** It has no test yet, because one must compile the SDK for wasm32.
+**Not fixed.** [wasm_handled_file_error_passes](../tests/known-issues/bugs/wasm_handled_file_error_passes) shows the file access.

@@ -48,6 +48,12 @@ class Farm:
         with open(f"{name}.log", "a") as log:
             return start_syncsim(*arguments, stdout=log, stderr=log).pid
 
+    def start_stores(self) -> None:
+        """Waits until they have started."""
+        for directory in Path("farm").glob("store-*"):
+            self.start_process(directory.name, "store --config", directory / "store.toml")
+        run_syncsim("farm status --wait 10m", self.get_client_config())
+
     def start_worker(self, name: str) -> int:
         return self.start_process(
             name,
@@ -69,7 +75,5 @@ class Farm:
 def start_farm(store_count: int = 1) -> Farm:
     """Creates a farm, and waits until its store nodes have started."""
     farm = Farm(store_count)
-    for node_id in range(1, store_count + 1):
-        farm.start_process(f"store-{node_id}", f"store --config farm/store-{node_id}/store.toml")
-    run_syncsim("farm status --wait 10m", farm.get_client_config())
+    farm.start_stores()
     return farm

@@ -8,7 +8,7 @@ from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_e
 from support.files import insert_line_after, replace_text, write_file
 
 SCENARIO = (
-    'client_count = 3\nedit_count = 40\nduration = "30s"\nworkload.edit_weights.insert_text = 1\n'
+    'client_count = 3\nedit_count = 90\nduration = "8m"\nworkload.edit_weights.insert_text = 1\n'
 )
 ORIGIN_SOURCE = """if (edit.kind === "insert_text") {
   edit = { ...edit, origin: getRows(notebook).get(edit.note).characters[edit.offset - 1]?.id };

@@ -1,4 +1,4 @@
-// A frame lasts 250 ms. Every eighth one shows the edits that have been received since.
+// A frame lasts 2 s. Every 16th one shows the edits that have been received since.
 const visibleLengths = new Map<number, number>();
 const showReceivedEdits = () =>
   node.notebooks.forEach((notebook) =>
@@ -8,9 +8,9 @@ const frameCallbacks: (() => void)[] = [];
 let frameCount = 0;
 showReceivedEdits();
 setInterval(() => {
-  if (++frameCount % 8 === 0) showReceivedEdits();
+  if (++frameCount % 16 === 0) showReceivedEdits();
   for (const callback of frameCallbacks.splice(0)) callback();
-}, 250);
+}, 2000);
 const waitForFrame = () => new Promise<void>((resolve) => frameCallbacks.push(resolve));
 
 function getRows(notebook: number): Map<number, any> {

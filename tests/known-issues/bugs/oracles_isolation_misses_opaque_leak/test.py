@@ -1,8 +1,8 @@
-"""`isolation` passes, and is not listed as untested, if only a compressed message leaks."""
+"""`isolation` passes without being untested if only a message of reversed bytes leaks."""
 
 from support.commands import read_json
 from support.engines import create_stdio_project, run_engine
-from support.files import insert_line_after, prepend_text, replace_text, write_file
+from support.files import insert_line_after, replace_text, write_file
 from support.outcome import check_outcome
 
 SCENARIO = """client_count = 4
@@ -11,7 +11,7 @@ duration = "5m"
 notebooks = [{ notebook_count = 2, member_count = 2 }]
 """
 # After each reply, the backend sends the records of all notebooks, which the client ignores.
-LEAK_SOURCE = """        snapshot = b"snapshot" + ENCODE(format_records(merged).encode() * 4)
+LEAK_SOURCE = """        snapshot = b"snapshot" + format_records(merged).encode()[::STEP]
         emit_effect("send", connection=request["connection"], payload=b64encode(snapshot).decode())
 """
 IGNORE_SOURCE = '        if b64decode(request["payload"]).startswith(b"snapshot"): return\n'
@@ -21,8 +21,7 @@ def test_behavior(is_control: bool) -> None:
     create_stdio_project()
     write_file("engine/scenario.toml", SCENARIO)
     path = "engine/engine.py"
-    prepend_text(path, "import lzma\n")
-    source = LEAK_SOURCE.replace("ENCODE", "bytes" if is_control else "lzma.compress")
+    source = LEAK_SOURCE.replace("STEP", "1" if is_control else "-1")
     insert_line_after(path, 'send_records(request, request["connection"], visible)', source)
     insert_line_after(path, "def receive_records(", IGNORE_SOURCE)
     replace_text(path, "contract = {", 'contract = {"isolates_notebooks": True,')

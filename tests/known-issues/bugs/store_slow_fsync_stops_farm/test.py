@@ -1,13 +1,11 @@
 """A farm confirms no write while each fsync of its store nodes takes 8 s."""
 
-import os
-from pathlib import Path
-
-from support.commands import INCOMPLETE_STATUS, run_program
+from support.commands import INCOMPLETE_STATUS
 from support.engines import SMALL_SCENARIO
 from support.farm import start_farm
 from support.files import write_file
 from support.outcome import check_outcome, poll_until
+from support.preload import preload_library
 
 IS_INTERMITTENT = True
 LIBRARY_SOURCE = """#include <sys/syscall.h>
@@ -20,12 +18,9 @@ int fdatasync(int descriptor) {
 
 
 def test_behavior(is_control: bool) -> None:
-    write_file("delay.c", LIBRARY_SOURCE)
     delay_micros = 500_000 if is_control else 8_000_000
-    run_program(f"cc -shared -fPIC -DDELAY_MICROS={delay_micros} -o delay.so delay.c")
-    os.environ["LD_PRELOAD"] = str(Path("delay.so").absolute())
-    farm = start_farm(store_count=3)
-    del os.environ["LD_PRELOAD"]
+    with preload_library(LIBRARY_SOURCE.replace("DELAY_MICROS", str(delay_micros))):
+        farm = start_farm(store_count=3)
     campaign = farm.submit_campaign("--scenario", SMALL_SCENARIO, "--seed-count 1")
     write_file("slow-disks", "")
     process = farm.start_command(f"campaign cancel {campaign}")

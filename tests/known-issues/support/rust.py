@@ -1,0 +1,16 @@
+"""Creates and compiles the Rust template in the directory `engine`."""
+
+from pathlib import Path
+
+from support.commands import run_syncsim
+from support.files import insert_after, replace_text
+
+RUST_SOURCE = Path("engine/src/main.rs")
+
+
+def create_rust_template(client_start_source: str) -> None:
+    """Each start of a client runs `client_start_source` with its `context`."""
+    run_syncsim("init engine --language rust")
+    insert_after(RUST_SOURCE, "EngineResult<NotesClient> {", client_start_source)
+    # Compiling takes far longer than the few executions of a test.
+    replace_text("engine/Cargo.toml", "opt-level = 1", "opt-level = 0")
