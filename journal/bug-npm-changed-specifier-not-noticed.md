@@ -4,4 +4,11 @@
 
 **Cause.** Without npm's lock file, `has_version_outside_range` checks only specifiers without `:` and `/`. By reading, Git tags, URLs and aliases are skipped too. The versions of yarn.lock and pnpm-lock.yaml are never compared.
 
-**Not fixed.** `tests/known-issues/bugs/npm_changed_specifier_not_noticed` is expected to fail. It writes Yarn's files itself, so it needs no Yarn.
+**Fix.** Each manager records what it has installed: `.yarn-integrity`, `.yarn-state.yml` or `.pnpm/lock.yaml`. `lock_files.rs` compares that record with the lock file, and the lock file or the record with package.json.
+We ran it on workspaces that Yarn 1.22, Yarn 4 and pnpm 9 had installed: each was refused after a changed specifier and after a restored lock file, and built after its `install`.
+
+**Rejected.** Running the manager with `--frozen-lockfile` needs it in `PATH`, and changes `node_modules`.
+
+**Cost.** A YAML parser, `serde_norway`.
+
+**Test.** `changed_specifier_or_lock_file_of_another_manager_needs_an_installation`. The earlier expected-failure test showed the bug; the regular test was written after the fix.

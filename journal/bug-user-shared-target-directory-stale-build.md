@@ -12,4 +12,7 @@
 
 **Rejected.** `cargo clean -p` at each change of checkout keeps the registry's packages shared, but recompiles the vendored SDK twice for every upgrade test, and needs a lock across commands.
 
-**Left.** Sources that are replaced in the same path by files with older modification times mislead Cargo, as they do for `cargo build`.
+**Older modification times.** A source that `cp -p`, `rsync` or `mv` replaces with an older file misled Cargo too. `source_record.rs` keeps the digest and the time of each file that a dep-info file names, also after
+a failed build. If one has changed in a way that Cargo would miss, the checkout's subdirectory is emptied. That costs a full compilation in those cases, and hashing the local sources in each build.
+Touching the file would be cheaper, but changes the user's tree, and `-Z checksum-freshness` is unstable.
+Test: `source_with_an_older_modification_time_is_compiled`, which we did not run without the fix.

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use serde::Deserialize;
 
 use super::BuildTarget;
+use super::source_record::ArtifactDirectories;
 use crate::Build;
 use crate::ExecutorError::{self, InvalidInput};
 
@@ -86,22 +87,35 @@ impl Metadata {
             .map_err(|error| InvalidInput(format!("cannot parse `cargo metadata`: {error}")))
     }
 
-    /// Makes `command` write into directories that only this checkout uses.
+    /// Runs the build `command` in directories that only this checkout uses. The other parameters are those of `run_cargo`.
     ///
     /// Cargo identifies a package by its path within the workspace, and compares only modification
     /// times. In a shared directory, one checkout would thus get the executable of another.
-    fn separate_artifacts(&self, command: &mut Command) {
+    fn run_build(
+        &self,
+        command: &mut Command,
+        directory: &Path,
+        advice: &str,
+    ) -> Result<String, ExecutorError> {
         let hash = blake3::hash(self.workspace_root.as_os_str().as_encoded_bytes());
         let subdirectory = Path::new(CHECKOUTS_DIRECTORY_NAME).join(&hash.to_hex()[..16]);
-        command.env(
-            "CARGO_TARGET_DIR",
-            self.target_directory.join(&subdirectory),
-        );
+        let mut paths = vec![self.target_directory.join(&subdirectory)];
+        command.env("CARGO_TARGET_DIR", &paths[0]);
         // The variable is a template that has no escape for braces. Without it, Cargo uses the target directory.
         let is_template = |path: &&PathBuf| path.to_string_lossy().contains(['{', '}']);
         if let Some(directory) = (self.build_directory.as_ref()).filter(|path| !is_template(path)) {
-            command.env("CARGO_BUILD_BUILD_DIR", directory.join(&subdirectory));
+            paths.push(directory.join(&subdirectory));
+            command.env("CARGO_BUILD_BUILD_DIR", &paths[1]);
         }
+        paths.dedup();
+        let artifacts = ArtifactDirectories {
+            workspace_root: &self.workspace_root,
+            paths,
+        };
+        (artifacts.track_sources(|| run_cargo(command, directory, advice))).map_err(|error| {
+            let path = self.target_directory.display();
+            InvalidInput(format!("cannot write to {path}: {error}"))
+        })?
     }
 }
 
@@ -131,7 +145,6 @@ pub fn build_cargo_project(
     let metadata = Metadata::load(directory, target)?;
     let binary_name = select_binary(directory, &metadata)?;
     let mut command = create_cargo_command(directory, target)?;
-    metadata.separate_artifacts(&mut command);
     command
         .args([
             "rustc",
@@ -162,7 +175,7 @@ pub fn build_cargo_project(
     } else if cfg!(target_os = "linux") {
         command.arg("--").args(LINUX_FLAGS);
     }
-    let output = run_cargo(&mut command, directory, &advice)?;
+    let output = metadata.run_build(&mut command, directory, &advice)?;
     let artifact = (output.lines().rev())
         .find_map(|line| serde_json::from_str::<Artifact>(line).ok())
         .ok_or_else(|| InvalidInput(format!("cargo built no executable for {binary_name}")))?;
@@ -175,7 +188,7 @@ pub fn build_executables(
     options: &CargoOptions,
 ) -> Result<Vec<PathBuf>, ExecutorError> {
     let mut command = create_cargo_command(directory, BuildTarget::Native)?;
-    Metadata::load(directory, BuildTarget::Native)?.separate_artifacts(&mut command);
+    let metadata = Metadata::load(directory, BuildTarget::Native)?;
     command
         .args([
             "build",
@@ -190,7 +203,7 @@ pub fn build_executables(
         } else {
             RELEASE_PROFILE
         });
-    let output = run_cargo(&mut command, directory, "")?;
+    let output = metadata.run_build(&mut command, directory, "")?;
     let artifacts = output
         .lines()
         .filter_map(|line| serde_json::from_str::<Artifact>(line).ok());
@@ -311,5 +324,57 @@ mod tests {
                 assert_eq!(String::from_utf8_lossy(&output.stdout), name, "{key}");
             }
         }
+    }
+
+    #[test]
+    fn source_with_an_older_modification_time_is_compiled() {
+        let root = tempfile::tempdir().unwrap();
+        let write_file = |path: &str, text: &str, seconds| {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(&path, text).unwrap();
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+            fs::File::open(path).unwrap().set_modified(time).unwrap();
+        };
+        let write_library = |name: &str, seconds| {
+            let source = format!("pub const NAME: &str = {name:?};");
+            write_file("the library/src/lib.rs", &source, seconds);
+        };
+        let build_engine = || build_executables(&root.path().join("engine"), &Default::default());
+        let read_name = || {
+            Command::new(&build_engine().unwrap()[0])
+                .output()
+                .unwrap()
+                .stdout
+        };
+        write_file(".cargo/config.toml", "build.target-dir = 'shared'", 1);
+        write_file(
+            "the library/Cargo.toml",
+            "package.name = 'library'\n[workspace]",
+            1,
+        );
+        let manifest =
+            "package.name = 'notes'\ndependencies.library.path = '../the library'\n[workspace]";
+        write_file("engine/Cargo.toml", manifest, 1);
+        // The failed build compiles the library.
+        write_library("first", 3);
+        write_file("engine/src/main.rs", "fn main() { library::NAME }", 3);
+        assert!(build_engine().is_err());
+        write_library("older", 2);
+        write_file(
+            "engine/src/main.rs",
+            "fn main() { print!(\"{}\", library::NAME) }",
+            3,
+        );
+        assert_eq!(read_name(), b"older");
+        write_library("equal", 2);
+        assert_eq!(read_name(), b"equal");
+
+        // Cargo detects a later time, so the other artifacts stay.
+        let marker = build_engine().unwrap()[0].with_file_name("marker");
+        fs::write(&marker, "").unwrap();
+        write_library("later", u32::MAX.into());
+        assert_eq!(read_name(), b"later");
+        assert!(marker.exists());
     }
 }

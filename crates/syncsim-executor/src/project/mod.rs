@@ -2,10 +2,12 @@
 
 mod cargo;
 mod command;
+mod lock_files;
 mod manifest;
 mod npm_packages;
 mod process;
 mod services;
+mod source_record;
 mod typescript;
 
 use std::path::Path;

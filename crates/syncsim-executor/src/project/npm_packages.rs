@@ -11,6 +11,10 @@ use serde_json::Value;
 use syncsim_runner::text_file::read_text_file;
 
 use super::command::run_tool;
+use super::lock_files::{
+    Installation, InstalledDependency, MAX_LOCK_FILE_BYTES, PNPM_LOCK_NAME, PNPM_RECORD_PATH,
+    YARN_1_RECORD_PATH, YARN_2_RECORD_PATH,
+};
 use super::manifest::MAX_MANIFEST_BYTES;
 use crate::ExecutorError::{self, InvalidInput};
 
@@ -19,15 +23,14 @@ const MANIFEST_NAME: &str = "package.json";
 const LOCK_FILE_NAMES: [&str; 2] = ["npm-shrinkwrap.json", "package-lock.json"];
 /// npm's record of what it has installed, in the format of a lock file.
 const INSTALLATION_RECORD_PATH: &str = "node_modules/.package-lock.json";
-const MAX_LOCK_FILE_BYTES: usize = 256 << 20;
 /// Each manager with a file that only its installations have.
 const OTHER_MANAGER_MARKERS: [(&str, &str); 3] = [
-    ("pnpm", "node_modules/.modules.yaml"),
-    ("yarn", "node_modules/.yarn-integrity"),
-    ("yarn", "node_modules/.yarn-state.yml"),
+    ("pnpm", PNPM_RECORD_PATH),
+    ("yarn", YARN_1_RECORD_PATH),
+    ("yarn", YARN_2_RECORD_PATH),
 ];
 /// Each manager with a file of a project whose locked versions npm ignores. It honors those of Yarn 1.
-const OTHER_LOCK_MARKERS: [(&str, &str); 2] = [("pnpm", "pnpm-lock.yaml"), ("yarn", ".yarnrc.yml")];
+const OTHER_LOCK_MARKERS: [(&str, &str); 2] = [("pnpm", PNPM_LOCK_NAME), ("yarn", ".yarnrc.yml")];
 const DEPENDENCY_KEYS: [&str; 2] = ["dependencies", "devDependencies"];
 
 /// Runs `npm install` wherever the project in `directory` would otherwise get undeclared packages.
@@ -36,7 +39,7 @@ pub fn install_declared_packages(directory: &Path) -> Result<(), ExecutorError> 
         // npm would replace that manager's overrides, patches and links.
         if let Some(manager) = find_other_manager(&directory) {
             return Err(InvalidInput(format!(
-                "the packages of {} are missing or differ from package.json; run `{manager} install` there",
+                "the packages of {} are missing or differ from package.json or the lock file; run `{manager} install` there",
                 directory.display()
             )));
         }
@@ -79,7 +82,7 @@ fn find_other_manager(root: &Path) -> Option<&'static str> {
 
 /// Returns whether Yarn or pnpm may install a version outside the declared range. `npm ls` cannot tell.
 fn has_other_overrides(root: &Path) -> bool {
-    let pnpm_lock = read_text_file(&root.join("pnpm-lock.yaml"), MAX_LOCK_FILE_BYTES);
+    let pnpm_lock = read_text_file(&root.join(PNPM_LOCK_NAME), MAX_LOCK_FILE_BYTES);
     pnpm_lock.is_ok_and(|text| text.lines().any(|line| line == "overrides:"))
         || Package::load(root).is_ok_and(|package| !package.manifest["resolutions"].is_null())
 }
@@ -146,7 +149,9 @@ impl Package {
             has_file(path, "pnpm-workspace.yaml")
                 || Self::load(path).is_ok_and(|parent| !parent.manifest["workspaces"].is_null())
         };
-        let has_lock_file = (LOCK_FILE_NAMES.iter()).any(|name| has_file(&self.directory, name));
+        let has_lock_file = (LOCK_FILE_NAMES.into_iter())
+            .chain(OTHER_MANAGER_MARKERS.map(|(_, path)| path))
+            .any(|name| has_file(&self.directory, name));
         let workspace = list_ancestors(&self.directory, checkout).find(is_workspace);
         (workspace.filter(|_| !has_lock_file)).unwrap_or(&self.directory)
     }
@@ -174,7 +179,37 @@ impl Package {
             Some(packages) => {
                 !self.matches_lock_entry(root, &packages) || !has_locked_versions(root, &packages)
             }
-            None => !has_other_overrides(root) && self.has_version_outside_range(),
+            None => {
+                (find_other_manager(root).is_some() && self.load_installation(root).is_outdated())
+                    || (!has_other_overrides(root) && self.has_version_outside_range())
+            }
+        }
+    }
+
+    fn load_installation<'a>(&'a self, root: &'a Path) -> Installation<'a> {
+        let has_overrides = has_other_overrides(root);
+        let load_dependency = |(name, _): (&'a String, _)| {
+            let path = (find_provider(&self.directory, name)?.join("node_modules")).join(name);
+            let is_link = path.is_symlink();
+            let package = Self::load(&path)
+                .ok()
+                .filter(|_| !is_link && !has_overrides);
+            Some(InstalledDependency {
+                name,
+                specifiers: (DEPENDENCY_KEYS.iter().chain(&["optionalDependencies"]))
+                    .filter_map(|key| self.manifest[key][name].as_str())
+                    .collect(),
+                version: package.and_then(|it| Some(it.manifest["version"].as_str()?.to_owned())),
+                is_link,
+            })
+        };
+        Installation {
+            root,
+            directory: &self.directory,
+            dependencies: (DEPENDENCY_KEYS.iter())
+                .flat_map(|key| self.list_dependencies(key))
+                .filter_map(load_dependency)
+                .collect(),
         }
     }
 
@@ -416,5 +451,58 @@ mod tests {
         std::fs::remove_dir_all(directory.join("node_modules")).unwrap();
         let error = install_declared_packages(&directory).unwrap_err();
         assert!(error.to_string().contains("pnpm install"), "{error}");
+    }
+
+    /// The files are those of Yarn 1.22, Yarn 4 and pnpm 9, without the fields that are not read.
+    #[test]
+    fn changed_specifier_or_lock_file_of_another_manager_needs_an_installation() {
+        let yarn_1_record = r#"{"topLevelPatterns": ["library@file:a.tgz"], "lockfileEntries":
+            {"library@file:a.tgz": "file:a.tgz#digest1", "ms@^2": "https://host/ms-2.1.3.tgz"}}"#;
+        let yarn_1_lock = "\"library@file:a.tgz\":\n  version \"2.0.0\"\n  resolved \"file:a.tgz#digest1\"\n\n\
+            ms@^2, ms@^2.1:\n  version \"2.1.3\"\n  resolved \"https://host/ms-2.1.3.tgz\"\n";
+        let yarn_2_record = "__metadata: {version: 1}\n\"engine@workspace:.\": {}\n\
+            \"library@file:a.tgz#digest1\": {}\n\"ms@virtual:37f9#npm:2.1.3\": {}\n";
+        let yarn_2_lock = "__metadata: {version: 8}\n\
+            \"engine@workspace:.\": {resolution: \"engine@workspace:.\", dependencies: {library: \"file:a.tgz\"}}\n\
+            \"library@file:a.tgz\": {version: 2.0.0, resolution: \"library@file:a.tgz#digest1\"}\n\
+            \"ms@npm:^2\": {version: 2.1.3, resolution: \"ms@npm:2.1.3\"}\n";
+        let pnpm_lock = "importers: {.: {dependencies: {library: {specifier: 'file:a.tgz', version: 'file:a.tgz'}}}}\n\
+            packages:\n  library@file:a.tgz: {resolution: {integrity: digest1}}\n  ms@2.1.3: {}\n";
+        let pnpm_records = [
+            (PNPM_RECORD_PATH, "virtualStoreDir: ."),
+            ("node_modules/lock.yaml", pnpm_lock),
+        ];
+        for (lock_name, lock, records) in [
+            (
+                "yarn.lock",
+                yarn_1_lock,
+                &[(YARN_1_RECORD_PATH, yarn_1_record)][..],
+            ),
+            (
+                "yarn.lock",
+                yarn_2_lock,
+                &[(YARN_2_RECORD_PATH, yarn_2_record)],
+            ),
+            (PNPM_LOCK_NAME, pnpm_lock, &pnpm_records),
+        ] {
+            let tree = Tree::create();
+            let write_file = |path: &str, text: &str| {
+                std::fs::write(tree.0.path().join("current").join(path), text).unwrap();
+            };
+            for (path, text) in records {
+                write_file(path, text);
+            }
+            for (specifier, (old_text, new_text), expected) in [
+                ("file:a.tgz", ("", ""), &[][..]),
+                ("file:b.tgz", ("", ""), &["current"]),
+                ("file:b.tgz", ("a.tgz", "b.tgz"), &["current"]),
+                ("file:a.tgz", ("digest1", "digest2"), &["current"]),
+                ("file:a.tgz", ("2.1.3", "2.1.4"), &["current"]),
+            ] {
+                tree.write_project("current", "dependencies", specifier);
+                write_file(lock_name, &lock.replace(old_text, new_text));
+                tree.assert_outdated("current", expected);
+            }
+        }
     }
 }

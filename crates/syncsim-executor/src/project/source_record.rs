@@ -1,0 +1,174 @@
+//! Detects the changes of source files that Cargo misses.
+//!
+//! Cargo compiles a file again only if its modification time is later than the previous compilation. `cp -p`, `rsync`,
+//! `tar` and `mv` can replace a file with an older one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
+
+/// Cargo never changes a downloaded package, whose path has one of these parts.
+const IMMUTABLE_PATH_PARTS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
+/// An editor may rename a file this long after it has written it.
+const MAX_RENAME_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FileVersion {
+    digest: String,
+    modification_time: SystemTime,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SourceRecord {
+    /// Of the latest build.
+    start_time: SystemTime,
+    /// `None` if that build was interrupted.
+    end_time: Option<SystemTime>,
+    /// The sources of all builds so far, as they were at `start_time`.
+    files: BTreeMap<PathBuf, FileVersion>,
+}
+
+/// The directories into which Cargo writes for one workspace, and which nothing else uses.
+pub struct ArtifactDirectories<'a> {
+    pub workspace_root: &'a Path,
+    /// The target directory is the first.
+    pub paths: Vec<PathBuf>,
+}
+
+impl ArtifactDirectories<'_> {
+    /// Calls `build`, after deleting all artifacts if Cargo could take an outdated one for current.
+    pub fn track_sources<T>(&self, build: impl FnOnce() -> T) -> io::Result<T> {
+        let record_path = self.paths[0].with_extension("json");
+        fs::create_dir_all(record_path.parent().unwrap_or(&record_path))?;
+        let mut options = File::options();
+        let mut file = (options.read(true).write(true).create(true)).open(&record_path)?;
+        // Like Cargo, this continues on a file system without locks.
+        _ = file.lock();
+        let text = io::read_to_string(&file)?;
+        let previous: Option<SourceRecord> = serde_json::from_str(&text).ok();
+        let mut record = SourceRecord {
+            start_time: SystemTime::now(),
+            end_time: None,
+            files: BTreeMap::new(),
+        };
+        self.add_sources(&mut record);
+        let is_stale = match previous {
+            Some(previous) => previous.has_undetected_change(&record),
+            None => !text.is_empty(),
+        };
+        if is_stale {
+            for path in self.paths.iter().filter(|path| path.exists()) {
+                fs::remove_dir_all(path)?;
+            }
+        }
+        record.save_to_file(&mut file)?;
+        let result = build();
+        record.end_time = Some(SystemTime::now());
+        self.add_sources(&mut record);
+        record.save_to_file(&mut file)?;
+        Ok(result)
+    }
+
+    /// Adds the files that the dep-info files of rustc and Cargo name, unless `record` has them.
+    fn add_sources(&self, record: &mut SourceRecord) {
+        let is_source = |path: &Path| {
+            let text = path.to_string_lossy();
+            !IMMUTABLE_PATH_PARTS.iter().any(|part| text.contains(part))
+                && !self.paths.iter().any(|prefix| path.starts_with(prefix))
+        };
+        let mut paths = BTreeSet::new();
+        for directory in &self.paths {
+            let entries = WalkDir::new(directory).into_iter().filter_entry(|entry| {
+                !["incremental", ".fingerprint", "out"]
+                    .iter()
+                    .any(|name| entry.file_name() == *name)
+            });
+            for entry in entries.flatten() {
+                if entry.path().extension().is_some_and(|it| it == "d") {
+                    let text = fs::read_to_string(entry.path()).unwrap_or_default();
+                    paths.extend(parse_dep_info(&text).map(|it| self.workspace_root.join(it)));
+                }
+            }
+        }
+        // A build script can depend on a directory.
+        let list_files = |path: &PathBuf| {
+            (WalkDir::new(path).into_iter()).filter_entry(|entry| {
+                let is_generated =
+                    entry.file_name() == ".git" || entry.path().join("CACHEDIR.TAG").exists();
+                is_source(entry.path()) && !is_generated
+            })
+        };
+        for entry in paths.iter().flat_map(list_files).flatten() {
+            let path = entry.into_path();
+            if path.to_str().is_some()
+                && !record.files.contains_key(&path)
+                && let Some(version) = read_version(&path)
+            {
+                record.files.insert(path, version);
+            }
+        }
+    }
+}
+
+impl SourceRecord {
+    fn has_undetected_change(&self, current: &Self) -> bool {
+        current.files.iter().any(|(path, version)| {
+            let time = version.modification_time;
+            let is_detected = || match self.end_time {
+                Some(end_time) if time > end_time => true,
+                // Cargo has compiled the file either before it was written, or with this content.
+                _ => time > self.start_time && was_written_in_place(path, time),
+            };
+            let is_changed = match self.files.get(path) {
+                Some(previous) => previous != version,
+                // The file was missing, or an interrupted build has not recorded it.
+                None => read_change_time(path).is_some_and(|it| it > self.start_time),
+            };
+            is_changed && !is_detected()
+        })
+    }
+
+    fn save_to_file(&self, file: &mut File) -> io::Result<()> {
+        let bytes = serde_json::to_vec(self)?;
+        file.rewind()?;
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)
+    }
+}
+
+fn read_version(path: &Path) -> Option<FileVersion> {
+    let metadata = path.metadata().ok().filter(fs::Metadata::is_file)?;
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(File::open(path).ok()?).ok()?;
+    Some(FileVersion {
+        digest: hasher.finalize().to_string(),
+        modification_time: metadata.modified().ok()?.max(SystemTime::UNIX_EPOCH),
+    })
+}
+
+/// Returns the inode's `ctime`, which no program can set.
+fn read_change_time(path: &Path) -> Option<SystemTime> {
+    let metadata = path.metadata().ok()?;
+    let seconds = metadata.ctime().try_into().ok()?;
+    Some(SystemTime::UNIX_EPOCH + Duration::new(seconds, metadata.ctime_nsec() as u32))
+}
+
+fn was_written_in_place(path: &Path, modification_time: SystemTime) -> bool {
+    read_change_time(path).is_some_and(|time| time <= modification_time + MAX_RENAME_DELAY)
+}
+
+/// Returns the prerequisites of the Makefile rules in `text`.
+fn parse_dep_info(text: &str) -> impl Iterator<Item = String> {
+    let rules = text.lines().filter(|line| !line.starts_with('#'));
+    let lists = rules.filter_map(|line| Some(line.split_once(": ")?.1.replace("\\ ", "\0")));
+    lists.flat_map(|list| {
+        let paths = list.split(' ').filter(|path| !path.is_empty());
+        Vec::from_iter(paths.map(|path| path.replace('\0', " ")))
+    })
+}
