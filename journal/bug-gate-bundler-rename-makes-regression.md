@@ -4,4 +4,8 @@
 
 **Cause.** Inferred: the bundler numbers colliding top-level names, and the kind takes the bundled name instead of the source map's.
 
-**Not fixed.** `tests/known-issues/bugs/gate_bundler_rename_makes_regression` is expected to fail.
+**Fix.** The inference was right. A frame's identifier that ends in a digit is looked up in the source map, which names each renamed one. `keepNames` of esbuild would add a call to every function, and change trace positions.
+
+**Cost.** A committed file with a numbered name must be committed again after a rebuild.
+
+**Test.** `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`. The earlier expected-failure test showed the bug; the regular test was written after the fix.

@@ -17,6 +17,7 @@ export const BACKEND_BUNDLE = "backend.js";
 const LINE_ENTRY_BYTES = 12;
 /** A position beyond this column is in minified code, where a line alone locates nothing. */
 const MAX_FORMATTED_COLUMN = 200;
+const NUMBERED_IDENTIFIER_PATTERN = /(?<![\w$])[A-Za-z_$][\w$]*\d(?![\w$])/g;
 
 function formatLocation(source: string, line: number, column: number): string {
   return column > MAX_FORMATTED_COLUMN ? `${source}:${line}:${column}` : `${source}:${line}`;
@@ -24,6 +25,7 @@ function formatLocation(source: string, line: number, column: number): string {
 
 export class Bundle {
   readonly #sources: string[];
+  readonly #originalNames = new Map<string, string | undefined>();
   #code: string | undefined;
   #lines: string[] | undefined;
   #script: Script | undefined;
@@ -63,13 +65,19 @@ export class Bundle {
 
   /** Returns the `file:line` of a position, unless that is generated code. */
   findSourceLocation(line: number, column: number): string | undefined {
-    this.#sourceMap ??= new SourceMap(
-      JSON.parse(readFileSync(`${this.fileName}.map`, "utf8")) as SourceMapPayload,
-    );
-    const entry = this.#sourceMap.findEntry(line - 1, column - 1);
+    const entry = this.#getSourceMap().findEntry(line - 1, column - 1);
     if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:"))
       return undefined;
     return formatLocation(entry.originalSource, entry.originalLine + 1, entry.originalColumn + 1);
+  }
+
+  /** Removes the number that the bundler appends to an identifier if another module has it too. */
+  restoreNames(functionName: string): string {
+    return functionName.replace(NUMBERED_IDENTIFIER_PATTERN, (identifier) => {
+      if (!this.#originalNames.has(identifier))
+        this.#originalNames.set(identifier, this.#findOriginalName(identifier));
+      return this.#originalNames.get(identifier) ?? identifier;
+    });
   }
 
   /** Returns the `file:line` at which `line` starts, without the cost of parsing the source map. */
@@ -79,6 +87,26 @@ export class Bundle {
     const source = this.#sources[this.#lineTable.readUInt32LE(offset)] ?? this.fileName;
     const sourceLine = this.#lineTable.readUInt32LE(offset + 4);
     return formatLocation(source, sourceLine, this.#lineTable.readUInt32LE(offset + 8));
+  }
+
+  /** The source map has a name at each occurrence of a renamed identifier. */
+  #findOriginalName(identifier: string): string | undefined {
+    for (const [lineIndex, text] of this.readLines().entries()) {
+      if (!text.includes(identifier)) continue;
+      for (const match of text.matchAll(NUMBERED_IDENTIFIER_PATTERN)) {
+        if (match[0] !== identifier) continue;
+        const entry: object = this.#getSourceMap().findEntry(lineIndex, match.index);
+        const name = "name" in entry ? entry.name : undefined;
+        if (typeof name === "string" && identifier.startsWith(name)) return name;
+      }
+    }
+    return undefined;
+  }
+
+  #getSourceMap(): SourceMap {
+    return (this.#sourceMap ??= new SourceMap(
+      JSON.parse(readFileSync(`${this.fileName}.map`, "utf8")) as SourceMapPayload,
+    ));
   }
 
   #getCode(): string {

@@ -102,7 +102,8 @@ export function createFrame(
   column: number,
 ): SourceFrame | undefined {
   const location = bundle.findSourceLocation(line, column);
-  return location ? { functionName, location, bundle, bundleLine: line } : undefined;
+  if (!location) return undefined;
+  return { functionName: bundle.restoreNames(functionName), location, bundle, bundleLine: line };
 }
 
 function mapFrame(text: string): SourceFrame | undefined {
