@@ -4,4 +4,6 @@
 
 **Cause.** `CampaignInput::download` uses `download_blobs`, which collects all blobs in memory and ignores the cache.
 
-**Not fixed.** `tests/known-issues/bugs/operator_export_holds_build_in_memory` is expected to fail.
+**Fix.** Each large blob of a large build moves to the user's cache as it arrives, as in `submit`. It is still downloaded if the cache has it.
+
+**Test.** `export_keeps_the_files_of_a_large_build_in_the_cache`. The earlier expected-failure test, which measured the peak, passed with the fix.

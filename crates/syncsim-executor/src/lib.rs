@@ -29,7 +29,9 @@ pub use syncsim_confinement::{UnsupportedHost, protect_path, reset_inherited_sig
 pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 
-pub use self::build::{Build, BuildContent, find_user_cache_directory, read_bundled_runner};
+pub use self::build::{
+    Build, BuildContent, find_user_cache_directory, read_bundled_runner, store_blob,
+};
 pub use self::composition::combine_versions;
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};

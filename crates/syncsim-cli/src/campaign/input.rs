@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use syncsim_executor::{Build, CoverageMap};
+use syncsim_executor::{Build, CoverageMap, store_blob};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
@@ -83,8 +83,11 @@ impl CampaignInput {
     }
 
     pub async fn download(client: &FarmClient, spec: CampaignSpec) -> CliResult<Self> {
+        let blobs = client
+            .download_and_store_blobs(spec.build, store_blob)
+            .await?;
         Ok(Self {
-            build: Build::from_blobs(client.download_blobs(spec.build).await?, None)?,
+            build: Build::from_blobs(blobs, None)?,
             scenario: parse_document(&spec.scenario, "scenario")?,
             description: parse_document(&spec.engine, "engine description")?,
             spec,

@@ -38,13 +38,15 @@ pub fn find_local_cache(build_bytes: u64) -> Option<&'static BlobCache> {
 
 /// Returns `bytes` as a file of a build that has at least `build_bytes`.
 pub fn store_file(bytes: Vec<u8>, build_bytes: u64) -> FileContent {
-    let blob = Blob::from_content(bytes);
+    store_blob(Blob::from_content(bytes), build_bytes).into()
+}
+
+/// Moves a large `blob` of a build that has at least `build_bytes` from memory to the cache.
+pub fn store_blob(blob: Blob, build_bytes: u64) -> Blob {
     let is_large = blob.get_id().size_bytes >= MIN_LARGE_FILE_BYTES;
     match find_local_cache(build_bytes).filter(|_| is_large) {
         // The content is still at hand here, so this is where a damaged blob is replaced.
-        Some(cache) if cache.add_verified_blob(&blob).is_ok() => {
-            cache.get_blob(blob.get_id()).into()
-        }
-        _ => blob.into(),
+        Some(cache) if cache.add_verified_blob(&blob).is_ok() => cache.get_blob(blob.get_id()),
+        _ => blob,
     }
 }

@@ -27,7 +27,7 @@ use syncsim_runner::protocol::EngineConfiguration;
 
 pub use self::file_content::FileContent;
 pub use self::index::BuildLayout;
-pub use self::local_cache::{find_local_cache, find_user_cache_directory, store_file};
+pub use self::local_cache::{find_local_cache, find_user_cache_directory, store_blob, store_file};
 pub use self::packing::MIN_LARGE_FILE_BYTES;
 pub use self::size_limit::SizeBudget;
 use crate::ExecutorError::{self, Host, IncompatibleHost, InvalidInput};

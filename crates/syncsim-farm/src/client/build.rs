@@ -137,6 +137,15 @@ impl FarmClient {
 
     /// Returns the root of a build and the blobs that it lists, all verified.
     pub async fn download_blobs(&self, build: BuildDigest) -> Result<Vec<Blob>, ClientError> {
+        self.download_and_store_blobs(build, |blob, _| blob).await
+    }
+
+    /// Like [`Self::download_blobs`]. `store_blob` gets each listed blob and the size of all, and may move it to a file.
+    pub async fn download_and_store_blobs(
+        &self,
+        build: BuildDigest,
+        store_blob: fn(Blob, u64) -> Blob,
+    ) -> Result<Vec<Blob>, ClientError> {
         let manifest = self.get_build(build).await?;
         let manifest = manifest.ok_or_else(|| FarmError::NotFound(format!("build {build}")))?;
         manifest.validate()?;
@@ -145,9 +154,14 @@ impl FarmClient {
         let list = BlobList::decode(&content[..])
             .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
         let ids = list.map_or(Vec::new(), |list| list.0);
+        let build_bytes = ids
+            .iter()
+            .map(|id| id.size_bytes)
+            .fold(0, u64::saturating_add);
         let downloads = stream::iter(ids).map(|id| self.download_blob(id));
         let blobs: Vec<Blob> = downloads
             .buffered(CONCURRENT_BLOB_COUNT)
+            .map_ok(|blob| store_blob(blob, build_bytes))
             .try_collect()
             .await?;
         Ok([root].into_iter().chain(blobs).collect())
