@@ -4,4 +4,6 @@
 
 **Cause.** `decode_output` of crates/syncsim-cli/src/task/farm_queue.rs turns every `QueueError` into `ExecutorError::Host`.
 
-**Not fixed.** `tests/known-issues/bugs/farm_outage_during_replay_exits_3` is expected to fail. It revokes the client's key, which takes the same path without 5 minutes of retries.
+**Fix.** The queue keeps the farm's error, and each operation of the three commands returns it in place of its own result. A new variant of `ExecutorError` would have changed the protocol of runners.
+
+**Test.** `error_of_the_farm_during_a_task_has_its_own_exit_status` revokes the client's key, which takes the same path without 5 minutes of retries. The earlier expected-failure test showed the bug; the regular test was written after the fix.

@@ -4,4 +4,6 @@
 
 **Cause.** Read only in part: crates/syncsim-cli/src/replay/verification.rs compares a fingerprint that lacks the kind.
 
-**Not fixed.** `tests/known-issues/bugs/operator_replay_ignores_altered_kind` is expected to fail.
+**Fix.** On the saved build the kinds are compared too. A function counts only if both kinds have one, and not for a returned error, because releases differ in those.
+
+**Test.** Two cases of `altered_failure_is_a_harness_error`. The earlier expected-failure test showed the bug; the regular test was written after the fix.

@@ -4,4 +4,6 @@
 
 **Cause.** crates/syncsim-cli/src/command/run.rs installs `SignalListener` only after `CampaignInput::from_arguments`.
 
-**Not fixed.** `tests/known-issues/bugs/operator_sigterm_during_build_exits_143` is expected to fail.
+**Fix.** The watchdog of `--timeout` also listens for signals, in `run`, `replay`, `trace` and `shrink`. The analysis is an interruptible phase like the gate: after a signal its plans run for two more seconds, and the results are written.
+
+**Tests.** `signal_during_the_build_exits_with_4` and `signal_during_the_analysis_writes_the_results`. The earlier expected-failure test showed the bug; the regular test was written after the fix.

@@ -4,4 +4,8 @@
 
 **Cause.** crates/syncsim-cli/src/replay/verification.rs repeats an attempt only after a hang, so a CPU timeout or one kill is final. By reading, `trace` and `TestRunner` have the same gap.
 
-**Not fixed.** `tests/known-issues/bugs/replay_ignores_doubled_cpu_timeout` is expected to fail.
+**Fix.** `replay`, `trace`, `check` and `TestRunner` use `repeat_attempts`, the loop that the gate and the shrinker had. `trace` skips the records that an earlier attempt has printed.
+
+**Cost.** A plan that never ends takes seven times `--cpu-timeout` before exit status 3.
+
+**Test.** `replay_and_trace_double_the_cpu_timeout_as_a_campaign_does`. The earlier expected-failure test showed the bug; the regular test was written after the fix.

@@ -12,4 +12,4 @@ Found by an independent test of the reports.
 | compare.html repeated one old count on several entries | Only a single successor shows it | `comparison_shows_an_old_count_only_for_the_single_problem_that_continues_it` |
 | "Untested" said that a partial check never took effect | The sentence allows for that | None |
 
-`failure_count` in `summary.json` still includes the guess.
+`failure_count` in `summary.json` at first kept the guess, which is now `estimated_failure_count`. Test: `failure_count_has_no_estimated_seed`.

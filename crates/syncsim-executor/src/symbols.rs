@@ -9,7 +9,7 @@ use std::path::Path;
 use syncsim_runner::composition::{Composition, get_part_runner_path};
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_runner::remote::split_remote_address;
-use syncsim_runner::source_path::{SourceFrame, find_unqualified_name, shorten_locations};
+use syncsim_runner::source_path::{self, SourceFrame, find_unqualified_name, shorten_locations};
 use syncsim_runner::termination::{Termination, TerminationCause};
 use syncsim_symbols::{Reader, SymbolTable};
 
@@ -18,23 +18,17 @@ use crate::runner_file::RunnerFile;
 use crate::{Build, ExecutorError};
 
 const MAX_FRAME_COUNT: usize = 24;
-/// Parts of the paths and names of functions that are syncsim's, or switch to its stack.
-const HARNESS_PATTERNS: [&str; 6] = [
-    "/psm-",
-    "psm::",
-    "syncsim-sandbox/src/",
-    "syncsim/src/runner/",
-    "syncsim_sandbox::",
-    "syncsim::runner::",
-];
-const SIMULATOR_PATTERNS: [&str; 6] = [
+/// The directories and the prefixes of the functions that are syncsim's, or switch to its stack.
+const HARNESS_DIRECTORIES: [&str; 2] = ["syncsim-sandbox/src/", "syncsim/src/runner/"];
+const HARNESS_NAMES: [&str; 3] = ["psm::", "syncsim_sandbox::", "syncsim::runner::"];
+/// The name of that package's directory continues with its version.
+const STACK_SWITCH_PATH: &str = "/psm-0.";
+const SIMULATOR_DIRECTORIES: [&str; 3] = [
     "syncsim-core/src/",
     "syncsim-generator/src/",
     "syncsim-runner/src/",
-    "syncsim_core::",
-    "syncsim_generator::",
-    "syncsim_runner::",
 ];
+const SIMULATOR_NAMES: [&str; 3] = ["syncsim_core::", "syncsim_generator::", "syncsim_runner::"];
 const STANDARD_LIBRARY_PATHS: [&str; 3] = ["/rustc/", "/rust/deps/", "/rustlib/"];
 const STANDARD_LIBRARY_NAMES: [&str; 5] = ["std::", "core::", "alloc::", "__rust", "rust_"];
 
@@ -344,18 +338,25 @@ fn append_statement_addresses(
 fn classify_frame(function: &str, location: Option<&str>) -> Origin {
     let function = function.trim_start_matches('<');
     let contains_any = |text: &str, parts: &[&str]| parts.iter().any(|part| text.contains(part));
+    let is_in_any = |path: &str, directories: &[&str]| {
+        directories
+            .iter()
+            .any(|directory| source_path::is_in_directory(path, directory))
+    };
     let starts_with_any =
         |prefixes: &[&str]| prefixes.iter().any(|name| function.starts_with(name));
     match location {
         Some(path) if contains_any(path, &STANDARD_LIBRARY_PATHS) => Origin::StandardLibrary,
-        Some(path) if contains_any(path, &SIMULATOR_PATTERNS) => Origin::Simulator,
-        Some(path) if contains_any(path, &HARNESS_PATTERNS) => Origin::Harness,
+        Some(path) if is_in_any(path, &SIMULATOR_DIRECTORIES) => Origin::Simulator,
+        Some(path) if is_in_any(path, &HARNESS_DIRECTORIES) || path.contains(STACK_SWITCH_PATH) => {
+            Origin::Harness
+        }
         Some(path) if path.contains("/registry/src/") => Origin::Dependency,
         Some(_) => Origin::Engine,
         None if starts_with_any(&STANDARD_LIBRARY_NAMES) => Origin::StandardLibrary,
-        None if starts_with_any(&SIMULATOR_PATTERNS) => Origin::Simulator,
+        None if starts_with_any(&SIMULATOR_NAMES) => Origin::Simulator,
         // Unmangled names are libc overrides and the C runtime's entry points.
-        None if starts_with_any(&HARNESS_PATTERNS) || !function.contains("::") => Origin::Harness,
+        None if starts_with_any(&HARNESS_NAMES) || !function.contains("::") => Origin::Harness,
         None => Origin::Engine,
     }
 }
@@ -375,5 +376,19 @@ mod tests {
         ]
         .map(|other| rank_location("src/lib.rs:47", other, &directories));
         assert_eq!(ranks, [Some(0), Some(1), None, None]);
+    }
+
+    #[test]
+    fn package_whose_name_ends_like_one_of_the_sdk_belongs_to_the_engine() {
+        for (path, expected) in [
+            (
+                "/home/vendor/syncsim/crates/syncsim-runner/src/a.rs:1",
+                Origin::Simulator,
+            ),
+            ("/home/notes-syncsim-runner/src/a.rs:1", Origin::Engine),
+            ("/home/notes-syncsim/src/runner/a.rs:1", Origin::Engine),
+        ] {
+            assert!(classify_frame("", Some(path)) == expected, "{path}");
+        }
     }
 }

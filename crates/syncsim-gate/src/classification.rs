@@ -17,7 +17,9 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, Violation};
 
 use crate::conclusion::UndecidedReason;
-use crate::execution::{BuildRole, Comparison, GateError, PlanExecutor, compare_result};
+use crate::execution::{
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
+};
 use crate::trigger::shorten_gaps;
 use crate::variants::VariantSearch;
 
@@ -162,7 +164,10 @@ pub(crate) fn is_plain_regression(
 }
 
 /// Returns true if the builds have different traces even for the first edit of `plan` alone.
-fn has_protocol_changed(executor: &mut dyn PlanExecutor, plan: &Plan) -> Result<bool, GateError> {
+pub(crate) fn has_protocol_changed(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+) -> Result<bool, GateError> {
     let first_edit = (plan.steps.iter()).find(|step| step.action.get_edit().is_some());
     let mut plan = Plan {
         steps: Vec::from_iter(first_edit.cloned()),
@@ -199,4 +204,40 @@ pub(crate) fn compare_timings(
     } else {
         BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
     })
+}
+
+/// Returns the fewest first steps of `plan` that fail on the current build as `plan` does with `violation`, if the
+/// baseline passes those. A failure of the baseline later in `plan` is then no evidence.
+pub(crate) fn find_failing_prefix(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+) -> Result<Option<(Plan, Violation)>, GateError> {
+    let mut step_counts = 0..plan.steps.len();
+    let mut shortest = None;
+    while !step_counts.is_empty() {
+        let step_count = step_counts.start.midpoint(step_counts.end);
+        let prefix = Plan {
+            steps: plan.steps[..step_count].to_vec(),
+            barrier: plan.steps[step_count].at,
+            ..plan.clone()
+        };
+        let result = match prefix.validate() {
+            Ok(()) => executor.execute_plan(BuildRole::Current, &prefix, None)?,
+            Err(_) => None,
+        };
+        match find_violation(result.as_ref()).filter(|it| it.is_same_failure(violation)) {
+            Some(prefix_violation) => {
+                shortest = Some((prefix, prefix_violation.clone()));
+                step_counts.end = step_count;
+            }
+            None => step_counts.start = step_count + 1,
+        }
+    }
+    let Some((prefix, violation)) = shortest else {
+        return Ok(None);
+    };
+    let result = executor.execute_plan(BuildRole::Baseline, &prefix, None)?;
+    let passes = compare_result(result.as_ref(), &violation) == Comparison::NoFailure;
+    Ok(passes.then_some((prefix, violation)))
 }

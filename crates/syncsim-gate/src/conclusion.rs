@@ -26,6 +26,8 @@ pub enum UndecidedReason {
     BaselineCannotRun,
     /// The baseline does not fail alike, and the search among other timings has ended without an answer.
     ExactTiming,
+    /// The baseline crashes in the same function, but has not shown this message.
+    OtherMessage,
 }
 
 /// The counters of the same names in the `Coverage` of a passing remainder.

@@ -6,7 +6,7 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
-use syncsim_runner::failure::is_same_failure;
+use syncsim_runner::failure::Symptom;
 use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::retry::{self, RetryOutcome};
 use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
@@ -112,7 +112,7 @@ pub(crate) fn compute_work(result: Option<&ExecutionResult>) -> u64 {
 /// How the result of a plan compares with a failure that it had on another build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Comparison {
-    /// See [`is_same_failure`].
+    /// It has the same symptom. The message of a crash needs its own evidence.
     SameFailure,
     OtherFailure,
     /// It passes, or is vacuous.
@@ -121,9 +121,20 @@ pub(crate) enum Comparison {
     NoResult,
 }
 
+pub(crate) fn has_same_symptom(first: &Violation, second: &Violation) -> bool {
+    Symptom::from(first).matches_other_build(&second.into())
+}
+
+pub(crate) fn find_violation(result: Option<&ExecutionResult>) -> Option<&Violation> {
+    match &result?.outcome {
+        Outcome::Fail(violation) => Some(violation),
+        _ => None,
+    }
+}
+
 pub(crate) fn compare_result(result: Option<&ExecutionResult>, expected: &Violation) -> Comparison {
     match result.map(|result| &result.outcome) {
-        Some(Outcome::Fail(violation)) if is_same_failure(violation, expected) => {
+        Some(Outcome::Fail(violation)) if has_same_symptom(violation, expected) => {
             Comparison::SameFailure
         }
         Some(Outcome::Fail(_)) => Comparison::OtherFailure,

@@ -7,9 +7,15 @@ use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_runner::compute_scenario_digest;
-use syncsim_runner::failure::{Failure, FailureSignature, ShrunkFailure, Symptom, is_same_failure};
+use syncsim_runner::failure::{
+    CallSite, CrashMessage, Failure, FailureSignature, ShrunkFailure, Symptom, is_same_failure,
+};
 
-use crate::execution::{BuildRole, Comparison, GateError, PlanExecutor, compare_result};
+use crate::crash_samples::{CrashRecorder, has_similar_words};
+use crate::execution::{
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
+    has_same_symptom,
+};
 use crate::variants::VariantSearch;
 
 /// What a saved plan does on the build under test.
@@ -79,14 +85,28 @@ impl KnownFailure {
             false => {
                 (self.seed_key == *seed_key || self.failure.plan == *plan)
                     && self.covers_symptom(violation)
-                    && is_same_failure(&self.failure.violation, violation)
+                    && is_same_call(&self.failure.violation, violation)
             }
         }
     }
 }
 
+/// Returns true if two failures of one build have one symptom and, for a crash, one call site and the same words.
+pub(crate) fn is_same_call(first: &Violation, second: &Violation) -> bool {
+    is_same_failure(first, second)
+        && (CrashMessage::from_violation(first).is_none()
+            || CallSite::from(first) == CallSite::from(second))
+}
+
 pub(crate) fn is_covered(known_failures: &[KnownFailure], violation: &Violation) -> bool {
     (known_failures.iter()).any(|known| known.covers_symptom(violation))
+}
+
+/// Returns true for one symptom and, for a crash, messages that may differ only in values.
+fn is_similar_failure(first: &Violation, second: &Violation) -> bool {
+    let messages = CrashMessage::from_violation(first).zip(CrashMessage::from_violation(second));
+    has_same_symptom(first, second)
+        && messages.is_none_or(|(first, second)| has_similar_words(&first, &second))
 }
 
 /// Executes the plan of `file` on the current build. It is a known failure if the status is `Failing`.
@@ -95,20 +115,23 @@ pub fn check_saved_failure(
     file: &SavedFailure,
 ) -> Result<(SavedPlanStatus, Option<KnownFailure>), GateError> {
     let (saved, members) = (&file.failure, &file.problem_members);
+    let executor = &mut CrashRecorder::new(executor);
     let result = executor.execute_plan(BuildRole::Current, &saved.plan, None)?;
     let passes = (result.as_ref()).is_some_and(|result| result.outcome == Outcome::Pass);
+    let is_similar = |result: &ExecutionResult| {
+        find_violation(Some(result)).is_some_and(|it| is_similar_failure(it, &saved.violation))
+    };
     let failing = match compare_result(result.as_ref(), &saved.violation) {
-        Comparison::SameFailure => result.map(|result| (saved.plan.clone(), result)),
-        Comparison::OtherFailure | Comparison::NoFailure => VariantSearch::new(&saved.plan)
-            .find_variant(
-                executor,
-                BuildRole::Current,
-                &saved.violation,
-                |_, _, result| {
-                    Ok(compare_result(Some(result), &saved.violation) == Comparison::SameFailure)
-                },
-            )?,
         Comparison::NoResult => None,
+        _ if result.as_ref().is_some_and(is_similar) => {
+            result.map(|result| (saved.plan.clone(), result))
+        }
+        _ => VariantSearch::new(&saved.plan).find_variant(
+            executor,
+            BuildRole::Current,
+            &saved.violation,
+            |_, _, result| Ok(is_similar(result)),
+        )?,
     };
     let Some((
         plan,
@@ -124,6 +147,11 @@ pub fn check_saved_failure(
             false => (SavedPlanStatus::Changed, None),
         });
     };
+    // With a baseline, each crash needs its own evidence. Otherwise the file is that evidence.
+    let is_covered = executor.has_baseline() && is_same_failure(&violation, &saved.violation);
+    if !is_covered && !executor.find_saved_message(&plan, &violation, &saved.violation)? {
+        return Ok((SavedPlanStatus::Changed, None));
+    }
     let failure = ShrunkFailure {
         plan,
         violation: *violation,

@@ -6,7 +6,9 @@
 //! `journal/gate.md` and `journal/gate-fails-closed.md` have the measurements behind the rules.
 
 mod classification;
+mod comparison;
 mod conclusion;
+mod crash_samples;
 mod execution;
 mod judgement;
 mod known;
@@ -16,6 +18,7 @@ mod tally;
 mod trigger;
 mod variants;
 
+pub use self::comparison::{find_moved_failure, is_regression};
 pub use self::conclusion::{CheckedEdits, Conclusion, FailureStatus, UndecidedReason};
 pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
 pub use self::judgement::{FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed};
@@ -24,4 +27,4 @@ pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 5;
+pub const GATE_VERSION: u32 = 6;

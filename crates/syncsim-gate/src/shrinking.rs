@@ -1,20 +1,23 @@
 //! Shrinks a plan on the gate's executor, optionally among the plans that the baseline passes.
 
+use std::collections::BTreeSet;
+
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
-use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
+use syncsim_runner::failure::{CallSite, CrashMessage, ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::Recording;
 use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
-    find_harness_error,
+    find_harness_error, find_violation,
 };
 
 /// Ends the details of a failure whose plan a shrink without the baseline could turn into that of a known bug.
 const DIFFERENCE_NOTE: &str = "A known failure has the same symptom, so this plan was shrunk among those that the baseline passes.";
+const CALL_SITE_NOTE: &str = "A known failure has the same symptom, so this plan was shrunk among those that crash at the same call.";
 
 pub(crate) fn add_difference_note(failure: &mut ShrunkFailure) {
     failure.violation.details.push(DIFFERENCE_NOTE.to_owned());
@@ -22,12 +25,15 @@ pub(crate) fn add_difference_note(failure: &mut ShrunkFailure) {
 
 /// Returns true if another shrink of `failure` may replace it with a known bug.
 pub fn is_shrunk_against_baseline(failure: &ShrunkFailure) -> bool {
-    (failure.violation.details.iter()).any(|line| line == DIFFERENCE_NOTE)
+    (failure.violation.details.iter())
+        .any(|line| [DIFFERENCE_NOTE, CALL_SITE_NOTE].contains(&&**line))
 }
 
 struct Candidates<'a> {
     executor: &'a mut dyn PlanExecutor,
     absent_on_baseline: Option<&'a Violation>,
+    /// Returns false for a failure that a candidate must not have.
+    is_allowed: &'a dyn Fn(&Violation) -> bool,
     /// In events. Later candidates have no result, which ends the search.
     remaining_work: u64,
 }
@@ -55,6 +61,11 @@ impl CandidateExecutor for Candidates<'_> {
         self.remaining_work = self
             .remaining_work
             .saturating_sub(compute_work(result.as_ref()));
+        if let Some(result) = &mut result
+            && find_violation(Some(result)).is_some_and(|it| !(self.is_allowed)(it))
+        {
+            result.outcome = Outcome::Pass;
+        }
         if let (Some(violation), Some(result)) = (self.absent_on_baseline, &mut result)
             && compare_result(Some(result), violation) == Comparison::SameFailure
         {
@@ -97,6 +108,7 @@ pub(crate) fn shrink_failure(
         &mut Candidates {
             executor,
             absent_on_baseline: None,
+            is_allowed: &|_| true,
             remaining_work: u64::MAX,
         },
         plan,
@@ -114,12 +126,39 @@ pub(crate) fn shrink_difference(
     let mut candidates = Candidates {
         executor,
         absent_on_baseline: Some(violation),
+        is_allowed: &|_| true,
         remaining_work: budget,
     };
     let mut failure = run_shrinker(&mut candidates, plan)?;
     if candidates.remaining_work == 0 {
         failure.status = ShrinkStatus::Partial;
     }
+    Ok(failure)
+}
+
+/// Shrinks `plan`, which crashes with `violation`, among the plans that crash at the same call site and with none of
+/// `known_messages`. The campaign's shrinker keeps only the kind, which all callers of an assertion helper share.
+pub(crate) fn shrink_crash(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+    known_messages: &BTreeSet<CrashMessage>,
+) -> Result<ShrunkFailure, GateError> {
+    let site = CallSite::from(violation);
+    let is_allowed = &|other: &Violation| {
+        let is_known = |message| known_messages.contains(&message);
+        other == violation
+            || (CallSite::from(other) == site
+                && !CrashMessage::from_violation(other).is_some_and(is_known))
+    };
+    let mut candidates = Candidates {
+        executor,
+        absent_on_baseline: None,
+        is_allowed,
+        remaining_work: u64::MAX,
+    };
+    let mut failure = run_shrinker(&mut candidates, plan)?;
+    failure.violation.details.push(CALL_SITE_NOTE.to_owned());
     Ok(failure)
 }
 

@@ -15,6 +15,10 @@ pub struct Problem {
     pub title: String,
     /// The failing seeds, including those in which a known failure masked this problem.
     pub failure_count: u64,
+    /// Further seeds that were not shrunk, and only have its oracle and kind. If it is `None`, as in the summary of an
+    /// earlier release, `failure_count` includes them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub estimated_failure_count: Option<u64>,
     /// The gate gave each of its failures this status. Without `--known-failures` it is `new`. It is `None` in
     /// a comparison, which has its own `status`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -105,6 +109,7 @@ impl UndecidedFailure {
                 "another build made its known failure; pass --baseline with the last accepted build"
             }
             UndecidedReason::BaselineCannotRun => "the baseline cannot run its plan",
+            UndecidedReason::OtherMessage => "the baseline crashes there only with other messages",
             UndecidedReason::ExactTiming => {
                 "the baseline does not fail alike, and other timings do not show whether it has the bug"
             }

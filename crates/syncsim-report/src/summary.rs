@@ -255,7 +255,14 @@ impl Summary {
         let unshrunk_count: u64 = (groups.filter(|group| group.step_count.is_none()))
             .map(|group| group.failure_count)
             .sum();
-        match problem.failure_count.saturating_sub(unshrunk_count) {
+        let (shrunk_count, unshrunk_count) = match problem.estimated_failure_count {
+            Some(count) => (problem.failure_count, count),
+            None => (
+                problem.failure_count.saturating_sub(unshrunk_count),
+                unshrunk_count,
+            ),
+        };
+        match shrunk_count {
             shrunk_count if shrunk_count > 0 && unshrunk_count > 0 => format!(
                 "{} and up to {} more",
                 format_quantity(shrunk_count, "seed"),

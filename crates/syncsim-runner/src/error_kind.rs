@@ -14,7 +14,7 @@ use crate::stack::parse_stack;
 /// The kinds of a process that has ended. Their details are the end of its output.
 const PROCESS_KIND_PREFIXES: [&str; 2] = ["the process ", "the child process "];
 /// The kind of an error that Rust code has returned, before its location.
-const RETURNED_ERROR_PREFIX: &str = "error at ";
+pub(crate) const RETURNED_ERROR_PREFIX: &str = "error at ";
 const PYTHON_FRAME_PREFIX: &str = "File \"";
 
 /// A returned error has no backtrace. This adds the frame of its location, from which the kind gets the function.
@@ -78,19 +78,34 @@ fn is_process_kind(kind: &str) -> bool {
     (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix))
 }
 
-/// Returns the words of a crash's message that tell it from another crash of its function. Locations, numbers and
-/// formatted values are left out. The result is empty for another oracle, and for a kind that the engine has chosen.
-pub(crate) fn list_error_words(violation: &Violation) -> Vec<&str> {
-    let text = if violation.oracle != Oracle::EngineError {
+/// Returns the message of a crash. It is `None` for another oracle, and for a kind that the engine has chosen.
+pub(crate) fn find_error_text(violation: &Violation) -> Option<&str> {
+    if violation.oracle != Oracle::EngineError {
         None
     } else if is_process_kind(&violation.kind) {
-        find_printed_error(&violation.details)
+        Some(find_printed_error(&violation.details).unwrap_or_default())
     } else if violation.kind.contains(" at ") {
-        (violation.message.split_once(": ")).map(|(_, text)| text)
+        Some((violation.message.split_once(": ")).map_or("", |(_, text)| text))
     } else {
         None
-    };
-    let line = text.unwrap_or_default().lines().next().unwrap_or_default();
+    }
+}
+
+/// Returns the `FILE:LINE` of each frame in the details, from that of the kind outwards.
+pub(crate) fn list_stack_locations(violation: &Violation) -> Vec<String> {
+    let mut frames = list_printed_frames(&violation.details);
+    if frames.is_empty() {
+        frames.extend(list_native_frames(&violation.details));
+    }
+    let mut locations = Vec::from_iter(frames.into_iter().filter_map(|frame| frame.location));
+    let index = (locations.iter()).position(|it| violation.kind.ends_with(get_file_name(it)));
+    locations.split_off(index.unwrap_or(0))
+}
+
+/// Returns the words of the first line of a crash's message. Locations, numbers and formatted values are left out.
+pub(crate) fn list_error_words(violation: &Violation) -> Vec<&str> {
+    let text = find_error_text(violation).unwrap_or_default();
+    let line = text.lines().next().unwrap_or_default();
     let is_variable = |character: char| character.is_ascii_digit() || character == '/';
     list_undelimited_words(line)
         .filter(|word| !word.contains(is_variable))

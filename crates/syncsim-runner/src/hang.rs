@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::trace::HandlerFrame;
 
 use super::watchdog::HandlerLimit;
-use super::{Attempt, ExecutionLimits};
 use crate::source_path::SourceFrame;
 
 /// The failure kind under which a shrunk hang is saved.
@@ -110,18 +109,6 @@ pub fn merge_samples(mut samples: Vec<Vec<SourceFrame>>) -> Vec<SourceFrame> {
     };
     let best = stacks.iter().max_by_key(rank_stack);
     best.map_or_else(Vec::new, |stack| stack.to_vec())
-}
-
-/// Calls `execute`, and after a hang calls it again with doubled timeouts, as a campaign would.
-pub fn retry_after_hang<E>(
-    limits: ExecutionLimits,
-    mut execute: impl FnMut(ExecutionLimits) -> Result<Attempt, E>,
-) -> Result<Attempt, E> {
-    let attempt = execute(limits)?;
-    match attempt.get_hang() {
-        Some(_) => execute(limits.multiply_timeouts(2)),
-        None => Ok(attempt),
-    }
 }
 
 #[cfg(test)]

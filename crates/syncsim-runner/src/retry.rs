@@ -24,47 +24,75 @@ pub enum RetryOutcome {
     },
 }
 
-/// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout.
+/// Like [`repeat_attempts`], and an error of the host is a failed attempt too.
 pub fn retry_failed_attempts(
-    mut limits: ExecutionLimits,
+    limits: ExecutionLimits,
     mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
 ) -> Result<RetryOutcome, RunnerError> {
-    let mut attempt_count = 0;
-    let mut cpu_timeout_count = 0;
-    let mut limit_count = 0;
-    loop {
-        attempt_count += 1;
-        let attempt = match make_attempt(limits) {
-            Ok(Attempt::Completed(report)) => {
-                return Ok(RetryOutcome::Completed(Box::new(report.result)));
+    let make_attempt = |limits| match make_attempt(limits) {
+        Err(RunnerError::Host(message)) => Ok(Attempt::Failed(FailedAttempt {
+            cause: AttemptFailureCause::Killed,
+            message,
+            cpu_micros: 0,
+            hang: None,
+        })),
+        result => result,
+    };
+    let mut counts = AttemptCounts::default();
+    Ok(match counts.repeat_attempts(limits, make_attempt)? {
+        Attempt::Completed(report) => RetryOutcome::Completed(Box::new(report.result)),
+        _ if counts.limit_count == CONFIRMING_ATTEMPT_COUNT => RetryOutcome::LimitExceeded,
+        Attempt::Failed(last_attempt) => RetryOutcome::Exhausted {
+            attempt_count: counts.attempt_count,
+            last_attempt,
+        },
+    })
+}
+
+/// Calls `make_attempt` until it has a result or a campaign would give up, with doubled timeouts after each timeout.
+/// Returns the last attempt.
+pub fn repeat_attempts<E>(
+    limits: ExecutionLimits,
+    make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, E>,
+) -> Result<Attempt, E> {
+    AttemptCounts::default().repeat_attempts(limits, make_attempt)
+}
+
+#[derive(Default)]
+struct AttemptCounts {
+    attempt_count: u32,
+    cpu_timeout_count: u32,
+    limit_count: u32,
+}
+
+impl AttemptCounts {
+    fn repeat_attempts<E>(
+        &mut self,
+        mut limits: ExecutionLimits,
+        mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, E>,
+    ) -> Result<Attempt, E> {
+        loop {
+            self.attempt_count += 1;
+            let attempt = match make_attempt(limits)? {
+                Attempt::Failed(attempt) => attempt,
+                completed => return Ok(completed),
+            };
+            match attempt.cause {
+                AttemptFailureCause::CpuTimeout => self.cpu_timeout_count += 1,
+                AttemptFailureCause::HandlerTimeout | AttemptFailureCause::MemoryLimit => {
+                    self.limit_count += 1;
+                }
+                AttemptFailureCause::Killed | AttemptFailureCause::WorkerLost => {}
             }
-            Ok(Attempt::Failed(attempt)) => attempt,
-            Err(RunnerError::Host(message)) => FailedAttempt {
-                cause: AttemptFailureCause::Killed,
-                message,
-                cpu_micros: 0,
-                hang: None,
-            },
-            Err(error) => return Err(error),
-        };
-        match attempt.cause {
-            AttemptFailureCause::CpuTimeout => cpu_timeout_count += 1,
-            AttemptFailureCause::HandlerTimeout | AttemptFailureCause::MemoryLimit => {
-                limit_count += 1;
+            if self.limit_count == CONFIRMING_ATTEMPT_COUNT
+                || self.attempt_count == MAX_ATTEMPT_COUNT
+                || self.cpu_timeout_count == MAX_CPU_TIMEOUT_COUNT
+            {
+                return Ok(Attempt::Failed(attempt));
             }
-            AttemptFailureCause::Killed | AttemptFailureCause::WorkerLost => {}
-        }
-        if limit_count == CONFIRMING_ATTEMPT_COUNT {
-            return Ok(RetryOutcome::LimitExceeded);
-        }
-        if attempt_count == MAX_ATTEMPT_COUNT || cpu_timeout_count == MAX_CPU_TIMEOUT_COUNT {
-            return Ok(RetryOutcome::Exhausted {
-                attempt_count,
-                last_attempt: attempt,
-            });
-        }
-        if attempt.cause.is_timeout() {
-            limits = limits.multiply_timeouts(2);
+            if attempt.cause.is_timeout() {
+                limits = limits.multiply_timeouts(2);
+            }
         }
     }
 }

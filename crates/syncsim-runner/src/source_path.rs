@@ -40,6 +40,15 @@ pub fn shorten_locations(mut text: &str) -> String {
     result + text
 }
 
+pub(crate) fn has_source_location(text: &str) -> bool {
+    find_path_end(text).is_some()
+}
+
+/// Returns true if whole components of `path` are `directory`, which ends with a slash.
+pub fn is_in_directory(path: &str, directory: &str) -> bool {
+    (path.match_indices(directory)).any(|(index, _)| index == 0 || path[..index].ends_with('/'))
+}
+
 /// Returns the index after the first file extension that a line number follows, as in `.rs:12` or
 /// Python's `.py", line 12`.
 fn find_path_end(text: &str) -> Option<usize> {

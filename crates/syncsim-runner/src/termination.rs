@@ -10,7 +10,7 @@ use syncsim_core::trace::progress::ProgressSnapshot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::hang::Hang;
-use super::source_path::{remove_machine_paths, shorten_locations};
+use super::source_path::{is_in_directory, remove_machine_paths, shorten_locations};
 use super::watchdog::HandlerLimit;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::encoding::encode_value;
@@ -82,7 +82,7 @@ impl TerminationCause {
                 if is_in_harness
                     || HARNESS_SOURCE_DIRECTORIES
                         .iter()
-                        .any(|directory| location.contains(directory)) =>
+                        .any(|directory| is_in_directory(&location, directory)) =>
             {
                 format!("panic at {location}: {message}")
             }
@@ -355,6 +355,8 @@ mod tests {
                 true,
             ),
             ("src/simulator/client.rs:1", false),
+            ("notes-syncsim-runner/src/main.rs:1", false),
+            ("/home/notes-syncsim-core/src/lib.rs:1", false),
         ] {
             let panic = TerminationCause::Panic {
                 location: location.into(),

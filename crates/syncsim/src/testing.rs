@@ -21,9 +21,9 @@ use syncsim_core::result::{HarnessError, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::Attempt;
 use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
-use syncsim_runner::hang::retry_after_hang;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
+use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::server_pair::ServerPair;
 use syncsim_runner::session::{PlanSource, Session};
 use syncsim_runner::text_file::read_text_file;
@@ -178,7 +178,7 @@ impl TestRunner {
             };
             self.session.execute_to_end(source, settings, |_| {})
         };
-        let mut execute = || match retry_after_hang(Default::default(), &mut execute_within)? {
+        let mut execute = || match repeat_attempts(Default::default(), &mut execute_within)? {
             Attempt::Completed(report) => Ok(report.result),
             Attempt::Failed(attempt) => Err(NoVerdict::FailedAttempt(attempt.into())),
         };

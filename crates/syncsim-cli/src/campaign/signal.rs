@@ -1,34 +1,49 @@
 //! The signals and the timeout that ask a command to stop.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
 
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::terminal::{print_error, print_warning};
 
-/// Ends the process after `--timeout`, unless it is dropped before. It is for phases that have nothing to save.
+/// Ends the process after `--timeout` or a signal, unless it is dropped before. It is for phases that have nothing to
+/// save. Afterwards a signal is ignored, unless a [`SignalListener`] exists.
 pub struct Watchdog {
-    _sender: mpsc::Sender<()>,
+    _sender: oneshot::Sender<()>,
 }
 
 impl Watchdog {
+    /// `grace_period` extends `timeout`.
     pub fn start(
         timeout: Option<Duration>,
         grace_period: Duration,
         consequence: &'static str,
-    ) -> Option<Self> {
-        let timeout = timeout?;
-        let (_sender, receiver) = mpsc::channel();
-        std::thread::spawn(move || {
-            let result = receiver.recv_timeout(timeout.saturating_add(grace_period));
-            if result == Err(RecvTimeoutError::Timeout) {
-                exit_as_incomplete(format!("{}; {consequence}", describe_timeout(timeout)));
+    ) -> CliResult<Self> {
+        let (_sender, receiver) = oneshot::channel();
+        let runtime = (Builder::new_current_thread().enable_all().build())
+            .map_err(|error| CliError::Incomplete(format!("cannot start a runtime: {error}")))?;
+        let mut signals = {
+            let _context = runtime.enter();
+            SignalListener::install()?
+        };
+        let start = Instant::now() + grace_period;
+        let timeout = timeout.filter(|&timeout| start.checked_add(timeout).is_some());
+        let wait_for_end = async move {
+            tokio::select! {
+                biased;
+                _ = receiver => {}
+                reason = signals.wait_for_interruption(start, timeout) => {
+                    exit_as_incomplete(format!("{reason}; {consequence}"))
+                }
             }
-        });
-        Some(Self { _sender })
+        };
+        std::thread::spawn(move || runtime.block_on(wait_for_end));
+        Ok(Self { _sender })
     }
 }
 
@@ -45,8 +60,8 @@ fn exit_as_incomplete(message: String) -> ! {
     std::process::exit(ExitStatus::Incomplete as i32);
 }
 
-static IS_PHASE_RUNNING: AtomicBool = AtomicBool::new(false);
-static IS_PHASE_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+static RUNNING_PHASE_COUNT: AtomicUsize = AtomicUsize::new(0);
+static INTERRUPTION_TIME: OnceLock<Instant> = OnceLock::new();
 
 /// While it exists, the first signal after [`SignalListener::exit_on_signal`] ends only the phase, whose owner then
 /// writes the results that exist.
@@ -54,18 +69,19 @@ pub struct InterruptiblePhase(());
 
 impl InterruptiblePhase {
     pub fn start() -> Self {
-        IS_PHASE_RUNNING.store(true, SeqCst);
+        RUNNING_PHASE_COUNT.fetch_add(1, SeqCst);
         Self(())
     }
 
-    pub fn is_interrupted(&self) -> bool {
-        IS_PHASE_INTERRUPTED.load(SeqCst)
+    /// Returns when a signal has interrupted any phase of this process.
+    pub fn get_interruption_time() -> Option<Instant> {
+        INTERRUPTION_TIME.get().copied()
     }
 }
 
 impl Drop for InterruptiblePhase {
     fn drop(&mut self) {
-        IS_PHASE_RUNNING.store(false, SeqCst);
+        RUNNING_PHASE_COUNT.fetch_sub(1, SeqCst);
     }
 }
 
@@ -101,8 +117,8 @@ impl SignalListener {
     pub fn exit_on_signal(mut self, activity: &'static str) {
         tokio::spawn(async move {
             let mut name = self.wait_for_signal().await;
-            if IS_PHASE_RUNNING.load(SeqCst) {
-                IS_PHASE_INTERRUPTED.store(true, SeqCst);
+            if RUNNING_PHASE_COUNT.load(SeqCst) > 0 {
+                _ = INTERRUPTION_TIME.set(Instant::now());
                 print_warning(format_args!(
                     "interrupted by {name}; writing the results that exist. Another signal ends the command at once."
                 ));

@@ -44,7 +44,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
         arguments.plan.timeout,
         Duration::ZERO,
         "the replay is incomplete",
-    );
+    )?;
     if let Some(directory) = arguments
         .plan
         .path

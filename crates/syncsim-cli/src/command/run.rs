@@ -17,7 +17,7 @@ use crate::campaign::{
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::gate::{Gate, check_gate_paths};
+use crate::gate::{Gate, check_engine_paths, check_gate_paths};
 use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
     Analysis, BackgroundTasks, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
@@ -57,11 +57,17 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let remote_client = connection.map(|connection| connection.client);
     protect_local_farms(arguments.output_directory.as_deref());
     let consequence = "the engine was not built and started yet";
-    let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence);
+    let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence)?;
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     keep_released_cpu_timeout(arguments, &mut input, cluster_id);
     let cargo_options = arguments.spec.engine.cargo.to_options();
     let gate = Gate::load(&arguments.gate, &input, &cargo_options)?;
+    // The campaign and the analysis of saved results replace it with their own listeners.
+    let mut signal_watchdog = Some(Watchdog::start(
+        None,
+        Duration::ZERO,
+        "the campaign was not started yet",
+    )?);
     drop(watchdog);
     let gate = gate.as_ref();
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
@@ -72,6 +78,9 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         &record,
         arguments.overwrite,
     )?;
+    if arguments.overwrite {
+        check_engine_paths(&arguments.spec.engine, requested_path, &record)?;
+    }
     let directory = OutputDirectory::claim(requested_path, record, arguments.overwrite)?;
     input.spec.name.clone_from(&directory.record.name);
     let output_path = directory.path.clone();
@@ -93,7 +102,10 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         job_count: arguments.workers.jobs,
         deadline,
     };
-    let (summary, _directory) = match (load_current_summary(&analysis).await?, remote_client) {
+    let (summary, _directory) = match (
+        load_current_summary(&analysis, &mut signal_watchdog).await?,
+        remote_client,
+    ) {
         (Some(summary), _) => {
             let path = output_path.display();
             print_diagnostic(format_args!(
@@ -103,7 +115,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         }
         (None, Some(client)) => {
             create_run(input, directory, client)
-                .run_and_export(None)
+                .run_and_export(None, signal_watchdog)
                 .await?
         }
         (None, None) => {
@@ -118,7 +130,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
                 .clone()
                 .with_retry_timeout(WAITING_RETRY_TIMEOUT);
             let result = create_run(input, directory, client)
-                .run_and_export(Some(&mut farm))
+                .run_and_export(Some(&mut farm), signal_watchdog)
                 .await;
             farm.stop().await;
             result?
@@ -157,7 +169,10 @@ fn keep_released_cpu_timeout(
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
 /// If the gate is unfinished or has other inputs, or a report is lost, it analyzes the saved failures again.
-async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summary>> {
+async fn load_current_summary(
+    analysis: &Analysis<'_>,
+    signal_watchdog: &mut Option<Watchdog>,
+) -> CliResult<Option<Summary>> {
     let directory = analysis.directory;
     let results = SavedResults::load(&directory.path, &directory.record)
         .and_then(|results| results.check_exported_files().map(|()| results));
@@ -186,6 +201,7 @@ async fn load_current_summary(analysis: &Analysis<'_>) -> CliResult<Option<Summa
         return Ok(Some(results.summary));
     }
     SignalListener::install()?.exit_on_signal("during the analysis; the same command resumes it");
+    *signal_watchdog = None;
     analysis.rewrite_results(results).await.map(Some)
 }
 
@@ -206,8 +222,10 @@ impl CampaignRun<'_> {
     async fn run_and_export(
         mut self,
         mut local_farm: Option<&mut LocalFarm>,
+        signal_watchdog: Option<Watchdog>,
     ) -> CliResult<(Summary, OutputDirectory)> {
         let mut signals = SignalListener::install()?;
+        drop(signal_watchdog);
         let start = self.start;
         let timeout = self.arguments.timeout;
         // A local farm confirms within moments, and after that even a timeout leaves a summary.

@@ -28,7 +28,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         arguments.plan.timeout,
         Duration::ZERO,
         "the same command continues the search",
-    );
+    )?;
     let mut subject = SubjectLoader::load_subject(&arguments.plan, false)?;
     let path = match (&arguments.output, &subject.saved_failure) {
         (Some(path), Some((input_path, _)))

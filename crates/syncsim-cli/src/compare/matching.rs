@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use syncsim_core::contract::Contract;
+use syncsim_gate::find_moved_failure;
 use syncsim_problems::{EvidenceCollector, FailureSet, Origin, SavedPlanResult, find_problems};
 use syncsim_report::comparison::{ComparedProblem, ProblemStatus};
 use syncsim_report::problem::{Problem, SavedPlanStatus};
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::ShrunkFailure;
 
+use super::regressions::{create_executor, find_merged_regressions};
 use super::{RepeatedFailures, SavedCampaign};
 use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
@@ -42,6 +44,7 @@ pub fn match_problems(
     if !old.summary.problems.is_empty() {
         let mut collector = EvidenceCollector::new(new.get_queue()?.clone(), new.record.limits);
         plans = execute_old_plans(old, &collector, &new.summary.engine.contract)?;
+        replace_moved_plans(old, new, &mut plans)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
             matches = cluster_with_old_plans(new, &plans, &mut collector)?;
         }
@@ -88,7 +91,46 @@ pub fn match_problems(
             problem: locate_problem(problem, new),
         });
     }
+    let persisting_ids = (problems.iter())
+        .filter(|entry| entry.status == ProblemStatus::Persisting)
+        .map(|entry| entry.problem.id.as_str());
+    for problem in find_merged_regressions(old, new, repeated, &persisting_ids.collect())? {
+        problems.push(ComparedProblem {
+            status: ProblemStatus::New,
+            old_ids: Vec::new(),
+            old_failure_count: 0,
+            problem: locate_problem(&problem, new),
+        });
+    }
     Ok(problems)
+}
+
+/// A change of timing can make every plan of a problem pass. A failing variant then replaces its first plan.
+fn replace_moved_plans(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+    plans: &mut [OldPlan],
+) -> CliResult<()> {
+    let Some(executor) = create_executor(old, new) else {
+        return Ok(());
+    };
+    let problems =
+        plans.par_chunk_by_mut(|first, second| first.problem_index == second.problem_index);
+    problems.try_for_each(|plans| {
+        let file = &old.summary.problems[plans[0].problem_index].failure_file;
+        if plans
+            .iter()
+            .all(|plan| plan.result.status == SavedPlanStatus::Fixed)
+            && let Some(saved) = load_shrunk_failure(old, file)?
+            && let Some(failure) = find_moved_failure(&mut executor.create_sibling(), &saved)?
+        {
+            plans[0].result = SavedPlanResult {
+                status: SavedPlanStatus::Failing,
+                failure: Some(failure),
+            };
+        }
+        Ok(())
+    })
 }
 
 /// Matches each problem of `new` whose example is a repeated failure with the old problems of its symptom.

@@ -2,6 +2,7 @@
 
 mod campaign;
 mod matching;
+mod regressions;
 mod repeated;
 mod text;
 

@@ -1,13 +1,16 @@
-//! Refuses inputs of the gate that the command itself would replace with its results. A repetition of that command
-//! would judge a build by its own failures, and exit with 0.
+//! Refuses inputs that the command itself would replace with its results. A saved build would be lost, and a
+//! repetition of a gated command would judge a build by its own failures, and exit with 0.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use crate::arguments::GateArguments;
+use crate::arguments::{EngineArguments, GateArguments};
 use crate::error::{CliError, CliResult};
 use crate::output::{
-    CampaignRecord, DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME, RESULT_DIRECTORY_NAMES,
+    BUILDS_DIRECTORY_NAME, CampaignRecord, DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME,
+    RESULT_DIRECTORY_NAMES,
 };
+
+const OVERWRITE_PROBLEM: &str = "--overwrite replaces it with this campaign's results; copy it, or choose another --output-directory";
 
 /// The last three parameters are those of `OutputDirectory::claim`.
 pub fn check_gate_paths(
@@ -16,9 +19,7 @@ pub fn check_gate_paths(
     record: &CampaignRecord,
     should_overwrite: bool,
 ) -> CliResult<()> {
-    let default_directory =
-        Path::new(DEFAULT_PARENT_DIRECTORY).join(record.get_default_directory_name());
-    let own_directory = output_directory.unwrap_or(&default_directory);
+    let own_directory = &resolve_output_directory(output_directory, record);
     let is_result = |ancestor: &Path| {
         (RESULT_DIRECTORY_NAMES.iter())
             .any(|name| is_same_file(ancestor, &own_directory.join(name)))
@@ -41,7 +42,7 @@ pub fn check_gate_paths(
     for (option, path) in inputs {
         let Some(path) = path else { continue };
         let problem = if should_overwrite && is_own(path) {
-            "--overwrite replaces it with this campaign's results; copy it, or choose another --output-directory"
+            OVERWRITE_PROBLEM
         } else if output_directory.is_none() && path.ancestors().any(is_latest_link) {
             "this command points that link to its own results, whatever its exit status; name the accepted campaign's directory"
         } else {
@@ -53,6 +54,39 @@ pub fn check_gate_paths(
         )));
     }
     Ok(())
+}
+
+/// Fails if `--overwrite` would delete a saved build of `arguments`, and not save that build again.
+pub fn check_engine_paths(
+    arguments: &EngineArguments,
+    output_directory: Option<&Path>,
+    record: &CampaignRecord,
+) -> CliResult<()> {
+    let directory = resolve_output_directory(output_directory, record);
+    let Some(saved) = CampaignRecord::load(&directory)?
+        .filter(|saved| saved.get_build_name() != record.get_build_name())
+    else {
+        return Ok(());
+    };
+    let saved_path = directory
+        .join(BUILDS_DIRECTORY_NAME)
+        .join(saved.get_build_name());
+    let previous_engines =
+        (arguments.previous_engine.iter()).map(|path| ("--previous-engine", path));
+    let mut inputs = previous_engines.chain(arguments.engine.iter().map(|path| ("--engine", path)));
+    match inputs.find(|(_, path)| is_same_file(path, &saved_path)) {
+        Some((option, path)) => Err(CliError::InvalidInput(format!(
+            "cannot use {option} {}: {OVERWRITE_PROBLEM}",
+            path.display()
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn resolve_output_directory(path: Option<&Path>, record: &CampaignRecord) -> PathBuf {
+    let default_path =
+        Path::new(DEFAULT_PARENT_DIRECTORY).join(record.get_default_directory_name());
+    path.map_or(default_path, Path::to_owned)
 }
 
 fn is_latest_link(path: &Path) -> bool {

@@ -19,10 +19,10 @@ use syncsim_gate::{GATE_VERSION, GateError, SavedFailure};
 use syncsim_report::problem::KnownFailures;
 
 use self::baseline::Baseline;
-use self::executor::QueueExecutor;
+pub use self::executor::QueueExecutor;
 pub use self::farm_conclusions::FarmConclusions;
 pub use self::feed::FailureFeed;
-pub use self::input_paths::check_gate_paths;
+pub use self::input_paths::{check_engine_paths, check_gate_paths};
 use self::known_failures::load_known_failures;
 use self::progress_file::compute_digest;
 pub use self::run::{GateResult, GateRun};

@@ -33,8 +33,6 @@ pub struct GateResult {
     pub failing_files: BTreeMap<usize, KnownFailure>,
     /// For each failing seed. It is `None` if the deadline or an error came first.
     pub conclusions: BTreeMap<Seed, Option<Conclusion>>,
-    /// A signal has ended the wait.
-    pub is_interrupted: bool,
 }
 
 /// Dropping it ends its tasks.
@@ -48,7 +46,7 @@ pub struct GateRun {
     conclusions: BTreeMap<Digest, Conclusion>,
     saved_conclusion_count: usize,
     deadline: Option<Instant>,
-    phase: InterruptiblePhase,
+    _phase: InterruptiblePhase,
 }
 
 impl GateRun {
@@ -72,7 +70,7 @@ impl GateRun {
             saved_conclusion_count: conclusions.len(),
             conclusions,
             deadline,
-            phase: InterruptiblePhase::start(),
+            _phase: InterruptiblePhase::start(),
         })
     }
 
@@ -119,7 +117,6 @@ impl GateRun {
         let mut result = GateResult {
             conclusions: BTreeMap::new(),
             failing_files: BTreeMap::new(),
-            is_interrupted: self.phase.is_interrupted(),
             known_failures: self.known_failures,
         };
         let KnownFailures { files, tally, .. } = &mut result.known_failures;
@@ -189,7 +186,7 @@ impl GateRun {
     }
 
     fn is_past_deadline(&self) -> bool {
-        self.phase.is_interrupted()
+        InterruptiblePhase::get_interruption_time().is_some()
             || (self.deadline).is_some_and(|deadline| Instant::now() >= deadline)
     }
 

@@ -13,11 +13,11 @@ use super::earlier_verdicts::check_export;
 use super::export::export_campaign;
 use super::integrity::SavedResults;
 use super::paths::GATE_PROGRESS_FILE_NAME;
-use super::results::{ANALYSIS_GRACE_PERIOD, ResultWriter};
+use super::results::ResultWriter;
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
 use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
-use crate::task::{DispatchOptions, Fallback, OwnedQueue};
+use crate::task::{ANALYSIS_GRACE_PERIOD, DispatchOptions, Fallback, OwnedQueue};
 
 const CONCLUSIONS_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -87,6 +87,7 @@ impl<'a> LiveReport<'a> {
             id: problem.id.clone(),
             title: problem.title.clone(),
             failure_count: problem.failure_count,
+            estimated_failure_count: None,
             step_count: Some(problem.example.plan.steps.len()),
             ..create_problem(
                 &self.directory.path,

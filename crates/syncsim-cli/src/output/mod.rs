@@ -38,9 +38,10 @@ pub use self::live_report::LiveReport;
 pub use self::paths::{
     BUILDS_DIRECTORY_NAME, COMPARISON_FILE_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
     HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, RESULT_DIRECTORY_NAMES, VERDICTS_FILE_NAME,
+    get_relative_failure_path,
 };
 pub use self::plan_details::create_plan_details;
-pub use self::problems::{ProblemAnalyzer, list_masked_files};
+pub use self::problems::{ProblemAnalyzer, create_problem, list_masked_files};
 pub use self::protection::check_output_path;
 pub use self::provenance::has_unsaved_changes;
 pub use self::record::CampaignRecord;

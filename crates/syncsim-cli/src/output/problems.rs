@@ -280,7 +280,7 @@ impl ProblemAnalyzer<'_> {
                 problem.status == Some(FailureStatus::New) && problem.groups.iter().any(has_symptom)
             };
             if let Some(problem) = problems.iter_mut().find(is_similar) {
-                problem.failure_count += group.failure_count;
+                *problem.estimated_failure_count.get_or_insert(0) += group.failure_count;
                 problem.groups.push(index);
                 continue;
             }
@@ -304,7 +304,7 @@ impl ProblemAnalyzer<'_> {
 }
 
 /// Returns a problem of one failure, without a plan.
-pub(super) fn create_problem(
+pub fn create_problem(
     directory: &Path,
     seed: Seed,
     violation: &Violation,
@@ -315,6 +315,7 @@ pub(super) fn create_problem(
         id: create_problem_id(violation, &Default::default()) + "-unshrunk",
         title: create_title(violation, &Default::default()),
         failure_count: 1,
+        estimated_failure_count: Some(0),
         status: Some(FailureStatus::New),
         is_known: false,
         variant_of: None,

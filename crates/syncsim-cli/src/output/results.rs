@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use syncsim_core::id::Seed;
 use syncsim_problems::{FailureSet, Origin};
@@ -25,13 +25,10 @@ use super::plan_details::create_plan_details;
 use super::problem_ids::ShownProblemIds;
 use super::problems::ProblemAnalyzer;
 use super::verdicts::copy_verdicts_with_problems;
-use crate::campaign::CampaignInput;
+use crate::campaign::{CampaignInput, InterruptiblePhase};
 use crate::error::{CliError, CliResult};
 use crate::gate::GateRun;
 use crate::input::visit_failure_files;
-
-/// For this long after `--timeout` or a signal, shrunk plans are still executed for the problems and their diagrams.
-pub(super) const ANALYSIS_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What the analysis keeps of a stream of failures.
 #[derive(Default)]
@@ -97,6 +94,7 @@ impl ResultWriter<'_> {
             directory,
             queue,
         } = *self;
+        let _phase = InterruptiblePhase::start();
         let start = Instant::now();
         let judge_failures = |gate: GateRun| {
             let paths = (collector.seeds.iter()).map(|&seed| directory.get_failure_path(seed));
@@ -108,11 +106,6 @@ impl ResultWriter<'_> {
         if gate_result.is_some() {
             summary.total_seconds += start.elapsed().as_secs_f64();
         }
-        let is_interrupted = (gate_result.as_ref()).is_some_and(|result| result.is_interrupted);
-        let queue = &queue.with_deadline(match is_interrupted {
-            true => Some(Instant::now() + ANALYSIS_GRACE_PERIOD),
-            false => queue.get_deadline(),
-        });
         let (groups, group_details) = GroupAnalyzer::new(input, directory, queue)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
         let analyzer = ProblemAnalyzer {

@@ -14,13 +14,34 @@ use super::paths::VERDICTS_FILE_NAME;
 /// A line has about 200 bytes.
 const MAX_LINE_BYTES: u64 = 1 << 10;
 
-#[derive(Deserialize, PartialEq, Eq)]
+#[derive(Deserialize)]
 pub struct SavedVerdict {
     pub seed: Seed,
     pub verdict: String,
     pub oracle: Option<Oracle>,
     pub reason: Option<HarnessErrorReason>,
     pub trace_hash: Option<TraceHash>,
+    /// The ID of its problem.
+    pub problem: Option<String>,
+}
+
+/// The problem is an estimate, and no part of the verdict.
+impl PartialEq for SavedVerdict {
+    fn eq(&self, other: &Self) -> bool {
+        (
+            self.seed,
+            &self.verdict,
+            self.oracle,
+            self.reason,
+            self.trace_hash,
+        ) == (
+            other.seed,
+            &other.verdict,
+            other.oracle,
+            other.reason,
+            other.trace_hash,
+        )
+    }
 }
 
 /// Returns `None` if the output directory `directory` has no readable line for `seed`.

@@ -70,7 +70,7 @@ impl SubjectEngine {
         })?;
         Ok(Self {
             build,
-            description: queue.describe_engine()?,
+            description: queue.check_farm_error(queue.describe_engine())?,
             site: Site::Farm {
                 queue: Box::new(queue),
                 _runtime: runtime,
@@ -90,7 +90,7 @@ impl SubjectEngine {
     pub fn resolve_plan(&self, source: PlanSource<'_>) -> CliResult<Plan> {
         match &self.site {
             Site::Local(engine) => engine.use_executor(|executor| executor.resolve_plan(source)),
-            Site::Farm { queue, .. } => Ok(queue.resolve_plan(source)?),
+            Site::Farm { queue, .. } => queue.check_farm_error(queue.resolve_plan(source)),
         }
     }
 
@@ -122,7 +122,7 @@ impl SubjectEngine {
             Site::Local(engine) => engine.use_executor_with_output(shows_output, |executor| {
                 executor.execute(source, limits)
             }),
-            Site::Farm { queue, .. } => Ok(queue.execute_plan(source, limits)?),
+            Site::Farm { queue, .. } => queue.check_farm_error(queue.execute_plan(source, limits)),
         }
     }
 
@@ -140,7 +140,9 @@ impl SubjectEngine {
             Site::Local(engine) => engine.use_executor_with_output(true, |executor| {
                 executor.trace(source, limits, visit_record)
             }),
-            Site::Farm { queue, .. } => Ok(queue.trace_plan(source, limits, visit_record)?),
+            Site::Farm { queue, .. } => {
+                queue.check_farm_error(queue.trace_plan(source, limits, visit_record))
+            }
         }
     }
 
@@ -153,7 +155,9 @@ impl SubjectEngine {
         let level = Some(self.description.containment_level);
         Ok(match &self.site {
             Site::Local(_) => locate_divergence(&self.build, level, source, limits, attempt_count)?,
-            Site::Farm { queue, .. } => queue.locate_divergence(source, limits, attempt_count)?,
+            Site::Farm { queue, .. } => {
+                queue.check_farm_error(queue.locate_divergence(source, limits, attempt_count))?
+            }
         })
     }
 
@@ -169,9 +173,9 @@ impl SubjectEngine {
             Site::Local(engine) => engine.use_executor(|executor| {
                 executor.resume_shrink(plan, limits, options, state, control)
             }),
-            Site::Farm { queue, .. } => Ok(resume_shrink_on_queue(
+            Site::Farm { queue, .. } => queue.check_farm_error(resume_shrink_on_queue(
                 queue, plan, limits, options, state, control,
-            )?),
+            )),
         }
     }
 
@@ -180,7 +184,7 @@ impl SubjectEngine {
             Site::Local(engine) => {
                 engine.use_executor(|executor| executor.shrink_hang(source, limits))
             }
-            Site::Farm { queue, .. } => Ok(queue.shrink_hang(source, limits)?),
+            Site::Farm { queue, .. } => queue.check_farm_error(queue.shrink_hang(source, limits)),
         }
     }
 }

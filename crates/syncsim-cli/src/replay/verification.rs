@@ -13,7 +13,8 @@ use syncsim_core::result::{
 };
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
-use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::failure::Symptom;
+use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::{Attempt, BuildDigest, Divergence};
 
 use super::{MAX_EXPLAINED_STEP_COUNT, ReplaySubject};
@@ -87,14 +88,14 @@ impl<'a> Replay<'a> {
         // A saved hang has had its second attempt.
         let first_attempt = match subject.is_hang() {
             true => execute_first(limits)?,
-            false => retry_after_hang(limits, execute_first)?,
+            false => repeat_attempts(limits, execute_first)?,
         };
         let mut replay = Self::from_attempt(subject, first_attempt);
         if (subject.is_saved_build() != Some(true) || subject.is_hang())
             && !matches!(replay.outcome, Outcome::HarnessError(_))
         {
             let execute_second = |limits| engine.execute_plan(source, limits, false);
-            replay.compare_with_attempt(retry_after_hang(limits, execute_second)?);
+            replay.compare_with_attempt(repeat_attempts(limits, execute_second)?);
         }
         if let Some(plan) = explained_plan {
             let witness = match &replay.outcome {
@@ -173,6 +174,16 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     let actual = result.get_fingerprint();
     if matches!(result.outcome, Outcome::HarnessError(_)) {
         return result.outcome.clone();
+    }
+    if let Outcome::Fail(replayed) = &result.outcome
+        && saved == actual
+        && !Symptom::from(violation).matches_same_build(&Symptom::from(&**replayed))
+    {
+        let message = format!(
+            "The failure file was edited: its kind is {:?}, and the same execution has {:?}.",
+            violation.kind, replayed.kind
+        );
+        return create_error(HarnessErrorReason::Nondeterminism, message);
     }
     if saved == actual {
         return match compare_with_saved_verdict(subject) {

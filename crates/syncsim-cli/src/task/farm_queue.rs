@@ -1,11 +1,11 @@
 //! Runs the tasks of one build on a farm's workers.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, ExecutorError};
-use syncsim_farm::client::{FarmClient, QueueClient, QueueError};
+use syncsim_farm::client::{ClientError, FarmClient, QueueClient, QueueError};
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::message::{BuildKey, Environment, Payload};
 use syncsim_report::text::escape_control_characters;
@@ -50,6 +50,8 @@ pub(super) struct FarmQueue {
     start: Once,
     missing_workers_since: Mutex<Option<Instant>>,
     warning: Once,
+    /// The error of the farm that has ended the queue's tasks.
+    pub farm_error: OnceLock<ClientError>,
 }
 
 /// Blocks on any thread, including one that drives a runtime.
@@ -86,6 +88,7 @@ impl FarmQueue {
             start: Once::new(),
             missing_workers_since: Mutex::default(),
             warning: Once::new(),
+            farm_error: OnceLock::new(),
         })
     }
 
@@ -182,6 +185,9 @@ impl FarmQueue {
                 if let Ok(result) = result
                     && (result.is_ok() || queue.find_fallback().is_none())
                 {
+                    if let Err(QueueError::Farm(error)) = &result {
+                        _ = queue.farm_error.set(error.clone());
+                    }
                     return decode_output(result);
                 } else if Some(end) == deadline {
                     return Err(create_deadline_error());

@@ -1,21 +1,25 @@
 //! Decides where a command's plans run: on a farm's workers, or on this machine's cores.
 
 mod farm_queue;
+mod interruption;
 mod progress;
 
 use std::ops::Deref;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use syncsim_executor::Build;
+use syncsim_executor::{Build, ExecutorError};
 use syncsim_farm::client::FarmClient;
 use syncsim_runner::ContainmentLevel;
 use syncsim_task::{LocalPool, TaskQueue};
 
 pub use self::farm_queue::Fallback;
 use self::farm_queue::{FarmBackend, FarmQueue};
+pub use self::interruption::ANALYSIS_GRACE_PERIOD;
+use self::interruption::create_interruptible_queue;
 pub use self::progress::{map_concurrently, run_with_progress};
 use crate::confinement::warn_if_unconfined;
+use crate::error::CliResult;
 use crate::local_farm::count_cores;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,7 +58,7 @@ impl DispatchOptions {
 /// A queue with a dispatcher of its own. Dropping it ends the tasks of its clones too.
 pub struct OwnedQueue {
     queue: TaskQueue,
-    _dispatcher: Dispatcher,
+    dispatcher: Dispatcher,
 }
 
 impl OwnedQueue {
@@ -69,7 +73,20 @@ impl OwnedQueue {
             queue: dispatcher
                 .create_queue(build, level)
                 .with_deadline(deadline),
-            _dispatcher: dispatcher,
+            dispatcher,
+        }
+    }
+
+    /// Returns the error of the farm instead of `result` if one has ended a task. That task says nothing about its plan.
+    pub fn check_farm_error<T>(&self, result: Result<T, ExecutorError>) -> CliResult<T> {
+        let queues = self
+            .dispatcher
+            .farm_queues
+            .lock()
+            .expect("no holder panics");
+        match queues.iter().find_map(|queue| queue.farm_error.get()) {
+            Some(error) => Err(error.clone().into()),
+            None => Ok(result?),
         }
     }
 }
@@ -107,7 +124,7 @@ impl Dispatcher {
         }
         let local_backend = self.local_pool.create_backend(build.clone(), Some(level));
         let Some((client, runtime)) = self.options.farm.clone().zip(self.runtime.clone()) else {
-            return TaskQueue::new(build.clone(), local_backend);
+            return create_interruptible_queue(build, local_backend);
         };
         let fallback = self.options.fallback;
         let queue = FarmQueue::new(
@@ -119,7 +136,7 @@ impl Dispatcher {
             local_backend,
         );
         (self.farm_queues.lock().expect("no holder panics")).push(queue.clone());
-        TaskQueue::new(build.clone(), Arc::new(FarmBackend(queue)))
+        create_interruptible_queue(build, Arc::new(FarmBackend(queue)))
     }
 
     /// Leaves `job_count` of this machine's cores to a local farm.

@@ -3,6 +3,7 @@
 
 mod adapters;
 mod browser_adapters;
+mod commands;
 #[cfg(target_os = "linux")]
 mod confinement;
 #[cfg(target_os = "linux")]

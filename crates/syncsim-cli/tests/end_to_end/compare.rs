@@ -70,6 +70,21 @@ fn added_bug_with_a_symptom_of_an_old_one_is_new() {
     );
 }
 
+/// Clustering puts the two failures of the added bug into the old bug's problem.
+#[test]
+fn added_bug_that_is_merged_with_an_old_problem_is_new() {
+    let workspace = Workspace::new();
+    let added_bug = "compaction_deletes_snapshot";
+    let run = "run --scenario quick --seed-count 40 --execution-count 1 --jobs 2 --engine-option";
+    workspace.run_command(&format!("{run} bug={KNOWN_BUG} --output-directory old"), 1);
+    workspace.run_command(
+        &format!("{run} bug={KNOWN_BUG},{added_bug} --output-directory new"),
+        1,
+    );
+    let comparison = workspace.run_json_command("compare old new", 1);
+    assert_caused_by(&workspace, &list_problems(&comparison, "new"), added_bug);
+}
+
 #[test]
 fn damaged_incomplete_or_undecided_campaign_never_succeeds() {
     let workspace = Workspace::new();

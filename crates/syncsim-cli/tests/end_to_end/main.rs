@@ -31,6 +31,7 @@ mod run;
 #[cfg(target_os = "linux")]
 mod saved_results;
 #[cfg(target_os = "linux")]
+mod signals;
 mod store_faults;
 mod task_queues;
 mod trace;

@@ -139,6 +139,11 @@ fn repeated_command_never_judges_a_campaign_by_its_own_results() {
         let options = format!("--output-directory out --overwrite --known-failures {inputs}");
         assert_refused(&options, "--overwrite replaces it");
     }
+    for option in ["--engine", "--engine reference --previous-engine"] {
+        let options =
+            format!("--output-directory out --overwrite {option} out/builds/{build_name}");
+        assert_refused(&options, "--overwrite replaces it");
+    }
     assert_eq!(workspace.read_text("out/summary.json"), summary);
 }
 
@@ -328,4 +333,14 @@ fn large_build_gives_equal_verdicts_with_a_damaged_or_unusable_local_cache() {
     std::fs::set_permissions(&blob, metadata.permissions()).unwrap();
     assert_eq!(replay_seed("cache"), expected);
     assert_eq!(replay_seed("small.toml"), expected);
+}
+
+#[test]
+fn overwrite_accepts_a_saved_build_that_it_saves_again() {
+    let workspace = Workspace::new();
+    let run = format!("{RUN} --seed-count 1 --output-directory out --overwrite");
+    workspace.run_command(&run, 0);
+    let names = workspace.list_directory("out/builds");
+    workspace.run_command(&format!("{run} --engine out/builds/{}", names[0]), 0);
+    assert_eq!(workspace.list_directory("out/builds"), names);
 }

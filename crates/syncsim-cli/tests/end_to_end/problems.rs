@@ -200,3 +200,16 @@ fn failure_behind_a_known_one_in_the_same_seed_is_new() {
         "{oracles:?}"
     );
 }
+
+#[test]
+fn failure_count_has_no_estimated_seed() {
+    let workspace = Workspace::new();
+    let run = format!("{} --max-shrink-count 1", crate::workspace::FAILING_RUN);
+    let summary = workspace.run_json_command(&run, 1);
+    let problem = &summary["problems"][0];
+    assert_eq!(problem["failure_count"], 1, "{problem}");
+    assert!(
+        problem["estimated_failure_count"].as_u64().unwrap() > 0,
+        "{problem}"
+    );
+}

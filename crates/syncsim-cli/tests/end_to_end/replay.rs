@@ -137,6 +137,13 @@ fn altered_failure_is_a_harness_error() {
             "",
             "differs from the saved failure",
         ),
+        (
+            "/shrunk_failure/kind",
+            json!("other_kind"),
+            "",
+            "was edited",
+        ),
+        ("/kind", json!("other_kind"), "--original", "was edited"),
         ("/shrunk_failure/steps", only_first_step, "", "Replay: pass"),
         (
             "/trace_hash",

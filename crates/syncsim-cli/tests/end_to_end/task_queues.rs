@@ -101,6 +101,25 @@ fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
 }
 
 #[test]
+fn error_of_the_farm_during_a_task_has_its_own_exit_status() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let mut commands = ["replay", "trace", "shrink --output shrunk.json"].map(|name| {
+        workspace.start_command(&format!(
+            "{name} --seed 0 --scenario small.toml --farm farm"
+        ))
+    });
+    // Without a worker, each prints this warning once its first task is queued.
+    for command in &commands {
+        wait_until(|| command.read_log().contains("waiting for one").then_some(()));
+    }
+    workspace.run_command("farm revoke farm --team default", 0);
+    for command in &mut commands {
+        assert_contains(&command.wait_for_exit(Some(2)), "revoked");
+    }
+}
+
+#[test]
 fn export_from_a_farm_without_workers_judges_on_this_machine() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);

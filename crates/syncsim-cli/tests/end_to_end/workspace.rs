@@ -193,10 +193,15 @@ impl BackgroundCommand {
     }
 
     /// Returns stdout and stderr together.
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_path).unwrap()
+    }
+
+    /// Returns the whole log.
     #[track_caller]
     pub fn wait_for_exit(&mut self, expected_status: Option<i32>) -> String {
         let status = wait_until(|| self.child.try_wait().unwrap());
-        let log = fs::read_to_string(&self.log_path).unwrap();
+        let log = self.read_log();
         assert_eq!(status.code(), expected_status, "{log}");
         log
     }

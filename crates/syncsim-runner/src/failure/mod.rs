@@ -1,5 +1,6 @@
 //! The failure file, `failures/SEED.json`, and the grouping of failures.
 
+mod crash;
 mod directory;
 mod file;
 mod signature;
@@ -13,6 +14,7 @@ use syncsim_core::plan::{Plan, Step};
 use syncsim_core::result::{Oracle, Violation};
 use syncsim_generator::scenario::Scenario;
 
+pub use self::crash::{CallSite, CrashMessage};
 pub use self::directory::FailureDirectory;
 pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
 pub use self::signature::{FailureSignature, Symptom, is_same_failure};

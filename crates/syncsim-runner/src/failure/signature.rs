@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::result::{Oracle, Violation};
 
 use super::ShrunkFailure;
-use crate::error_kind::{list_error_words, refine_error_kind};
-use crate::source_path::find_unqualified_name;
+use crate::error_kind::{RETURNED_ERROR_PREFIX, list_error_words, refine_error_kind};
+use crate::source_path::{find_unqualified_name, shorten_locations};
 
 /// The oracle and the failure kind.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +25,8 @@ impl From<&Violation> for Symptom {
     }
 }
 
-/// Returns whether two builds fail in one way: with one symptom and, for a crash, with one message.
+/// Returns whether two builds may fail in one way: with one symptom and, for a crash, with the same words. Only further
+/// executions can show whether the rest of two messages is a value.
 pub fn is_same_failure(first: &Violation, second: &Violation) -> bool {
     Symptom::from(first).matches_other_build(&second.into())
         && list_error_words(first) == list_error_words(second)
@@ -50,6 +51,11 @@ impl<'a> KindParts<'a> {
         }
     }
 
+    fn has_same_function(&self, other: &Self) -> bool {
+        let names = find_unqualified_name(self.function).zip(find_unqualified_name(other.function));
+        names.is_none_or(|(first, second)| first == second)
+    }
+
     /// The directory above `src` is either a package or a checkout, whose name is arbitrary. It may therefore differ
     /// only if one qualified Rust function name shows that both files belong to one crate.
     fn has_same_file(&self, other: &Self) -> bool {
@@ -68,12 +74,19 @@ impl Symptom {
     pub fn matches_other_build(&self, other: &Self) -> bool {
         let kinds = [self, other].map(|symptom| symptom.remove_line_numbers().kind);
         let [first, second] = kinds.each_ref().map(|kind| KindParts::parse(kind));
-        let names =
-            find_unqualified_name(first.function).zip(find_unqualified_name(second.function));
         self.oracle == other.oracle
             && first.cause == second.cause
             && first.has_same_file(&second)
-            && names.is_none_or(|(first, second)| first == second)
+            && first.has_same_function(&second)
+    }
+
+    /// Returns whether `self`, which any release may have saved, is the `actual` symptom on the same build. Releases
+    /// differ in whether a kind has a function, and in that of a returned error.
+    pub fn matches_same_build(&self, actual: &Self) -> bool {
+        let kinds = [self, actual].map(|symptom| shorten_locations(&symptom.kind));
+        let [first, second] = kinds.each_ref().map(|kind| KindParts::parse(kind));
+        (self.oracle, first.cause, first.path) == (actual.oracle, second.cause, second.path)
+            && (actual.kind.starts_with(RETURNED_ERROR_PREFIX) || first.has_same_function(&second))
     }
 
     /// Returns false for a wrong state, which most bugs can cause.

@@ -3,7 +3,7 @@
 use syncsim_core::result::Outcome;
 use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::watchdog::HandlerLimit;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
@@ -50,7 +50,7 @@ fn hang_in_the_model_is_not_blamed_on_a_handler() {
 fn slow_handler_passes_in_an_attempt_with_a_longer_timeout() {
     let mut executor = start_executor("action=compute", Full);
     let mut timeouts = Vec::new();
-    let attempt = retry_after_hang(ExecutionLimits::default(), |mut limits| {
+    let attempt = repeat_attempts(ExecutionLimits::default(), |mut limits| {
         timeouts.push(limits.handler_timeout_millis);
         if timeouts.len() == 1 {
             // The first attempt is on a machine that is this much slower.

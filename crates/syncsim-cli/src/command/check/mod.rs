@@ -13,7 +13,7 @@ use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::summary::list_contract_exclusions;
-use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport};
 use walkdir::WalkDir;
 
@@ -117,9 +117,8 @@ fn execute_source(
     source: PlanSource<'_>,
     limits: ExecutionLimits,
 ) -> CliResult<Attempt> {
-    engine.use_executor(|executor| {
-        retry_after_hang(limits, |limits| executor.execute(source, limits))
-    })
+    engine
+        .use_executor(|executor| repeat_attempts(limits, |limits| executor.execute(source, limits)))
 }
 
 fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliResult<Outcome> {

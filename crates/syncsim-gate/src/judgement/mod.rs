@@ -6,26 +6,27 @@
 //!
 //! The committed files do not affect which plans those are. So committing the failures of one judgement ends the next.
 
+mod remainders;
+
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{
     ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
-use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom};
-use syncsim_shrink::depends_on_event_limit;
+use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom, is_same_failure};
 
 use crate::classification::{
-    BaselineEvidence, compare_timings, is_plain_regression, search_baseline,
+    BaselineEvidence, compare_timings, find_failing_prefix, has_protocol_changed,
+    is_plain_regression, search_baseline,
 };
 use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
+use crate::crash_samples::CrashRecorder;
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
-    find_harness_error,
+    find_harness_error, find_violation, has_same_symptom,
 };
-use crate::known::{KnownFailure, SeedKey, is_covered};
-use crate::restoration::Restoration;
-use crate::shrinking::{add_difference_note, shrink_difference, shrink_failure};
-use crate::trigger::{remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps};
+use crate::known::{KnownFailure, SeedKey, is_covered, is_same_call};
+use crate::shrinking::{add_difference_note, shrink_crash, shrink_difference, shrink_failure};
 use crate::variants::VariantSearch;
 
 /// The executions of a seed's plan and its remainders may take this multiple of the longest one's events, plus
@@ -33,23 +34,12 @@ use crate::variants::VariantSearch;
 const BUDGET_FACTOR: u64 = 5;
 const BASE_BUDGET: u64 = 100_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 4;
-/// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
-/// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
-const REMAINDER_EVENT_FACTOR: u64 = 10;
-const BASE_REMAINDER_EVENT_LIMIT: u64 = 20_000;
 /// Like `BASE_BUDGET`, for shrinking among the plans that the baseline passes.
 const DIFFERENCE_BUDGET: u64 = 300_000;
 /// How many variants of its known shrunk plan a thorough seed tries.
 const TRIGGER_VARIANT_COUNT: usize = 8;
-/// How many plans of a [`Restoration`] a seed executes within its budget.
-const RESTORED_PLAN_COUNT: u64 = 2;
-const THOROUGH_RESTORED_PLAN_COUNT: u64 = 16;
 /// After this many shrinks among the plans that the baseline passes, other timings of a plan can show that it is known.
 const MAX_DIFFERENCE_SHRINK_COUNT: u32 = 2;
-/// The most shrinks of one seed that look for a further trigger.
-const MAX_TRIGGER_SHRINK_COUNT: u32 = 4;
-/// A plan that passes with less than this share of its edits has shown too little.
-const MIN_REMAINING_EDIT_PERCENT: usize = 25;
 pub const THOROUGH_PREFIX_LENGTH: usize = 32;
 const THOROUGH_INTERVAL: u64 = 16;
 
@@ -80,7 +70,7 @@ pub fn judge_seed(
         return Ok(Conclusion::Unshrunk);
     };
     let mut judgement = Judgement {
-        executor,
+        executor: &mut CrashRecorder::new(executor),
         known_failures,
         seed,
         has_equal_traces: false,
@@ -130,8 +120,8 @@ fn require_evidence(
     }))
 }
 
-struct Judgement<'a> {
-    executor: &'a mut dyn PlanExecutor,
+struct Judgement<'a, 'b> {
+    executor: &'a mut CrashRecorder<'b>,
     known_failures: &'a [KnownFailure],
     seed: &'a FailingSeed<'a>,
     /// A shrunk plan has had one trace on both builds. Another result of a plan is then rarely a matter of timing.
@@ -150,13 +140,17 @@ struct Judgement<'a> {
     remainder_event_limit: Option<u64>,
 }
 
-impl Judgement<'_> {
+impl Judgement<'_, '_> {
     /// Returns what the seed checks without the triggers of its failures, or `None` if it does not pass without them.
     fn judge_failures(
         &mut self,
         failure: &ShrunkFailure,
     ) -> Result<Option<CheckedEdits>, Interruption> {
         require_evidence(self.find_evidence(failure)?, None)?;
+        require_evidence(
+            self.find_message_evidence(&failure.plan, &failure.violation)?,
+            None,
+        )?;
         if !is_covered(self.known_failures, &failure.violation) {
             return Err(Interruption::Rejection(Conclusion::New));
         }
@@ -165,6 +159,12 @@ impl Judgement<'_> {
             if self.seed.is_thorough {
                 self.vary_trigger(failure)?;
             }
+        } else if !is_same_call(&failure.violation, self.seed.violation) {
+            let FailingSeed {
+                plan, violation, ..
+            } = *self.seed;
+            let evidence = self.find_evidence_in_files(plan, violation);
+            self.require_crash_evidence(evidence, plan, violation)?;
         }
         let Some((remainder, edits)) = self.find_passing_remainder()? else {
             return Ok(None);
@@ -217,13 +217,89 @@ impl Judgement<'_> {
         } = *self.seed;
         let result = self.execute_counted(BuildRole::Baseline, plan)?;
         match compare_result(result.as_ref(), violation) {
-            Comparison::SameFailure | Comparison::OtherFailure => Ok(()),
-            Comparison::NoFailure => self.judge_difference(plan, violation),
+            Comparison::SameFailure | Comparison::OtherFailure => {
+                if let Some(result) = &result
+                    && self.may_fail_earlier(result)?
+                    && let Some((prefix, violation)) =
+                        find_failing_prefix(self.executor, plan, violation)?
+                {
+                    self.judge_difference(&prefix, &violation)?;
+                }
+            }
+            Comparison::NoFailure => self.judge_difference(plan, violation)?,
             Comparison::NoResult => require_evidence(
                 BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
                 None,
-            ),
+            )?,
         }
+        self.judge_message(plan, violation)
+    }
+
+    /// Returns true if `baseline_result`, a failure of the seed's plan, may come after a new one. After a change of the
+    /// protocol, a known failure is expected at another event.
+    fn may_fail_earlier(&mut self, baseline_result: &ExecutionResult) -> Result<bool, GateError> {
+        let FailingSeed {
+            plan, violation, ..
+        } = *self.seed;
+        match find_violation(Some(baseline_result)) {
+            Some(other) if other == violation => Ok(false),
+            Some(other) if has_same_symptom(other, violation) => {
+                if has_protocol_changed(self.executor, plan)? {
+                    return Ok(false);
+                }
+                let result = (self.executor).execute_plan(BuildRole::Current, plan, None)?;
+                Ok(result.is_some_and(|it| it.event_count != baseline_result.event_count))
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// The baseline has the symptom of `violation`. For a crash it must have the message too.
+    fn find_message_evidence(
+        &mut self,
+        plan: &Plan,
+        violation: &Violation,
+    ) -> Result<BaselineEvidence, GateError> {
+        let files = self.known_failures.iter().map(|known| &known.failure);
+        let files = files.filter(|known| has_same_symptom(&known.violation, violation));
+        let mut plans = vec![plan, self.seed.plan];
+        plans.extend(
+            self.seed
+                .shrunk_failure
+                .into_iter()
+                .chain(files)
+                .map(|it| &it.plan),
+        );
+        plans.dedup();
+        let executor = &mut *self.executor;
+        Ok(
+            if !executor.has_baseline() || executor.find_message_on_baseline(violation, &plans)? {
+                BaselineEvidence::Present
+            } else if has_protocol_changed(executor, plan)? {
+                BaselineEvidence::Undecided(UndecidedReason::OtherMessage)
+            } else {
+                BaselineEvidence::Absent
+            },
+        )
+    }
+
+    fn judge_message(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
+        let evidence = self.find_message_evidence(plan, violation)?;
+        self.require_crash_evidence(evidence, plan, violation)
+    }
+
+    fn require_crash_evidence(
+        &mut self,
+        evidence: BaselineEvidence,
+        plan: &Plan,
+        violation: &Violation,
+    ) -> Result<(), Interruption> {
+        if evidence == BaselineEvidence::Present {
+            return Ok(());
+        }
+        let known_messages = self.executor.list_baseline_messages();
+        let failure = shrink_crash(self.executor, plan, violation, &known_messages)?;
+        require_evidence(evidence, Some(&failure))
     }
 
     /// A remainder cannot show a new bug that needs the trigger of the known `failure`. Another timing of that trigger can.
@@ -235,8 +311,10 @@ impl Judgement<'_> {
             match &result.outcome {
                 Outcome::Fail(violation) if has_equal_traces || !is_covered(files, violation) => {
                     let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
-                    let comparison = compare_result(result.as_ref(), violation);
-                    Ok([Comparison::OtherFailure, Comparison::NoFailure].contains(&comparison))
+                    Ok(match find_violation(result.as_ref()) {
+                        Some(other) => !is_same_failure(other, violation),
+                        None => compare_result(result.as_ref(), violation) == Comparison::NoFailure,
+                    })
                 }
                 // A variant has the gate's own event limit, and may lose its few edits.
                 Outcome::HarnessError(error) => Ok(![
@@ -259,99 +337,14 @@ impl Judgement<'_> {
         }
     }
 
-    /// Returns `None` if the budget ends or too few edits remain.
-    fn find_passing_remainder(&mut self) -> Result<Option<(Plan, CheckedEdits)>, Interruption> {
-        let mut plan = self.seed.plan.clone();
-        let mut violation = self.seed.violation.clone();
-        let min_edit_count = (count_edits(&plan) * MIN_REMAINING_EDIT_PERCENT).div_ceil(100);
-        while self.used_work < self.get_budget() {
-            let step_count = plan.steps.len();
-            self.remove_trigger(&mut plan, &violation)?;
-            if plan.steps.len() == step_count || count_edits(&plan) < min_edit_count {
-                break;
-            }
-            let Some(result) = self.execute_remainder(&mut plan)? else {
-                break;
-            };
-            self.judge_result(&plan, &result)?;
-            match result.outcome {
-                Outcome::Pass => {
-                    let edits = CheckedEdits {
-                        required_edit_count: result.coverage.required_edit_count,
-                        checked_edit_count: result.coverage.checked_edit_count,
-                    };
-                    return Ok(Some((plan, edits)));
-                }
-                Outcome::Fail(next_violation) => violation = *next_violation,
-                Outcome::HarnessError(_) => break,
-            }
-        }
-        Ok(None)
-    }
-
-    /// A rare bug seldom survives the changes that have led to `remainder`, so further plans make up for those.
-    fn restore_steps(&mut self, remainder: &Plan) -> Result<(), Interruption> {
-        let mut restoration = Restoration::new(self.seed.plan, remainder);
-        let plan_count = match self.seed.is_thorough {
-            true => THOROUGH_RESTORED_PLAN_COUNT,
-            false => RESTORED_PLAN_COUNT,
-        };
-        for index in 0..plan_count {
-            if self.used_work >= self.get_budget() {
-                break;
-            }
-            let mut plan = restoration.create_plan(index);
-            let result = self.execute_remainder(&mut plan)?;
-            if let Some(result) = &result {
-                self.judge_result(&plan, result)?;
-            }
-            restoration.record_result(result.is_some_and(|result| result.outcome == Outcome::Pass));
-        }
-        Ok(())
-    }
-
-    /// Executes `plan` on the current build. If it has long gaps and exceeds `remainder_event_limit`, it is replaced
-    /// by the plan with shortened gaps.
-    fn execute_remainder(&mut self, plan: &mut Plan) -> Result<Option<ExecutionResult>, GateError> {
-        if let Some(shortened_plan) = shorten_gaps(plan) {
-            let bounded_plan = Plan {
-                event_limit: self.get_remainder_event_limit()?.min(plan.event_limit),
-                ..plan.clone()
-            };
-            let result = (self.executor).execute_plan(BuildRole::Current, &bounded_plan, None)?;
-            match result.as_ref().map(|result| &result.outcome) {
-                Some(Outcome::HarnessError(error))
-                    if error.reason == HarnessErrorReason::EventLimit =>
-                {
-                    *plan = shortened_plan;
-                }
-                Some(Outcome::Fail(violation)) if !depends_on_event_limit(&violation.kind) => {
-                    self.count_work(result.as_ref());
-                    return Ok(result);
-                }
-                // The lower limit may have added or hidden a leak.
-                _ => {}
-            }
-        }
-        self.prefetch_on_baseline(plan);
-        self.execute_counted(BuildRole::Current, plan)
-    }
-
-    fn get_remainder_event_limit(&mut self) -> Result<u64, GateError> {
-        if let Some(event_limit) = self.remainder_event_limit {
-            return Ok(event_limit);
-        }
-        let result = (self.executor).execute_plan(BuildRole::Current, self.seed.plan, None)?;
-        let event_count = result.map_or(0, |result| result.event_count);
-        let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
-        Ok(*self.remainder_event_limit.insert(event_limit))
-    }
-
     /// Judges the `result` of a plan that the gate has derived from the seed's.
     fn judge_result(&mut self, plan: &Plan, result: &ExecutionResult) -> Result<(), Interruption> {
         match &result.outcome {
             Outcome::Pass => Ok(()),
-            Outcome::Fail(violation) => self.judge_masked_failure(plan, violation),
+            Outcome::Fail(violation) => {
+                self.judge_masked_failure(plan, violation)?;
+                self.judge_message(plan, violation)
+            }
             Outcome::HarnessError(error) => self.judge_harness_error(plan, error),
         }
     }
@@ -478,41 +471,6 @@ impl Judgement<'_> {
         Err(Interruption::Rejection(conclusion))
     }
 
-    /// Applies the first of these that removes a step. The first two use at most half of the budget.
-    ///
-    /// 1. The single steps of `trigger`.
-    /// 2. Their kinds, on the clients that `violation` names.
-    /// 3. Their kinds.
-    /// 4. The kinds of what `plan` shrinks to, which becomes `trigger`.
-    /// 5. One more edit than this has removed so far.
-    fn remove_trigger(&mut self, plan: &mut Plan, violation: &Violation) -> Result<(), GateError> {
-        let step_count = plan.steps.len();
-        let witness = &violation.witness;
-        if (self.used_work + self.max_execution_work) * 2 <= self.get_budget() {
-            remove_single_steps(plan, &self.trigger, witness);
-            if plan.steps.len() == step_count {
-                remove_step_kinds(plan, &self.trigger, Some(witness));
-            }
-        }
-        if plan.steps.len() == step_count {
-            remove_step_kinds(plan, &self.trigger, None);
-        }
-        if plan.steps.len() == step_count
-            && plan != self.seed.plan
-            && self.removed_edit_count == 0
-            && self.trigger_shrink_count < MAX_TRIGGER_SHRINK_COUNT
-        {
-            self.trigger_shrink_count += 1;
-            self.trigger = list_actions(&shrink_failure(self.executor, plan)?);
-            remove_step_kinds(plan, &self.trigger, None);
-        }
-        if plan.steps.len() == step_count {
-            remove_edits(plan, witness, self.removed_edit_count + 1);
-            self.removed_edit_count += step_count - plan.steps.len();
-        }
-        Ok(())
-    }
-
     /// The baseline's result is needed only if the plan has a known failure, so it takes only an idle job slot.
     fn prefetch_on_baseline(&mut self, plan: &Plan) {
         if self.executor.has_baseline() && self.executor.count_idle_jobs() > 1 {
@@ -550,10 +508,4 @@ fn list_actions(failure: &ShrunkFailure) -> Vec<Action> {
     (failure.plan.steps.iter())
         .map(|step| step.action.clone())
         .collect()
-}
-
-fn count_edits(plan: &Plan) -> usize {
-    (plan.steps.iter())
-        .filter_map(|step| step.action.get_edit())
-        .count()
 }

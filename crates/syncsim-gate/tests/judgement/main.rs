@@ -1,5 +1,8 @@
 //! Judgements of engines whose outcome is a simple function of the plan.
 
+mod comparison;
+mod crashes;
+
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId, TraceHash};
 use syncsim_core::plan::action::{DriftClock, ResetConnections, ShiftClock, Suspend};
@@ -55,7 +58,7 @@ const UNSUPPORTED: &str = "unsupported";
 /// The result of an engine that does not return.
 const HANG: &str = "hang";
 
-/// Returns the failure kind of a plan, or `None` if it passes.
+/// Returns the failure of a plan as `create_violation` takes it, or `None` if it passes.
 type Engine = fn(&Plan) -> Option<&'static str>;
 
 /// A plan without a suspension has one event for each second.
@@ -104,7 +107,10 @@ impl PlanExecutor for ScriptedExecutor {
                 message: String::new(),
             }),
             Some(UNSUPPORTED) => return Ok(None),
-            Some(kind) => Outcome::Fail(Violation::new(Oracle::Model, kind, "")),
+            Some(kind) => {
+                let offset = u64::from(self.has_protocol_changed && build == BuildRole::Baseline);
+                Outcome::Fail(create_violation(kind, plan.seed.0 ^ offset))
+            }
             None => Outcome::Pass,
         };
         Ok(Some(ExecutionResult {
@@ -137,6 +143,17 @@ impl ScriptedExecutor {
         }
     }
 
+    /// The known failure is what `baseline` does with an edit and a reset.
+    fn with_known_crash(current: Engine, baseline: Engine, has_protocol_changed: bool) -> Self {
+        let plan = create_plan(&[EDIT, RESET]);
+        let failure = create_failure(plan.clone(), baseline(&plan).unwrap());
+        Self {
+            known_failures: vec![create_known_failure(failure)],
+            has_protocol_changed,
+            ..Self::new(current, baseline)
+        }
+    }
+
     /// `plan` is its own shrunk plan.
     fn judge_plan(&mut self, plan: Plan) -> Conclusion {
         self.judge_shrunk_plan(&plan, plan.clone())
@@ -145,10 +162,11 @@ impl ScriptedExecutor {
     fn judge_shrunk_plan(&mut self, seed_plan: &Plan, plan: Plan) -> Conclusion {
         let kind = (self.current)(&plan).unwrap();
         let failure = create_failure(plan, kind);
+        let seed_kind = (self.current)(seed_plan).unwrap();
         let seed = FailingSeed {
             key: JUDGED_SEED,
             plan: seed_plan,
-            violation: &failure.violation,
+            violation: &create_violation(seed_kind, seed_plan.seed.0),
             shrunk_failure: Some(&failure),
             is_thorough: true,
         };
@@ -195,11 +213,31 @@ fn create_plan(actions: &[Action]) -> Plan {
     }
 }
 
+/// `text` is a kind, or `LINE|MESSAGE` for an assertion helper that `LINE` has called. `random_value` selects what replaces
+/// `NUMBER` and `LETTERS` in the message.
+fn create_violation(text: &str, random_value: u64) -> Box<Violation> {
+    let Some((line, message)) = text.split_once('|') else {
+        return Violation::new(Oracle::Model, text, "");
+    };
+    let digits = random_value.to_string();
+    let letters = String::from_iter(digits.bytes().map(|digit| char::from(digit + 49)));
+    let message = message
+        .replace("NUMBER", &digits)
+        .replace("LETTERS", &letters);
+    let message = format!("backend at 1s: {message}");
+    let mut violation = Violation::new(Oracle::EngineError, "Error at check in a.ts:2", message);
+    violation.details = vec![
+        "at check (a.ts:2)".into(),
+        format!("at apply (a.ts:{line})"),
+    ];
+    violation
+}
+
 fn create_failure(plan: Plan, kind: &str) -> ShrunkFailure {
     ShrunkFailure {
         status: ShrinkStatus::Complete,
+        violation: *create_violation(kind, plan.seed.0),
         plan,
-        violation: *Violation::new(Oracle::Model, kind, ""),
         trace_hash: TraceHash::default(),
         execution_count: 0,
         event_count: 0,
@@ -430,4 +468,23 @@ fn plan_that_the_baseline_cannot_execute_is_undecided() {
             Conclusion::Undecided(UndecidedReason::BaselineCannotRun, None)
         );
     }
+}
+
+#[test]
+fn concurrent_edits_are_tested_without_the_known_trigger() {
+    // Only a reset or one time keeps two edits concurrent.
+    let with_both_bugs: Engine = |plan| {
+        let are_concurrent = |steps: &[Step]| steps[0].at == steps[1].at;
+        fail_after_reset(plan).or(plan
+            .steps
+            .windows(2)
+            .any(are_concurrent)
+            .then_some(OTHER_KIND))
+    };
+    let conclusion = ScriptedExecutor::new(with_both_bugs, fail_after_reset)
+        .judge_shrunk_plan(&create_plan(&[EDIT, RESET, EDIT]), create_plan(&[RESET]));
+    assert!(
+        matches!(conclusion, Conclusion::Regression(Some(_))),
+        "{conclusion:?}"
+    );
 }

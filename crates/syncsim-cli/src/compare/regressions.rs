@@ -1,0 +1,88 @@
+//! Finds the failures of a new bug that clustering has merged with a persisting problem.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rayon::prelude::*;
+use syncsim_core::id::Seed;
+use syncsim_gate::is_regression;
+use syncsim_problems::{create_problem_id, create_title};
+use syncsim_report::problem::Problem;
+use syncsim_runner::failure::ShrunkFailure;
+
+use super::{RepeatedFailures, SavedCampaign};
+use crate::error::CliResult;
+use crate::gate::QueueExecutor;
+use crate::output::{create_problem, find_saved_verdict, get_relative_failure_path};
+
+/// Of each failure group of a problem, this many plans are executed on the old build.
+const MAX_PLAN_COUNT_PER_GROUP: usize = 32;
+
+/// Returns an executor whose baseline is the build of `old`, or `None` if a build does not run on this machine.
+pub fn create_executor(old: &SavedCampaign, new: &SavedCampaign) -> Option<QueueExecutor> {
+    let get_queue = |campaign: &SavedCampaign| {
+        Some((
+            campaign.get_queue().ok()?.clone(),
+            campaign.summary.engine.contract.clone(),
+        ))
+    };
+    Some(QueueExecutor::new(
+        new.record.limits,
+        get_queue(new)?,
+        Some(get_queue(old)?),
+    ))
+}
+
+/// Returns a problem for each of `persisting_ids`, which are problems of `new`, that has failures which the old build lacks.
+pub fn find_merged_regressions(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+    repeated: &RepeatedFailures,
+    persisting_ids: &BTreeSet<&str>,
+) -> CliResult<Vec<Problem>> {
+    let executor = (!persisting_ids.is_empty()
+        && old.record.get_build_name() != new.record.get_build_name())
+    .then(|| create_executor(old, new));
+    let Some(executor) = executor.flatten() else {
+        return Ok(Vec::new());
+    };
+    let mut groups = BTreeMap::<_, Vec<(Seed, ShrunkFailure)>>::new();
+    new.visit_failures(|failure| {
+        let find_problem_id = || find_saved_verdict(&new.directory, failure.seed)?.problem;
+        if !repeated.seeds.contains(&failure.seed)
+            && let Some(id) = find_problem_id().filter(|id| persisting_ids.contains(id.as_str()))
+            && let Some(shrunk) = failure.shrunk_failure
+        {
+            let group = groups.entry((id, shrunk.get_group_key())).or_default();
+            if group.len() < MAX_PLAN_COUNT_PER_GROUP {
+                group.push((failure.seed, shrunk));
+            }
+        }
+    })?;
+    let find_regression = |((id, _), failures): ((String, _), Vec<(Seed, ShrunkFailure)>)| {
+        let executor = &mut executor.create_sibling();
+        for (seed, failure) in failures {
+            if is_regression(executor, &failure)? {
+                return Ok(Some((id, seed, failure)));
+            }
+        }
+        Ok(None)
+    };
+    let regressions: Vec<_> = groups
+        .into_par_iter()
+        .map(find_regression)
+        .collect::<CliResult<_>>()?;
+    let mut problems = BTreeMap::<String, Problem>::new();
+    for (id, seed, failure) in regressions.into_iter().flatten() {
+        let (violation, step_kinds) = (&failure.violation, failure.get_group_key().step_kinds);
+        let file = get_relative_failure_path(seed);
+        let problem = problems.entry(id).or_insert_with(|| Problem {
+            id: format!("{}-{seed}", create_problem_id(violation, &step_kinds)),
+            title: create_title(violation, &step_kinds),
+            failure_count: 0,
+            step_count: Some(failure.plan.steps.len()),
+            ..create_problem(&new.directory, seed, violation, file)
+        });
+        problem.failure_count += 1;
+    }
+    Ok(problems.into_values().collect())
+}

@@ -1,0 +1,141 @@
+//! The gate, `replay` and `campaign export` with engines that run as child processes.
+
+use std::fs;
+
+use crate::project::resolve_path;
+use crate::workspace::{Workspace, assert_contains};
+
+const SCENARIO: &str = "client_count = 1\nedit_count = 2\nduration = '1m'\nswarm = false\n";
+const RUN: &str =
+    "run --engine engine --scenario scenario.toml --seed-count 1 --jobs 2 --execution-count 1";
+const ENGINE: &str = r#"import { validateEdit } from "./edits.ts";
+export default {
+    name: "edits",
+    model: "custom",
+    contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
+    startBackend() {},
+    startClient: () => ({ applyEdit() { validateEdit(); }, readState: () => 0 }),
+};"#;
+
+/// The client imports a module with `other_source`, and then calls a function with `body` for each edit.
+fn write_typescript_project(workspace: &Workspace, other_source: &str, body: &str) {
+    workspace.write_file("scenario.toml", SCENARIO);
+    workspace.write_file("engine/package.json", r#"{"type": "module"}"#);
+    workspace.write_file("engine/src/other.ts", other_source);
+    workspace.write_file(
+        "engine/src/engine.ts",
+        format!("import './other.ts';\n{ENGINE}"),
+    );
+    let source = format!(
+        "function normalize() {{\n{body}\n}}\nexport function validateEdit() {{ normalize(); }}"
+    );
+    workspace.write_file("engine/src/edits.ts", source);
+}
+
+#[test]
+fn exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code() {
+    let workspace = Workspace::new();
+    let create_id =
+        "Array.from('01234567', () => 'abcdefghij'[Math.floor(Math.random() * 10)]).join('')";
+    let create_body = |code| format!("throw new Error(`E{code}: no lock '${{{create_id}}}'`);");
+    write_typescript_project(&workspace, "", &create_body(404));
+    workspace.run_command(&format!("{RUN} --output-directory baseline"), 1);
+    let run = format!("{RUN} --known-failures baseline --baseline baseline");
+
+    let other_source = "function normalize() { return 1; } console.log(normalize());";
+    write_typescript_project(
+        &workspace,
+        other_source,
+        &format!("Math.random();\n{}", create_body(404)),
+    );
+    // Every edit throws, so no seed has a passing remainder.
+    let summary = workspace.query_json(&run);
+    assert_eq!(
+        summary["known_failures"]["untested_seed_count"], 1,
+        "{summary}"
+    );
+    assert_contains(
+        summary["problems"][0]["kind"].as_str().unwrap(),
+        "at normalize in",
+    );
+
+    write_typescript_project(&workspace, "", &create_body(500));
+    let summary = workspace.run_json_command(&run, 1);
+    assert_eq!(summary["problems"][0]["is_known"], false, "{summary}");
+}
+
+/// The Python engine executes `statement` for each `request`.
+fn write_python_project(workspace: &Workspace, statement: &str) {
+    let source = fs::read_to_string(resolve_path("tests/conformance/python/engine.py")).unwrap();
+    let line = "        request = json.loads(line)\n";
+    let source = source.replace(line, &format!("{line}        {statement}\n"));
+    workspace.write_file("engine/engine.py", source);
+    workspace.write_file("engine/data/placeholder", "");
+    let manifest = "version = 1\ncommand = ['python3', 'engine.py']\nfiles = ['engine.py', 'data']";
+    workspace.write_file("engine/syncsim.toml", manifest);
+    workspace.write_file("scenario.toml", SCENARIO);
+}
+
+#[test]
+fn replay_and_trace_double_the_cpu_timeout_as_a_campaign_does() {
+    let workspace = Workspace::new();
+    write_python_project(
+        &workspace,
+        "if request['type'] == 'apply_edit': import time; \
+         all(iter(lambda: time.process_time() < 2, False)); raise ValueError('defect')",
+    );
+    let options = "--engine engine --scenario scenario.toml --seed 0 --cpu-timeout 1500ms";
+    let output = workspace.run_command(&format!("replay {options}"), 1);
+    assert_contains(&output.stdout, "ValueError");
+    let trace = workspace
+        .run_command(&format!("trace {options} --json"), 0)
+        .stdout;
+    let first_line = trace.lines().next().unwrap();
+    assert_eq!(trace.matches(first_line).count(), 1, "{trace}");
+}
+
+#[test]
+fn export_keeps_the_files_of_a_large_build_in_the_cache() {
+    let workspace = Workspace::new();
+    write_python_project(&workspace, "pass");
+    // The build exceeds 256 MiB.
+    for index in 0..33 {
+        let path = format!("engine/data/{index}");
+        workspace.write_file(&path, &path);
+        let file = fs::File::options()
+            .write(true)
+            .open(workspace.get_path(&path));
+        file.unwrap().set_len(8 << 20).unwrap();
+    }
+    workspace.run_command("farm init farm --store-count 1", 0);
+    let _store = workspace.start_command("store --config farm/store-1/store.toml");
+    let run_with_cache = |arguments: &str, cache_name| {
+        let mut command =
+            workspace.create_command(&format!("campaign {arguments} --farm farm --json"));
+        let output = command
+            .env("XDG_CACHE_HOME", workspace.get_path(cache_name))
+            .output();
+        serde_json::from_slice::<serde_json::Value>(&output.unwrap().stdout).unwrap()
+    };
+    let submit = "submit --engine engine --scenario scenario.toml --seed-count 1";
+    let campaign = run_with_cache(submit, "first")["campaign_id"].take();
+    run_with_cache(
+        &format!(
+            "export {} --output-directory out",
+            campaign.as_str().unwrap()
+        ),
+        "second",
+    );
+    let mut command = std::process::Command::new("find");
+    let output = command
+        .arg(workspace.get_path("second"))
+        .args(["-size", "8M"])
+        .output();
+    assert_eq!(
+        String::from_utf8(output.unwrap().stdout)
+            .unwrap()
+            .lines()
+            .count(),
+        33
+    );
+}

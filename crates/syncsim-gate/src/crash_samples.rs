@@ -1,0 +1,228 @@
+//! Whether the baseline has the message of a crash.
+//!
+//! A message has constant text and values, and no syntax tells them apart: `404` may be an error code or a row's ID.
+//! So a token counts as a value only once it has varied between two executions that crash at one call site of one build.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use syncsim_core::contract::Contract;
+use syncsim_core::id::NodeId;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+use syncsim_core::stage::Stage;
+use syncsim_core::time::VirtualTime;
+use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
+use syncsim_shrink::Recording;
+
+use crate::execution::{BuildRole, GateError, PlanExecutor};
+use crate::variants::VariantSearch;
+
+/// How many variants of one plan are executed for their messages in each round. Most values vary in the first.
+const SAMPLED_VARIANT_COUNTS: [usize; 2] = [8, 32];
+/// A plain word is a value, such as a random ID, only if this many messages differ in it. One line may throw a few
+/// different exceptions.
+const MIN_DISTINCT_WORD_COUNT: usize = 4;
+const MAX_VARIABLE_WORD_COUNT: usize = 2;
+
+/// The messages of one call site on one build.
+struct SiteSamples {
+    symptom: Symptom,
+    messages: BTreeSet<CrashMessage>,
+}
+
+impl SiteSamples {
+    /// Returns true if `other` differs from `own`, which is one of `messages`, only where those differ among themselves.
+    fn can_produce_message(&self, own: &CrashMessage, other: &CrashMessage) -> bool {
+        let has_equal_words = own.words == other.words;
+        let relatives = Vec::from_iter(self.messages.iter().filter(|it| match has_equal_words {
+            true => it.words == own.words,
+            false => has_similar_words(it, own),
+        }));
+        let word_lists = BTreeSet::from_iter(relatives.iter().map(|it| &it.words));
+        let is_constant = |token: &&String| relatives.iter().all(|it| it.tokens.contains(token));
+        let mut other_tokens = other.tokens.iter();
+        let has_variable_words =
+            || has_similar_words(own, other) && word_lists.len() >= MIN_DISTINCT_WORD_COUNT;
+        (has_equal_words || has_variable_words())
+            && (own.tokens.iter().filter(is_constant))
+                .all(|token| other_tokens.any(|it| it == token))
+    }
+}
+
+pub(crate) fn has_similar_words(first: &CrashMessage, second: &CrashMessage) -> bool {
+    [(first, second), (second, first)]
+        .iter()
+        .all(|(own, other)| {
+            let missing_words = own.words.iter().filter(|it| !other.words.contains(it));
+            missing_words.count() <= MAX_VARIABLE_WORD_COUNT
+        })
+}
+
+/// An executor that keeps the message of every crash.
+pub(crate) struct CrashRecorder<'a> {
+    executor: &'a mut dyn PlanExecutor,
+    /// By [`BuildRole`].
+    samples: [BTreeMap<CallSite, SiteSamples>; 2],
+}
+
+impl<'a> CrashRecorder<'a> {
+    pub fn new(executor: &'a mut dyn PlanExecutor) -> Self {
+        Self {
+            executor,
+            samples: Default::default(),
+        }
+    }
+
+    pub fn add_sample(&mut self, build: BuildRole, violation: &Violation) {
+        if let Some(message) = CrashMessage::from_violation(violation) {
+            let site = self.samples[build as usize].entry(violation.into());
+            let site = site.or_insert_with(|| SiteSamples {
+                symptom: violation.into(),
+                messages: BTreeSet::new(),
+            });
+            site.messages.insert(message);
+        }
+    }
+
+    pub fn list_baseline_messages(&self) -> BTreeSet<CrashMessage> {
+        let sites = self.samples[BuildRole::Baseline as usize].values();
+        sites.flat_map(|site| site.messages.clone()).collect()
+    }
+
+    /// Returns true unless `violation`, a failure of the current build, is a crash whose message the baseline has not
+    /// shown. As long as it has not, both builds execute `plans`, and then variants of the first two.
+    pub fn find_message_on_baseline(
+        &mut self,
+        violation: &Violation,
+        plans: &[&Plan],
+    ) -> Result<bool, GateError> {
+        let Some(message) = CrashMessage::from_violation(violation) else {
+            return Ok(true);
+        };
+        let symptom = Symptom::from(violation);
+        let is_found = |recorder: &Self| {
+            let sites = recorder.samples[BuildRole::Baseline as usize].values();
+            let mut sites = sites.filter(|site| site.symptom.matches_other_build(&symptom));
+            sites.any(|site| {
+                site.messages.contains(&message)
+                    || site.messages.iter().any(|other| {
+                        site.can_produce_message(other, &message)
+                            && recorder.can_produce_message(violation, &message, other)
+                    })
+            })
+        };
+        let builds = [BuildRole::Baseline, BuildRole::Current];
+        self.collect_samples(violation, plans, &builds, is_found)
+    }
+
+    /// Returns true if the message of `violation`, which `plan` has on the current build, differs from that of `saved`
+    /// only in values.
+    pub fn find_saved_message(
+        &mut self,
+        plan: &Plan,
+        violation: &Violation,
+        saved: &Violation,
+    ) -> Result<bool, GateError> {
+        let messages = [violation, saved].map(CrashMessage::from_violation);
+        let [Some(message), Some(saved)] = &messages else {
+            return Ok(messages[0] == messages[1]);
+        };
+        let is_found = |recorder: &Self| {
+            message == saved || recorder.can_produce_message(violation, message, saved)
+        };
+        self.collect_samples(violation, &[plan], &[BuildRole::Current], is_found)
+    }
+
+    /// `message` is that of `violation`, a crash of the current build.
+    fn can_produce_message(
+        &self,
+        violation: &Violation,
+        message: &CrashMessage,
+        other: &CrashMessage,
+    ) -> bool {
+        (self.samples[BuildRole::Current as usize].get(&violation.into()))
+            .is_some_and(|site| site.can_produce_message(message, other))
+    }
+
+    /// Returns true as soon as `is_found` does.
+    fn collect_samples(
+        &mut self,
+        violation: &Violation,
+        plans: &[&Plan],
+        builds: &[BuildRole],
+        is_found: impl Fn(&Self) -> bool,
+    ) -> Result<bool, GateError> {
+        self.add_sample(BuildRole::Current, violation);
+        for &build in builds {
+            for plan in plans {
+                if is_found(self) {
+                    return Ok(true);
+                }
+                self.execute_plan(build, plan, None)?;
+            }
+        }
+        for variant_count in SAMPLED_VARIANT_COUNTS {
+            for plan in plans.iter().take(2) {
+                for &build in builds {
+                    if is_found(self) {
+                        return Ok(true);
+                    }
+                    let mut search = VariantSearch::with_random_variants(plan, variant_count);
+                    search.find_variant(self, build, violation, |_, _, _| Ok(false))?;
+                }
+            }
+        }
+        Ok(is_found(self))
+    }
+}
+
+impl PlanExecutor for CrashRecorder<'_> {
+    fn execute_plan(
+        &mut self,
+        build: BuildRole,
+        plan: &Plan,
+        recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        let result = self.executor.execute_plan(build, plan, recording)?;
+        if let Some(Outcome::Fail(violation)) = result.as_ref().map(|result| &result.outcome) {
+            self.add_sample(build, violation);
+        }
+        Ok(result)
+    }
+
+    fn get_contract(&self) -> Contract {
+        self.executor.get_contract()
+    }
+
+    fn has_baseline(&self) -> bool {
+        self.executor.has_baseline()
+    }
+
+    fn set_last_stage(&mut self, stage: Option<Stage>) {
+        self.executor.set_last_stage(stage);
+    }
+
+    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
+        self.executor.list_crashes(plan)
+    }
+
+    fn count_idle_jobs(&self) -> usize {
+        self.executor.count_idle_jobs()
+    }
+
+    fn prefetch_plans(&mut self, build: BuildRole, plans: &[Plan]) {
+        self.executor.prefetch_plans(build, plans);
+    }
+
+    fn cancel_prefetched_plans(&mut self, build: BuildRole) {
+        self.executor.cancel_prefetched_plans(build);
+    }
+
+    fn count_predictions(&mut self, next_plan: &Plan) -> usize {
+        self.executor.count_predictions(next_plan)
+    }
+
+    fn replace_predictions(&mut self, predictions: &[Plan]) {
+        self.executor.replace_predictions(predictions);
+    }
+}

@@ -1,0 +1,91 @@
+//! What tells two crashes with one kind apart: the message, and the calls that led to it.
+
+use syncsim_core::result::Violation;
+
+use crate::error_kind::{find_error_text, list_error_words, list_stack_locations};
+use crate::source_path::has_source_location;
+
+/// Two levels of assertion helpers, and the line that has called them.
+const CALL_SITE_DEPTH: usize = 3;
+/// A hexadecimal number of more digits is a memory address, which every rebuild changes.
+const MAX_ERROR_CODE_DIGIT_COUNT: usize = 8;
+
+/// The line of an `engine_error` and those of its nearest callers. It is comparable only within one build.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallSite(String, Vec<String>);
+
+impl From<&Violation> for CallSite {
+    fn from(violation: &Violation) -> Self {
+        let mut locations = list_stack_locations(violation);
+        locations.truncate(CALL_SITE_DEPTH);
+        Self(violation.kind.clone(), locations)
+    }
+}
+
+/// The message of a crash, without its source locations and memory addresses.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CrashMessage {
+    /// Each run of letters and digits, and each other character that is not whitespace.
+    pub tokens: Vec<String>,
+    /// The words that have no digit and are outside double quotes, brackets and braces.
+    pub words: Vec<String>,
+}
+
+impl CrashMessage {
+    /// Returns `None` unless `violation` is a crash with a message.
+    pub fn from_violation(violation: &Violation) -> Option<Self> {
+        let words = (find_error_text(violation)?.split_whitespace())
+            .filter(|word| !has_source_location(word));
+        let is_address = |token: &String| {
+            (token.strip_prefix("0x")).is_some_and(|it| it.len() > MAX_ERROR_CODE_DIGIT_COUNT)
+        };
+        let mut tokens = Vec::new();
+        for word in words {
+            let characters = Vec::from_iter(word.chars());
+            let runs = characters.chunk_by(|a, b| a.is_alphanumeric() && b.is_alphanumeric());
+            tokens.extend(runs.map(String::from_iter).filter(|it| !is_address(it)));
+        }
+        Some(Self {
+            tokens,
+            words: Vec::from_iter(list_error_words(violation).into_iter().map(str::to_owned)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::result::Oracle;
+
+    use super::*;
+
+    #[test]
+    fn message_keeps_its_values_but_no_line_number_or_address() {
+        let parse_message = |text: &str| {
+            let message = format!("backend at 1s: {text}");
+            CrashMessage::from_violation(&Violation::new(
+                Oracle::EngineError,
+                "Error at a.ts:7",
+                message,
+            ))
+        };
+        for (first, second, is_equal) in [
+            ("no row at src/a.rs:3:5", "no row at src/a.rs:4:5", true),
+            ("<Row at 0x7f3a5c001230>", "<Row at 0x7f3a5c004560>", true),
+            ("code 0x80004005", "code 0x80004001", false),
+            ("HTTP 404", "HTTP 500", false),
+            ("[log] is full", "[queue] is full", false),
+            ("cannot open /data/a", "cannot open /data/b", false),
+            (
+                "assertion failed\n left: 1",
+                "assertion failed\n left: 2",
+                false,
+            ),
+        ] {
+            assert_eq!(
+                parse_message(first) == parse_message(second),
+                is_equal,
+                "{first}"
+            );
+        }
+    }
+}
