@@ -5,6 +5,9 @@
 **Cause.** A new hard link, as conda creates for each environment, changes the program's `ctime`. The executor takes that for a change during the execution, and `trace` does
 not repeat an execution. That this caused the audit's event remains an inference.
 
-**Not fixed.** [workers_hard_link_to_runtime_fails_trace](../tests/known-issues/bugs/workers_hard_link_to_runtime_fails_trace) shows it. See [A black-box audit of the farm](audit.md).
+**Fix.** A runtime's file is unchanged if only its link count and `ctime` differ, and its recorded digest still matches. A link that is both created and removed during one
+execution still voids it, because that equals an overwrite that was undone.
+
+**Test.** `runtime_files::tests` in the executor. The expected-failure test failed before the fix and passes with it. See [A black-box audit of the farm](audit.md).
 
 One upgrade test also took 675 s once. No log of that run exists, so its cause is unknown. No wrong result was recorded, and no promise bounds that duration, so it is not listed as a bug.

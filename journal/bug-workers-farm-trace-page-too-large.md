@@ -18,4 +18,9 @@ text. crates/syncsim-worker/src/host/queue_task.rs then returns `InvalidInput`, 
 **Same mistake (inferred):** the page also takes its last record whole, so one random message of a few MiB should exceed the limit
 too.
 
-**Not fixed.** `tests/known-issues/bugs/workers_farm_trace_page_too_large` is expected to fail.
+**Fix.** The worker drops the last quarter of a page's records until the rest fits, and the next page starts there. A smaller constant would have doubled the executions of
+every long trace. A single record that is too large makes the client [run that page itself](bug-farm-large-plan-never-judged.md).
+
+**Cost.** One more compression of each page.
+
+**Test.** `queue_task::tests` in the worker. The expected-failure test, which had the trigger above, failed before the fix and passes with it.

@@ -2,6 +2,11 @@
 
 **Found** while writing a test of the known issues. A stdio engine started `sleep 600` and later crashed. The seed got `handler_timeout` after 3 minutes, and not `engine_error`.
 
-**Cause.** Inferred: the runner waits for the end of the pipe, which the child keeps open. With the child's stdout redirected, the seed fails at once.
+**Cause.** The runner waited for the end of the pipe, which the other process kept open.
 
-**Not fixed.** [workers_inherited_stdout_hides_exit](../tests/known-issues/bugs/workers_inherited_stdout_hides_exit) shows it.
+**Fix.** At each poll timeout, the runner asks whether the child has exited. If so, and a further poll finds no output, that exit is the result. A launcher that exits with 0
+may have left the engine running, so then the processes that read the requests must have exited too.
+
+**Cost.** Such an execution takes 0.2 s longer than one whose pipe ends.
+
+**Test.** `process_tree::exit_is_noticed_*` in the conformance suite. The expected-failure test failed before the fix and passes with it.

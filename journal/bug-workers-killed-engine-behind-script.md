@@ -16,8 +16,8 @@ every 100 ms while a child runs. Saved builds keep their runner, and so the old 
 **Test.** `process_tree::kill_behind_a_launcher_*`, which also checks that crashes stay `engine_error`, and
 `process_tree::loop_behind_a_script_*` in the conformance suite.
 
-**Other options and limits.** Only its parent learns how a process ended; `PIDFD_GET_INFO` needs Linux 6.15. So a launcher that hides the
-signal in both its status and its stderr still gives `engine_error`, as does an external SIGABRT or SIGSEGV. `/proc/PID/task/PID/children`
-is missing in many kernels, so descendants are found among the members of the runner's session.
+**Other options and limits.** [The status of the process that reads the requests](bug-workers-stopped-helper-hides-engine-error.md) covers a launcher that hides the
+signal. `/proc/PID/task/PID/children` is missing in many kernels, so descendants are found among the members of the runner's session.
 
-**Not fixed** for those two cases: [workers_launcher_hides_kill](../tests/known-issues/bugs/workers_launcher_hides_kill) and [workers_external_abort_blames_engine](../tests/known-issues/bugs/workers_external_abort_blames_engine).
+**Not fixed** for an external SIGABRT or SIGSEGV: [workers_external_abort_blames_engine](../tests/known-issues/bugs/workers_external_abort_blames_engine). A wait status has no sender, and
+only a tracer or a core dump sees the `siginfo`. Confinement forbids both. Repeating each crash until it recurs would let an engine that crashes at random pass.

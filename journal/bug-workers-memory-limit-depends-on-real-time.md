@@ -15,8 +15,8 @@ data limit, 66 times the memory limit.
 **Test.** `process_tree::memory_limit_applies_to_the_peak_*` in the conformance suite, with and without a script.
 
 **Other options and limits.** The kernel keeps no peak of a sum, and a sum of peaks counts the pages of forks several times. So the
-proportional sizes are added only at every 1,024th request and at the end. A cgroup would be exact, but needs delegation. A single
-allocation that the kernel refuses outright is still the engine's own error. A peak within a few MiB of the limit can vary with the
+proportional sizes are added only at every 1,024th request and at the end. A cgroup would be exact, but needs delegation.
+A peak within a few MiB of the limit can vary with the
 runtime's allocator.
 
 **Not fixed** for a brief sum: in [workers_brief_sum_exceeds_memory_limit](../tests/known-issues/bugs/workers_brief_sum_exceeds_memory_limit), four children hold 128 MiB under a limit of 64 MiB, and pass.

@@ -25,6 +25,7 @@ struct FileVersion {
     length: u64,
     modified_at: (i64, i64),
     changed_at: (i64, i64),
+    link_count: u64,
 }
 
 impl From<Metadata> for FileVersion {
@@ -35,6 +36,7 @@ impl From<Metadata> for FileVersion {
             length: metadata.len(),
             modified_at: (metadata.mtime(), metadata.mtime_nsec()),
             changed_at: (metadata.ctime(), metadata.ctime_nsec()),
+            link_count: metadata.nlink(),
         }
     }
 }
@@ -66,6 +68,26 @@ fn find_changed_entry(entries: &[Entry]) -> Option<PathBuf> {
     entries.iter().find(is_changed).map(|entry| entry.0.clone())
 }
 
+/// Like [`find_changed_entry`], but accepts a new or removed hard link, as conda makes for each environment.
+fn find_changed_runtime_entry(
+    entries: &mut [Entry],
+    contents: &BTreeMap<PathBuf, BlobId>,
+) -> Option<PathBuf> {
+    entries.iter_mut().find_map(|(path, recorded)| {
+        let Ok(current) = path.metadata().map(FileVersion::from) else {
+            return Some(path.clone());
+        };
+        if current.link_count != recorded.link_count
+            && current.mode == recorded.mode
+            && current.has_same_data(recorded)
+            && (contents.get(path)).is_none_or(|content| content.matches_file(path))
+        {
+            *recorded = current;
+        }
+        (current != *recorded).then(|| path.clone())
+    })
+}
+
 /// A file whose `ctime` also changes when another build links to it, or no longer does.
 struct LinkedFile {
     entry: Entry,
@@ -84,6 +106,7 @@ impl LinkedFile {
             return false;
         };
         recorded.changed_at = current.changed_at;
+        recorded.link_count = current.link_count;
         current == *recorded && self.content.matches_file(path)
     }
 }
@@ -222,8 +245,14 @@ impl ChangeDetector {
         if self.changed_path.is_none() {
             let may_have_changed = self.watch.as_ref().is_none_or(DirectoryWatch::take_events);
             self.changed_path = find_changed_link(&mut self.linked_files)
-                .or_else(|| may_have_changed.then(|| find_changed_entry(&self.entries))?)
-                .or_else(|| find_changed_entry(&self.unwatched_entries));
+                .or_else(|| match (may_have_changed, self.contents.is_empty()) {
+                    (false, _) => None,
+                    (true, true) => find_changed_entry(&self.entries),
+                    (true, false) => find_changed_runtime_entry(&mut self.entries, &self.contents),
+                })
+                .or_else(|| {
+                    find_changed_runtime_entry(&mut self.unwatched_entries, &self.contents)
+                });
         }
         self.changed_path.as_deref()
     }

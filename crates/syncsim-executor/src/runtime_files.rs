@@ -187,9 +187,11 @@ mod tests {
                 replace_file(&module, "b");
             }
 
-            // A new link to the program is no upgrade, and the original content ends the refusal.
-            get_runtime().unwrap();
+            // A new link to the program is no change, and the original content ends the refusal.
+            let runtime = get_runtime().unwrap();
             fs::hard_link(&program, prefix.path().join("link")).unwrap();
+            fs::hard_link(&module, prefix.path().join("module_link")).unwrap();
+            runtime.check_intact().unwrap();
             fs::write(&module, "c").unwrap();
             assert!(get_runtime().is_err());
             fs::write(&module, "b").unwrap();

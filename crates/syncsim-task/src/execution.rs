@@ -13,8 +13,7 @@ use syncsim_shrink::Recording;
 
 use crate::task::{Operation, PlanTask, TaskOutput, TaskResult};
 
-/// A page of a trace ends after this much JSON. Payloads are arrays of decimal numbers there, so even
-/// random ones compress to the 6 MiB that a farm allows.
+/// A page of a trace ends after this much JSON. A worker shortens one that does not compress to a farm's limit.
 const TRACE_PAGE_BYTES: usize = 10 << 20;
 
 pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {

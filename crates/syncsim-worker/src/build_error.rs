@@ -27,6 +27,8 @@ pub enum BuildError {
     DigestMismatch(BuildDigest),
     #[error("cannot use the worker's cache_directory: {0}")]
     Cache(std::io::Error),
+    #[error("the worker's cache_directory or temporary directory has not answered for {0:?}")]
+    DiskStall(Duration),
     #[error(transparent)]
     Executor(#[from] ExecutorError),
     #[error("the campaign needs {expected:?}, but this host gives {actual:?}")]

@@ -1,5 +1,8 @@
 //! Finds the signal that ended an engine, also where a launcher or a runtime turned it into an exit status.
 
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+
 use rustix::process::Signal;
 
 const CRASH_SIGNALS: [Signal; 6] = [
@@ -28,6 +31,17 @@ pub fn is_crash_signal(signal: i32) -> bool {
 
 pub fn is_crash_status(status: i32) -> bool {
     is_crash_signal(status - SIGNAL_STATUS_OFFSET)
+}
+
+/// Returns whether a process died of a signal from outside, or reports one with its status.
+pub fn is_kill_status(status: ExitStatus, has_descendants: bool) -> bool {
+    match (status.code(), status.signal()) {
+        (Some(code), _) => is_external_kill(code, "", has_descendants),
+        // A stage of a pipeline gets `SIGPIPE` once the next one has ended.
+        (None, signal) => {
+            signal.is_some_and(|signal| !is_crash_signal(signal) && signal != Signal::PIPE.as_raw())
+        }
+    }
 }
 
 /// Returns whether a child that exited with `status` reports a signal from outside.

@@ -18,6 +18,7 @@ mod overlay;
 mod process;
 mod protocol;
 mod read;
+mod responders;
 mod schema;
 mod session;
 mod spawn;

@@ -3,7 +3,41 @@
 //! The kernel records the peak of each process, so a reading at any time finds only what the last one would.
 //! It records no peak of their sum, so that is read only between certain requests. Library pages never count.
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+
 use syncsim::runner::{list_process_trees, read_reaped_peak_bytes};
+
+/// The types that Python, NumPy, Ruby, Java, .NET and C++ throw when an allocation fails.
+const ALLOCATION_ERROR_TYPES: [&str; 6] = [
+    "MemoryError",
+    "_ArrayMemoryError",
+    "NoMemoryError",
+    "OutOfMemoryError",
+    "OutOfMemoryException",
+    "bad_alloc",
+];
+/// How the lines begin with which Go, Rust and V8 report it.
+const ALLOCATION_ERROR_PREFIXES: [&str; 4] = [
+    "fatal error: runtime: out of memory",
+    "fatal error: out of memory",
+    "memory allocation of ",
+    "RangeError: Array buffer allocation failed",
+];
+
+/// Returns whether `text` is a runtime's report of a failed allocation. The size from which the kernel refuses
+/// one depends on the machine, and below it the memory limit applies.
+pub fn is_allocation_failure(text: &str) -> bool {
+    let has_prefix =
+        |line: &str| (ALLOCATION_ERROR_PREFIXES.iter()).any(|prefix| line.starts_with(prefix));
+    // Lines of a stack are indented, and an earlier exception may have been handled.
+    let is_unindented =
+        |line: &&str| line.starts_with(|character: char| !character.is_whitespace());
+    let last_line = text.lines().rfind(is_unindented).unwrap_or_default();
+    let mut words =
+        last_line.split(|character: char| !character.is_alphanumeric() && character != '_');
+    text.lines().any(has_prefix) || words.any(|word| ALLOCATION_ERROR_TYPES.contains(&word))
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
@@ -54,11 +88,22 @@ impl MemoryMonitor {
     /// Also checks the current sum of the processes, in which a page that they share counts once.
     pub fn check_between_requests(&mut self) -> Result<(), MemoryLimitError> {
         self.scan_processes()?;
-        if self.process_ids.len() == 1 {
+        let memory_files = self
+            .process_ids
+            .iter()
+            .flat_map(|&id| list_memory_files(id));
+        let file_bytes: u64 = BTreeMap::from_iter(memory_files).values().sum();
+        if self.process_ids.len() == 1 && file_bytes == 0 {
             return Ok(());
         }
-        let read_shares = |&id: &i32| read_sizes(id, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
-        self.check_size(self.process_ids.iter().flat_map(read_shares).sum())
+        let (mut private_bytes, mut shared_bytes) = (0, 0);
+        for &id in &self.process_ids {
+            let sizes = read_sizes(id, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
+            private_bytes += sizes[0];
+            shared_bytes += sizes[1];
+        }
+        // The mapped pages of a memory file are in both sizes.
+        self.check_size(private_bytes + shared_bytes.max(file_bytes))
     }
 
     /// Call it before the child is reaped, because the runner also reaps the processes of other hosts.
@@ -86,6 +131,17 @@ impl MemoryMonitor {
     }
 }
 
+/// Returns the inode and the allocated bytes of each open file of `memfd_create`, whose pages need not be mapped.
+fn list_memory_files(process_id: i32) -> impl Iterator<Item = (u64, u64)> {
+    let entries = std::fs::read_dir(format!("/proc/{process_id}/fd"));
+    entries.into_iter().flatten().flatten().filter_map(|entry| {
+        let target = std::fs::read_link(entry.path()).ok()?;
+        let is_memory_file = target.to_string_lossy().starts_with("/memfd:");
+        let metadata = is_memory_file.then(|| entry.path().metadata())?.ok()?;
+        Some((metadata.ino(), metadata.blocks() * 512))
+    })
+}
+
 /// Returns the bytes of each of `keys` in a file of the process in `/proc`, or 0 for a missing one.
 fn read_sizes<const N: usize>(process_id: i32, file_name: &str, keys: [&str; N]) -> [u64; N] {
     let bytes = std::fs::read(format!("/proc/{process_id}/{file_name}")).unwrap_or_default();
@@ -95,4 +151,29 @@ fn read_sizes<const N: usize>(process_id: i32, file_name: &str, keys: [&str; N])
         let kibibytes = value.and_then(|value| value.trim().strip_suffix(" kB")?.parse().ok());
         kibibytes.unwrap_or(0) << 10
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_report_of_a_failed_allocation_is_one() {
+        for text in [
+            "Traceback (most recent call last):\n  File \"a.py\", line 1\nMemoryError",
+            "Exception in thread \"main\" java.lang.OutOfMemoryError: Java heap space\n\tat A.main",
+            "terminate called after throwing an instance of 'std::bad_alloc'\n  what():  std::bad_alloc",
+            "fatal error: runtime: out of memory\n\nruntime stack:",
+            "memory allocation of 1125899906842624 bytes failed\nAborted",
+        ] {
+            assert!(is_allocation_failure(text), "{text}");
+        }
+        for text in [
+            "SharedMemoryError: the segment is closed",
+            "handled a MemoryError\nTraceback (most recent call last):\nKeyError: 3",
+            "Traceback (most recent call last):\n    except MemoryError: raise KeyError\nKeyError",
+        ] {
+            assert!(!is_allocation_failure(text), "{text}");
+        }
+    }
 }

@@ -8,12 +8,15 @@ use std::process::{Child, Command};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, WaitOptions, kill_process, setrlimit, waitpid,
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions, kill_process, setrlimit,
+    waitid, waitpid,
 };
 use syncsim::runner::{Task, is_stack_requested};
 
+use crate::exit_signal::is_external_kill;
 use crate::memory::{MemoryLimitError, MemoryMonitor};
 use crate::protocol::binary;
+use crate::responders::Responders;
 use crate::spawn::spawn_with_pipes;
 use crate::usage::{Usage, find_engine_process, read_usage};
 
@@ -76,7 +79,8 @@ pub struct ChildProcess {
     read_count: u32,
     pub memory: MemoryMonitor,
     /// Whether the child had descendants when it answered `configure`.
-    pub has_descendants: bool,
+    has_descendants: bool,
+    responders: Responders,
     is_reaped: bool,
     is_configured: bool,
     /// From the result of `configure`.
@@ -114,6 +118,7 @@ impl ChildProcess {
             line_count: 0,
             read_count: 0,
             has_descendants: false,
+            responders: Responders::default(),
             is_reaped: false,
             is_configured: false,
             uses_binary_messages: false,
@@ -127,6 +132,7 @@ impl ChildProcess {
         // A later check finds the same peak.
         let _ = self.memory.scan_processes();
         self.has_descendants = self.memory.process_ids.len() > 1;
+        self.responders = Responders::new(&self.memory.process_ids);
         self.stack_requests.take_if(|_| !answers_stack_requests);
     }
 
@@ -168,7 +174,21 @@ impl ChildProcess {
     }
 
     /// Writes `input` and returns the next binary message of stdout, or its next line without the newline.
-    pub fn exchange_line(&mut self, mut input: &[u8]) -> Result<&[u8], ProcessError> {
+    pub fn exchange_line(&mut self, input: &[u8]) -> Result<&[u8], ProcessError> {
+        let response_length = self.wait_for_response(input)?;
+        self.responders.retain_readers(input.len());
+        Ok(&self.output[..response_length])
+    }
+
+    /// Returns whether the engine was killed from outside, once the child has exited with `status`.
+    pub fn is_killed(&self, status: i32) -> bool {
+        (self.responders.are_killed(self.has_descendants)).unwrap_or_else(|| {
+            is_external_kill(status, &self.get_stderr_tail(), self.has_descendants)
+        })
+    }
+
+    /// Writes `input` and returns the length of the response at the start of `output`.
+    fn wait_for_response(&mut self, mut input: &[u8]) -> Result<usize, ProcessError> {
         self.output.drain(..self.returned_length);
         self.line_count += 1;
         if self.line_count.is_multiple_of(LINES_PER_MEMORY_CHECK) {
@@ -176,6 +196,7 @@ impl ChildProcess {
         }
         let mut idle_detector = IdleDetector::default();
         let mut scanned_length = 0;
+        let mut has_exited = false;
         loop {
             if is_stack_requested() {
                 return Err(ProcessError::Hung);
@@ -186,7 +207,7 @@ impl ChildProcess {
                 self.check_response_length(length.unwrap_or(0))?;
                 if let Some(length) = length.filter(|&length| length <= self.output.len()) {
                     self.returned_length = length;
-                    return Ok(&self.output[..length]);
+                    return Ok(length);
                 }
             } else {
                 let unscanned = &self.output[scanned_length..];
@@ -195,7 +216,7 @@ impl ChildProcess {
                 self.check_line_length(scanned_length)?;
                 if newline_index.is_some() {
                     self.returned_length = scanned_length + 1;
-                    return Ok(&self.output[..scanned_length]);
+                    return Ok(scanned_length);
                 }
             }
             match self.wait_for_pipes(!input.is_empty())? {
@@ -211,7 +232,12 @@ impl ChildProcess {
                     self.memory.check_peaks()?;
                 }
                 Readiness::Stdin => {}
-                Readiness::Timeout => self.check_usage(&mut idle_detector)?,
+                // A background process may keep stdout open. The last poll has shown that the engine left nothing in it.
+                Readiness::Timeout if has_exited => return Err(self.wait_for_exit()?),
+                Readiness::Timeout => {
+                    has_exited = self.has_engine_exited();
+                    self.check_usage(&mut idle_detector)?;
+                }
             }
         }
     }
@@ -317,7 +343,15 @@ impl ChildProcess {
         }
     }
 
-    /// Returns how the child ended, after it has closed stdout.
+    /// A launcher that exits with 0 may have left the engine running. The child is not reaped.
+    fn has_engine_exited(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = waitid(WaitId::Pid(Pid::from_child(&self.child)), options);
+        (status.ok().flatten())
+            .is_some_and(|status| status.exit_status() != Some(0) || self.responders.have_exited())
+    }
+
+    /// Returns how the child ended, after it has closed stdout or exited.
     fn wait_for_exit(&mut self) -> Result<ProcessError, ProcessError> {
         self.memory.ignore_reaped_peaks();
         let mut idle_detector = IdleDetector::default();

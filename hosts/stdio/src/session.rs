@@ -18,7 +18,8 @@ use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
 use crate::exact_json::{ExactJsonError, parse_exact_json};
-use crate::exit_signal::{is_crash_signal, is_crash_status, is_external_kill};
+use crate::exit_signal::{is_crash_signal, is_crash_status};
+use crate::memory::is_allocation_failure;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::call::CallAnswer;
 use crate::protocol::{Configuration, Effect, Envelope, Failure, Frame, Request, Response, binary};
@@ -250,10 +251,13 @@ impl Session {
             ProcessError::Signaled(signal) if !is_crash_signal(signal) => {
                 abandon_execution(&message)
             }
-            ProcessError::Exited(status)
-                if is_external_kill(status, &stderr_tail, self.process.has_descendants) =>
-            {
+            ProcessError::Exited(status) if self.process.is_killed(status) => {
                 abandon_execution(&message)
+            }
+            ProcessError::Exited(_) | ProcessError::Signaled(_)
+                if is_allocation_failure(&stderr_tail) =>
+            {
+                report_child_memory_limit(&message)
             }
             ProcessError::Exited(status)
                 if is_crash_status(status) && stderr_tail.contains("out of memory") =>
@@ -319,6 +323,10 @@ fn create_result_error(error: serde_json::Error, text: &str) -> EngineError {
 }
 
 fn convert_failure(failure: Failure) -> EngineError {
+    let summary = format!("{}: {}", failure.kind, failure.message);
+    if is_allocation_failure(&summary) {
+        report_child_memory_limit(&format!("the child process reports {summary}"));
+    }
     let mut message = failure.message;
     for line in failure.details {
         message = message + "\n" + &line;

@@ -15,6 +15,8 @@ pub struct Pipes {
 
 pub fn spawn_with_pipes(mut command: Command) -> io::Result<(Child, Pipes)> {
     pin_to_current_core();
+    #[cfg(target_os = "linux")]
+    adopt_orphans_in_child(&mut command);
     let (child_stdin, stdin) = io::pipe()?;
     let (stdout, child_stdout) = io::pipe()?;
     let (stderr, child_stderr) = io::pipe()?;
@@ -28,6 +30,20 @@ pub fn spawn_with_pipes(mut command: Command) -> io::Result<(Child, Pipes)> {
         .stdout(child_stdout)
         .stderr(child_stderr);
     Ok((spawn_child_process(&mut command)?, pipes))
+}
+
+/// Makes the child the parent of each descendant whose own parent exits, so that the limits still find it.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn adopt_orphans_in_child(command: &mut Command) {
+    use std::os::unix::process::CommandExt;
+
+    let become_subreaper = || {
+        let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
+        Ok(())
+    };
+    // SAFETY: the closure only makes system calls, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(become_subreaper) };
 }
 
 /// `RLIMIT_DATA` also counts untouched pages, such as most of a wasm instance's memory, and a child sees it

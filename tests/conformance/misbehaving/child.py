@@ -5,6 +5,7 @@ The option `skipped_edit_count` makes it ignore that many edits before.
 
 import functools
 import json
+import mmap
 import os
 import signal
 import subprocess
@@ -25,6 +26,17 @@ def start_forks(has_private_memory: bool) -> None:
             os.write(writer, b".")
             time.sleep(3600)
         os.read(reader, 1)
+
+
+@functools.cache
+def fill_memory_file(size_mebibytes: int) -> mmap.mmap:
+    """Writes a file in memory, once, and returns a mapping whose first 40 MiB are resident."""
+    descriptor = os.memfd_create("buffer")
+    for _ in range(size_mebibytes):
+        os.write(descriptor, b"x" * (1 << 20))
+    pages = mmap.mmap(descriptor, 40 << 20)
+    pages.find(b"y", 0)
+    return pages
 
 
 def misbehave(misbehavior: str, request_id: int) -> None:
@@ -86,6 +98,21 @@ def misbehave(misbehavior: str, request_id: int) -> None:
                 text += text
         case "private_forks" | "shared_forks":
             start_forks(has_private_memory=misbehavior == "private_forks")
+        case "refused_allocation":
+            bytearray(1 << 50)
+        case "memory_file":
+            fill_memory_file(72)
+        case "small_memory_file":
+            fill_memory_file(40)
+        case "orphan":
+            # The process that allocates outlives its parent, and reports when it has the memory.
+            script = "import time; block = b'x' * (72 << 20); print(flush=True); time.sleep(3600)"
+            with subprocess.Popen(
+                ["sh", "-c", '"$0" -c "$1" &', sys.executable, script], stdout=subprocess.PIPE
+            ) as shell:
+                shell.wait()
+                if shell.stdout:
+                    shell.stdout.readline()
         case "terminated":
             os.kill(os.getpid(), signal.SIGTERM)
 

@@ -16,6 +16,7 @@ use syncsim_task::{
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use crate::confinement::warn_if_unconfined;
 use crate::terminal::print_warning;
 
 /// A new leader has heard from every worker within this time.
@@ -27,6 +28,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// When the plans of a farm's queue run on this machine instead.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Fallback {
+    /// Only a task that does not fit the farm's messages does.
     #[default]
     Never,
     /// While no worker can run the build, or the farm refuses the queue.
@@ -52,6 +54,7 @@ pub(super) struct FarmQueue {
     warning: Once,
     /// The error of the farm that has ended the queue's tasks.
     pub farm_error: OnceLock<ClientError>,
+    size_warning: Once,
 }
 
 /// Blocks on any thread, including one that drives a runtime.
@@ -89,6 +92,7 @@ impl FarmQueue {
             missing_workers_since: Mutex::default(),
             warning: Once::new(),
             farm_error: OnceLock::new(),
+            size_warning: Once::new(),
         })
     }
 
@@ -163,12 +167,22 @@ impl FarmQueue {
         }
     }
 
+    /// Runs a task on this machine, because its input or output does not fit the farm's messages.
+    fn start_oversized_task(&self, task: Arc<PlanTask>, reason: String) -> OutputReceiver {
+        let reason = escape_control_characters(&reason).to_string();
+        (self.size_warning).call_once(|| {
+            print_warning(format_args!("{reason}; such a task runs on this machine"))
+        });
+        if !self.build.is_wasm() {
+            warn_if_unconfined();
+        }
+        self.local_backend.start_task(task)
+    }
+
     fn start_on_farm(self: &Arc<Self>, task: Arc<PlanTask>) -> OutputReceiver {
         let output = match Payload::encode(&task) {
             Ok(input) => self.queue.add_task(input),
-            Err(error) => {
-                return Box::new(move |_| Err(ExecutorError::InvalidInput(error.to_string())));
-            }
+            Err(error) => return self.start_oversized_task(task, error.to_string()),
         };
         let (queue, start) = (self.clone(), Instant::now());
         Box::new(move |deadline| {
@@ -188,7 +202,14 @@ impl FarmQueue {
                     if let Err(QueueError::Farm(error)) = &result {
                         _ = queue.farm_error.set(error.clone());
                     }
-                    return decode_output(result);
+                    return match decode_output(result) {
+                        Err(ExecutorError::InvalidInput(reason))
+                            if Payload::is_size_error(&reason) =>
+                        {
+                            queue.start_oversized_task(task, reason)(deadline)
+                        }
+                        result => result,
+                    };
                 } else if Some(end) == deadline {
                     return Err(create_deadline_error());
                 } else if let Some(fallback) = queue.find_fallback() {

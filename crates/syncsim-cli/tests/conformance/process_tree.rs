@@ -88,9 +88,74 @@ fn kill_behind_a_launcher_is_a_failed_attempt_and_a_crash_is_an_engine_error() {
         }
         for misbehavior in ["segfault", "exception", "exit_success"] {
             let attempt = execute_script(misbehavior).unwrap();
-            let is_engine_error = matches!(&attempt, Attempt::Completed(report)
-                if matches!(&report.result.outcome, Outcome::Fail(violation) if violation.oracle == Oracle::EngineError));
-            assert!(is_engine_error, "{script}: {misbehavior}: {attempt:?}");
+            assert!(
+                is_engine_error(&attempt),
+                "{script}: {misbehavior}: {attempt:?}"
+            );
+        }
+    }
+}
+
+fn is_engine_error(attempt: &Attempt) -> bool {
+    matches!(attempt, Attempt::Completed(report)
+        if matches!(&report.result.outcome, Outcome::Fail(violation) if violation.oracle == Oracle::EngineError))
+}
+
+#[test]
+fn exit_is_noticed_while_a_background_process_keeps_stdout_open() {
+    for command in [DIRECT_COMMAND, WAITING_COMMAND] {
+        let script = format!("sleep 600 & {command}");
+        for misbehavior in ["segfault", "exception", "exit_success"] {
+            let mut executor = start_script("sh", &script, misbehavior);
+            let attempt = execute_once(&mut executor, Default::default()).unwrap();
+            assert!(
+                is_engine_error(&attempt),
+                "{script}: {misbehavior}: {attempt:?}"
+            );
+        }
+    }
+    // This launcher exits before the engine has started.
+    let script = "exec 3<&0; (sleep 1; exec python3 child.py) <&3 &";
+    let attempt = execute_once(&mut start_script("sh", script, "none"), Default::default());
+    assert!(
+        matches!(attempt.unwrap(), attempt @ Attempt::Completed(_) if !is_engine_error(&attempt))
+    );
+}
+
+/// Linux reports the exit status of another's child from version 6.15 on.
+fn has_pidfd_exit_status() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split('.').take(2).map(|text| text.parse().unwrap());
+    Vec::<u32>::from_iter(numbers) >= vec![6, 15]
+}
+
+#[test]
+fn end_of_the_process_that_answers_decides_whatever_its_launcher_reports() {
+    let hiding_launcher = "exec python3 -c 'import subprocess, sys; subprocess.run([sys.executable, \"child.py\"], check=True)'";
+    // Each script with the misbehavior that its status and stderr do not show.
+    for (script, misreported) in [
+        (hiding_launcher, "killed"),
+        (
+            "sleep 600 >/dev/null & python3 child.py; kill $!; wait $!",
+            "exception",
+        ),
+        // This second process has the engine's stdin.
+        (
+            "exec 3<&0; sleep 600 <&3 & python3 child.py; kill $!; wait $!",
+            "exception",
+        ),
+    ] {
+        for misbehavior in ["killed", "exception"] {
+            let mut executor = start_script("sh", script, misbehavior);
+            let attempt = execute_once(&mut executor, Default::default()).unwrap();
+            let is_misjudged = misbehavior == misreported && !has_pidfd_exit_status();
+            let is_killed = matches!(&attempt, Attempt::Failed(failed) if failed.cause == AttemptFailureCause::Killed);
+            let expects_kill = (misbehavior == "killed") != is_misjudged;
+            assert_eq!(
+                (is_killed, is_engine_error(&attempt)),
+                (expects_kill, !expects_kill),
+                "{script}: {misbehavior}: {attempt:?}"
+            );
         }
     }
 }
@@ -108,6 +173,10 @@ fn memory_limit_applies_to_the_peak_of_every_process_and_to_shared_pages_once() 
             ("brief_peak_then_exception", exceeded),
             ("brief_peak_in_subprocess", exceeded),
             ("double", exceeded),
+            ("refused_allocation", exceeded),
+            ("orphan", exceeded),
+            ("memory_file", exceeded),
+            ("small_memory_file", None),
             ("private_forks", exceeded),
             ("shared_forks", None),
             ("none", None),

@@ -120,6 +120,19 @@ fn error_of_the_farm_during_a_task_has_its_own_exit_status() {
 }
 
 #[test]
+fn plan_that_does_not_fit_the_messages_of_a_farm_is_traced_on_this_machine() {
+    let workspace = Workspace::new();
+    let scenario = "client_count = 2\nedit_count = 300000\nduration = \"2d\"\nswarm = false\n";
+    workspace.write_file("large.toml", scenario);
+    let _guard = start_store(&workspace);
+    let _worker = start_worker(&workspace, "a");
+    let command = "trace --seed 0 --scenario large.toml --events 0..20";
+    let output = workspace.run_command(&format!("{command} --farm farm"), 0);
+    assert_contains(&output.stderr, "such a task runs on this machine");
+    assert_eq!(output.stdout, workspace.run_command(command, 0).stdout);
+}
+
+#[test]
 fn export_from_a_farm_without_workers_judges_on_this_machine() {
     let workspace = Workspace::new();
     create_known_failures(&workspace);

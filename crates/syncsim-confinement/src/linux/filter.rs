@@ -32,16 +32,17 @@ const ALLOWED_CALLS: &str = "
     gettid gettimeofday getuid ioctl landlock_add_rule landlock_create_ruleset
     landlock_restrict_self lseek lstat madvise map_shadow_stack mbind membarrier memfd_create
     mincore mlock mlock2 mlockall mmap mprotect mremap mseal msync munlock munlockall munmap
-    nanosleep newfstatat open openat pause personality pipe pipe2 pkey_alloc pkey_free pkey_mprotect
-    poll ppoll prctl pread64 preadv preadv2 prlimit64 pselect6 pwrite64 pwritev pwritev2 read
-    readahead readlink readlinkat readv recvfrom recvmsg restart_syscall rseq rt_sigaction
-    rt_sigpending rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sched_get_priority_max
-    sched_get_priority_min sched_getaffinity sched_getattr sched_getparam sched_getscheduler
-    sched_setaffinity sched_setparam sched_setscheduler sched_yield seccomp select sendfile sendmsg
-    sendto set_mempolicy set_robust_list set_tid_address setitimer setpgid setpriority setrlimit
-    setsockopt shutdown sigaltstack signalfd signalfd4 socketpair splice stat statfs statx sysinfo
-    tee time timer_create timer_delete timer_getoverrun timer_gettime timer_settime timerfd_create
-    timerfd_gettime timerfd_settime times umask uname vfork wait4 waitid write writev";
+    nanosleep newfstatat open openat pause personality pidfd_open pipe pipe2 pkey_alloc pkey_free
+    pkey_mprotect poll ppoll prctl pread64 preadv preadv2 prlimit64 pselect6 pwrite64 pwritev
+    pwritev2 read readahead readlink readlinkat readv recvfrom recvmsg restart_syscall rseq
+    rt_sigaction rt_sigpending rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait
+    sched_get_priority_max sched_get_priority_min sched_getaffinity sched_getattr sched_getparam
+    sched_getscheduler sched_setaffinity sched_setparam sched_setscheduler sched_yield seccomp
+    select sendfile sendmsg sendto set_mempolicy set_robust_list set_tid_address setitimer setpgid
+    setpriority setrlimit setsockopt shutdown sigaltstack signalfd signalfd4 socketpair splice stat
+    statfs statx sysinfo tee time timer_create timer_delete timer_getoverrun timer_gettime
+    timer_settime timerfd_create timerfd_gettime timerfd_settime times umask uname vfork wait4
+    waitid write writev";
 /// The calls whose first argument is the process or thread that gets a signal.
 const SIGNAL_CALLS: &str = "kill rt_sigqueueinfo rt_tgsigqueueinfo tgkill tkill";
 /// Calls that fail with `EPERM` instead of `ENOSYS`, which explains the failure better.
@@ -51,11 +52,12 @@ const DENIED_CALLS: &str = "
     symlink symlinkat truncate unlink unlinkat utimensat";
 /// The calls whose first argument is a process, or 0 for the caller.
 const OWN_PROCESS_CALLS: &str = "prlimit64 sched_setaffinity sched_setparam sched_setscheduler";
-const ALLOWED_IOCTL_REQUESTS: [libc::Ioctl; 7] = [
+const ALLOWED_IOCTL_REQUESTS: [libc::Ioctl; 8] = [
     libc::FIOCLEX,
     libc::FIONBIO,
     libc::FIONCLEX,
     libc::FIONREAD,
+    libc::PIDFD_GET_INFO,
     libc::TCGETS,
     libc::TCGETS2,
     libc::TIOCGWINSZ,

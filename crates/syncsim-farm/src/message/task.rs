@@ -13,6 +13,7 @@ use super::{BuildKey, FarmError, SchedulingStatus};
 use crate::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_CONTENT_BYTES};
 
 const COMPRESSION_LEVEL: i32 = 1;
+const TOO_LARGE_PREFIX: &str = "a task's input or output has";
 
 /// The position of a task in its queue. A client never reuses one.
 pub type TaskIndex = u32;
@@ -25,7 +26,7 @@ pub struct Payload(pub Bytes);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PayloadError {
     #[error(
-        "a task's input or output has {content_bytes} bytes, and {compressed_bytes} after compression; \
+        "{TOO_LARGE_PREFIX} {content_bytes} bytes, and {compressed_bytes} after compression; \
          the limits are {MAX_PAYLOAD_CONTENT_BYTES} and {MAX_PAYLOAD_BYTES}"
     )]
     TooLarge {
@@ -39,6 +40,11 @@ pub enum PayloadError {
 }
 
 impl Payload {
+    /// Returns whether a worker's `message` is that of [`PayloadError::TooLarge`].
+    pub fn is_size_error(message: &str) -> bool {
+        message.starts_with(TOO_LARGE_PREFIX)
+    }
+
     pub fn encode(value: &impl Serialize) -> Result<Self, PayloadError> {
         let content = serde_json::to_vec(value).expect("payloads have string keys only");
         let frame = zstd::bulk::compress(&content, COMPRESSION_LEVEL);

@@ -3,6 +3,7 @@
 mod build_fetcher;
 mod chunk_server;
 mod core_claim;
+mod disk_probe;
 mod download;
 mod history;
 mod known_hangs;
@@ -40,6 +41,7 @@ use tokio::task::JoinSet;
 
 use self::build_fetcher::BuildFetcher;
 use self::chunk_server::ChunkServer;
+use self::disk_probe::DiskProbe;
 use self::history::HistoryFile;
 use self::metrics::WorkerMetrics;
 use self::native_backend::NativeBackend;
@@ -170,7 +172,9 @@ fn create_backend(
         .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
     let metrics = WorkerMetrics::default();
+    let directories = vec![config.cache_directory.clone(), std::env::temp_dir()];
     Ok(NativeBackend {
+        disk_probe: DiskProbe::from_directories(directories),
         fetcher: BuildFetcher {
             client,
             tls,

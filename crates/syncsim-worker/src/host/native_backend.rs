@@ -9,6 +9,7 @@ use syncsim_farm::client::BoxFuture;
 use syncsim_farm::message::{BuildKey, BuildOffer};
 
 use super::build_fetcher::{BuildFetcher, CachedBuild};
+use super::disk_probe::DiskProbe;
 use super::history::HistoryFile;
 use super::known_hangs::BuildHangs;
 use super::memory::read_available_bytes;
@@ -21,6 +22,7 @@ use crate::build_error::BuildError;
 const SHARED_JOB_BYTES: u64 = 1 << 30;
 
 pub(super) struct NativeBackend {
+    pub disk_probe: DiskProbe,
     pub fetcher: BuildFetcher,
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
@@ -94,7 +96,8 @@ impl NativeBackend {
 impl Backend for NativeBackend {
     fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         Box::pin(async {
-            let result = self.fetch_and_test_build(offer).await;
+            let preparation = self.fetch_and_test_build(offer);
+            let result = self.disk_probe.run_unless_stalled(preparation).await;
             result.inspect_err(|_| _ = self.metrics.rejected_builds.inc())
         })
     }

@@ -18,6 +18,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// An older state belongs to a task that another worker has finished.
 const MAX_STATE_AGE: Duration = Duration::from_secs(7 * 24 * 3_600);
 
+type SearchResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
+
 /// What the shrink tasks of one worker share.
 pub(super) struct ShrinkHost {
     state_directory: PathBuf,
@@ -70,7 +72,7 @@ impl ShrinkHost {
         job: &Job,
         source: PlanSource<'_>,
         options: ShrinkOptions,
-    ) -> Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError> {
+    ) -> SearchResult {
         let _guard = CountGuard::new(&self.running_shrink_count);
         let plan = executor.resolve_plan(source)?;
         let mut control = Control {
@@ -83,11 +85,27 @@ impl ShrinkHost {
         let state = (leader_state.into_iter().chain(control.file.load_state()))
             .max_by_key(ShrinkState::get_execution_count)
             .unwrap_or_default();
-        let outcome = executor.resume_shrink(&plan, job.limits, options, state, &mut control)?;
+        let outcome = resume_or_restart_search(state, |state| {
+            executor.resume_shrink(&plan, job.limits, options, state, &mut control)
+        })?;
         if outcome.is_ok() {
             control.file.remove_state();
         }
         Ok(outcome)
+    }
+}
+
+/// A mismatch is recorded for this machine alone, so it must not rest on the executions of another one in `state`.
+fn resume_or_restart_search(
+    state: ShrinkState,
+    mut run_search: impl FnMut(ShrinkState) -> SearchResult,
+) -> SearchResult {
+    let is_resumed = state.get_execution_count() > 0;
+    match run_search(state)? {
+        Ok(ShrinkOutcome::Nondeterministic { .. }) if is_resumed => {
+            run_search(ShrinkState::default())
+        }
+        outcome => Ok(outcome),
     }
 }
 
@@ -115,5 +133,58 @@ impl ShrinkControl for Control<'_> {
         }
         (self.job.progress).replace_state(Some(Payload(bytes.into())));
         self.saved_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::id::{Seed, TraceHash};
+    use syncsim_core::plan::{PLAN_VERSION, SettlementPlan};
+    use syncsim_core::result::{ExecutionResult, Outcome};
+
+    use super::*;
+
+    fn create_state() -> ShrinkState {
+        let plan = Plan {
+            version: PLAN_VERSION,
+            seed: Seed(0),
+            clients: Vec::new(),
+            steps: Vec::new(),
+            barrier: Default::default(),
+            settlement: SettlementPlan {
+                timeout: Default::default(),
+                quiescence_period: Default::default(),
+            },
+            event_limit: 1,
+            topology: None,
+        };
+        let result = ExecutionResult {
+            outcome: Outcome::Pass,
+            trace_hash: TraceHash(0),
+            client_count: 0,
+            edit_count: 0,
+            event_count: 0,
+            coverage: Default::default(),
+        };
+        ShrinkState::from_original_result(&plan, &result)
+    }
+
+    #[test]
+    fn mismatch_is_reported_only_by_a_search_from_an_empty_state() {
+        for (state, expected_counts) in [
+            (create_state(), &[1, 0][..]),
+            (ShrinkState::default(), &[0]),
+        ] {
+            let mut execution_counts = Vec::new();
+            let outcome = resume_or_restart_search(state, |state| {
+                execution_counts.push(state.get_execution_count());
+                let message = state.get_execution_count().to_string();
+                Ok(Ok(ShrinkOutcome::Nondeterministic { message }))
+            });
+            assert_eq!(execution_counts, expected_counts);
+            assert!(
+                matches!(outcome, Ok(Ok(ShrinkOutcome::Nondeterministic { message })) if message == "0")
+            );
+        }
     }
 }
