@@ -450,6 +450,14 @@ fn generated_revocations_reveal_a_backend_that_ignores_them() {
         matches!(execute(&engine, &plan).outcome, Outcome::Fail(violation) if violation.kind == "leaked_value")
     };
     assert!((0..20).filter(|&seed| has_leak(seed)).count() >= 10);
+
+    // The plans as generated must reveal the defect as often, by either kind.
+    let fails_isolation = |&seed: &u64| {
+        let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        matches!(execute(&engine, &plan).outcome, Outcome::Fail(violation) if violation.oracle.to_string() == "isolation")
+    };
+    let failure_count = (0..20).filter(fails_isolation).count();
+    assert!(failure_count >= 10, "{failure_count} of 20 seeds failed");
 }
 
 #[test]
