@@ -142,6 +142,27 @@ mod tests {
     }
 
     #[test]
+    fn custom_states_keep_repeated_keys_and_lone_surrogates() {
+        let parse = |text| parse_item::<CustomModel>(parse_json(text).unwrap()).unwrap();
+        for [first, second] in [
+            [r#"{"x":1,"x":0}"#, r#"{"x":2,"x":0}"#],
+            [r#"{"x":1,"\u0078" :0}"#, r#"{"x":0}"#],
+            [r#"{"x":1,"x":0}"#, r#"{"x":0,"x":1}"#],
+            [r#""\ud83d""#, r#""\ud83e""#],
+            [r#""\ud83d""#, r#""\ufffd""#],
+        ] {
+            assert_ne!(parse(first), parse(second));
+        }
+        for [first, second] in [
+            [r#"{"x":1,"y":2,"x":0}"#, r#"{"y":2,"x":1,"\u0078":0}"#],
+            [r#""\ud83d""#, r#""\uD83D""#],
+            [r#""\ud83d\ud83d\ude00""#, r#""\ud83d😀""#],
+        ] {
+            assert_eq!(parse(first), parse(second));
+        }
+    }
+
+    #[test]
     fn a_custom_state_may_be_null_or_have_equal_elements() {
         assert_eq!(get_outcome::<CustomModel>(r#"{"0": null}"#), "0");
         assert_eq!(

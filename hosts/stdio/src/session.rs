@@ -299,7 +299,11 @@ fn parse_response(line: &[u8]) -> Result<Response, ExactJsonError> {
     let has_edit_data = |effect: &Effect| matches!(effect, Effect::RecordEdit { .. });
     match serde_json::from_slice::<Response>(line) {
         Ok(response) if !response.effects.iter().any(has_edit_data) => Ok(response),
-        _ => parse_exact_json(line),
+        Ok(_) => parse_exact_json(line),
+        Err(error) => match parse_exact_json::<Response>(line)? {
+            response if response.effects.iter().any(has_edit_data) => Ok(response),
+            _ => Err(error.into()),
+        },
     }
 }
 
