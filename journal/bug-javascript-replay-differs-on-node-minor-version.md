@@ -10,5 +10,8 @@
 
 **Test.** The probe `values_that_depend_on_the_version_of_node`.
 
-**Still open.** The Unicode tables are compiled into V8 and ICU, and a regular expression literal cannot be intercepted. Such a replay is `nondeterminism`, and does not name
-the version as the cause, because a failure file does not record it.
+**Still open.** The Unicode tables are compiled into V8 and ICU, and a regular expression literal cannot be intercepted. Such a replay is `nondeterminism`.
+Transpiling `\p{...}` would cover neither `new RegExp`, case conversion, normalization nor the depth of a stack overflow.
+
+A build now records the version of Node that made it, and a differing replay names that and the local one: `typescript_node_version::differing_replay_names_another_version_of_node`.
+The cost is that another minor version gives the build another digest. The version of a farm's worker is not recorded.

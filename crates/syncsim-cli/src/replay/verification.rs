@@ -192,10 +192,23 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
         };
     }
     let message = format!(
-        "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n\
-         Either the build is nondeterministic or the failure file was edited."
+        "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n{}",
+        describe_mismatch_cause(subject)
     );
     create_error(HarnessErrorReason::Nondeterminism, message)
+}
+
+fn describe_mismatch_cause(subject: &ReplaySubject) -> String {
+    let engine = &subject.engine;
+    let version_change = (engine.get_local_engine().ok())
+        .and_then(|_| syncsim_executor::find_node_version_change(&engine.build));
+    match version_change {
+        Some((build_version, local_version)) => format!(
+            "The likely cause is the version of Node: the build was made with {build_version}, and `node` is \
+             {local_version}. Their Unicode tables and stack limits may differ. Replay with {build_version}."
+        ),
+        None => "Either the build is nondeterministic or the failure file was edited.".to_owned(),
+    }
 }
 
 /// A failure file whose top-level result is not that of its seed's verdict.

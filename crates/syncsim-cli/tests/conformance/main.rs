@@ -35,6 +35,7 @@ mod typescript_browser_defects;
 mod typescript_coverage;
 mod typescript_isolation;
 mod typescript_node_defects;
+mod typescript_node_version;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;

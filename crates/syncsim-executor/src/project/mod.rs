@@ -13,7 +13,7 @@ mod typescript;
 use std::path::Path;
 
 pub use self::cargo::CargoOptions;
-pub use self::typescript::write_typescript_sdk;
+pub use self::typescript::{find_node_version_change, write_typescript_sdk};
 use crate::{Build, ExecutorError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

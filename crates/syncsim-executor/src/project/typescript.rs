@@ -8,6 +8,7 @@ use std::process::Command;
 
 use include_dir::{Dir, include_dir};
 use syncsim_runner::PRELOAD_LIBRARY_KEY;
+use syncsim_runner::composition::Composition;
 
 use super::command::{create_stdio_build, run_tool};
 use super::npm_packages::install_declared_packages;
@@ -22,6 +23,8 @@ const LOCK_FILE: &str = include_str!("../../../../hosts/javascript/package-lock.
 const ADDON_FILE_NAME: &str = "huge-pages.so";
 const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/huge-pages.so"));
 
+/// The key of the metadata whose value is the full version of Node that made the build.
+const NODE_VERSION_KEY: &str = "node_version";
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
@@ -45,7 +48,8 @@ const NODE_COMMAND: [&str; 9] = [
 ];
 
 pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError> {
-    let major_version = check_node_version(&read_node_version()?)?;
+    let node_version = read_node_version()?;
+    let major_version = check_node_version(&node_version)?;
     let report = |error| InvalidInput(format!("cannot write to {}: {error}", directory.display()));
     let (sdk_directory, _lock) = lock_sdk_directory(directory).map_err(report)?;
     write_sdk_files(&sdk_directory).map_err(report)?;
@@ -57,7 +61,7 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
     command.push(major_version.to_string());
-    let mut metadata = BTreeMap::new();
+    let mut metadata = BTreeMap::from([(NODE_VERSION_KEY.into(), node_version)]);
     if !ADDON.is_empty() {
         fs::write(output_directory.path().join(ADDON_FILE_NAME), ADDON)
             .map_err(|error| Host(format!("cannot write {ADDON_FILE_NAME}: {error}")))?;
@@ -69,6 +73,20 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         &[String::new()],
         metadata,
     )
+}
+
+/// Returns the versions of Node that made `build` and that is on the PATH, if they differ.
+pub fn find_node_version_change(build: &Build) -> Option<(String, String)> {
+    let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
+    let parts = composition.unwrap_or_default().parts;
+    let mut build_versions = (parts.iter().map(|part| &part.metadata))
+        .chain([build.get_metadata()])
+        .filter_map(|metadata| metadata.get(NODE_VERSION_KEY))
+        .peekable();
+    build_versions.peek()?;
+    let local_version = read_node_version().ok()?;
+    let build_version = build_versions.find(|&version| *version != local_version)?;
+    Some((build_version.clone(), local_version))
 }
 
 /// Writes the SDK into the project in `directory`, where its tsconfig.json expects the types.
@@ -137,7 +155,7 @@ fn read_node_version() -> Result<String, ExecutorError> {
                 "a TypeScript project needs `node` on the PATH: {error}"
             ))
         })?;
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
 /// Returns the major version of `text`, such as `v20.18.1`.
