@@ -30,8 +30,32 @@ pub(crate) fn find_composition(build: &Build) -> Option<Composition> {
     composition.filter(Composition::is_consistent)
 }
 
+/// Returns true for a TypeScript build whose host predates byte streams, and whose engine uses HTTP or
+/// WebSocket. That host sends them as messages in a format of its own.
+fn has_private_framing(build: &Build) -> Result<bool, ExecutorError> {
+    let contains_any = |path: &str, words: &[&str]| -> Result<Option<bool>, ExecutorError> {
+        let bytes = build
+            .find_file(path)
+            .map(FileContent::read_bytes)
+            .transpose()?;
+        let text = bytes.as_ref().map(|bytes| String::from_utf8_lossy(bytes));
+        Ok(text.map(|text| words.iter().any(|word| text.contains(word))))
+    };
+    Ok(
+        contains_any("host.cjs", &["connect_stream"])? == Some(false)
+            && contains_any("engine.js", &["serveHttp", "WebSocket"])? == Some(true),
+    )
+}
+
 /// Returns the build in which devices are upgraded from `previous` to `newest`.
 pub fn combine_versions(newest: &Build, previous: &Build) -> Result<Build, ExecutorError> {
+    if has_private_framing(previous)? && !has_private_framing(newest)? {
+        return Err(InvalidInput(
+            "the previous version is a TypeScript build of release 0.1, whose `fetch` and \
+             `WebSocket` cannot reach a newer backend; pass its project directory instead"
+                .into(),
+        ));
+    }
     let mut composer = Composer::default();
     composer.add_versions(newest)?;
     composer.add_versions(previous)?;
