@@ -12,5 +12,5 @@ with a new `boot_id`. Before the first one, each device has another uptime.
 
 **Test.** `process_faults::monotonic_clock_differs_between_devices_and_restarts_only_with_a_boot`.
 
-**Other options and limits.** The number of `DeviceSession` also changes with a process crash, which restarts no clock. `get_monotonic_time`
-of linked, stdio and TypeScript engines is still the global time.
+**Other options and limits.** The number of `DeviceSession` also changes with a process crash, which restarts no clock. [A later fix](bug-sdk-monotonic-clock-survives-reboot.md)
+covers stdio and TypeScript engines.
