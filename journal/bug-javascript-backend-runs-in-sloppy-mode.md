@@ -8,10 +8,10 @@
 This applies to every bundle for Node. `node:fs` also rejects an `ArrayBuffer` as data, a range beyond the buffer and a missing callback, as Node does.
 
 **Wrong guess.** Strict mode alone did not make an undeclared variable throw, in any bundle. V8 omits that check when the global object inherits from a proxy, which
-the host uses to find missing APIs. That proxy now throws if the calling line is strict and plainly assigns to the variable.
+the host uses to find missing APIs. [The bundler now adds the check](bug-javascript-undeclared-assignment-still-passes.md).
 
 **Cost.** A bundle for Node with a CommonJS module is built twice.
 
 **Test.** `typescript_node_defects::only_commonjs_modules_are_sloppy`, `assignment_to_an_undeclared_variable_throws_only_in_strict_code`, and the probe `invalid_file_arguments`.
 
-**Other options and limits.** Moving the modules in the output would need a new source map. An ES module that a CommonJS module imports precedes it, and stays sloppy.
+**Other options and limits.** Moving the modules in the output would need a new source map. An ES module that a CommonJS module imports needed [another fix](bug-javascript-required-module-is-sloppy.md).

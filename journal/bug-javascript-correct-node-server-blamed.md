@@ -11,5 +11,4 @@
 
 **Test.** `typescript_node_defects::entry_point_is_the_main_module`, and the probes `file_handle_with_iterables` and `stdout_calls_back`.
 
-**Limits.** Still different: the options `signal` and `mode` of `node:fs`, `process.stdout.end`, numbers in `process.env`, `window.onerror`, long names in OPFS, and an array's named
-properties and an error's `cause` in IndexedDB.
+[A later fix](bug-javascript-fs-callback-before-undefined.md) covers the other differences that this test listed.

@@ -4,11 +4,11 @@
 
 **Cause.** The pool always opened another connection.
 
-**Fix.** A tab has at most six connections to one origin, and further requests wait in order. The PouchDB adapter, which holds a long poll for each notebook,
+**Fix.** The tabs of a browser together have at most six busy connections to one origin, and further requests wait in one order, so a tab that polls again cannot starve another. A first fix counted each tab alone. The PouchDB adapter, which holds a long poll for each notebook,
 now uses a host name for each.
 
 **Cost.** An engine whose production server has HTTP/2 must do the same, because the host simulates only HTTP/1.1.
 
-**Test.** The probe `seventh_request_waits_for_a_connection`.
+**Test.** The probe `seventh_request_waits_for_a_connection`, and `typescript_tabs::tabs_share_the_six_connections_of_their_browser`, whose defective engine passed 16 of 16 seeds before.
 
-**Limits.** Chromium counts the connections of all tabs together. It also rejects a streamed request body on HTTP/1.1, and resends after a 408; the host does neither.
+**Limits.** A frozen tab keeps its connections until it runs again. Chromium rejects a streamed request body on HTTP/1.1, and resends after a 408; the host does neither.

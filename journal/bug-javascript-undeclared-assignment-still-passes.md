@@ -1,7 +1,21 @@
-# Assignments to undeclared variables still pass
+# Assignments to undeclared variables still passed
 
-**Found by** an independent test of the hosts' fixes. `cursor = body.cursor`, `for (item of items)` and destructuring pass although Node throws, as does any such assignment in a strict CommonJS module. The correct `cache = Object.assign(globalThis, { cache: 1 })` fails.
+**Found by** an independent test of the hosts' fixes. `cursor = body.cursor`, `for (item of items)` and destructuring passed although Node throws, as did any such assignment in a
+strict CommonJS module. The correct `cache = Object.assign(globalThis, { cache: 1 })` failed.
 
-**Cause.** [The fix for sloppy mode](bug-javascript-backend-runs-in-sloppy-mode.md) decides by regular expressions on the text of the line. The root is the proxy in the prototype chain of the global object.
+**Cause.** V8 omits its check because the global object inherits from a proxy. [The first fix](bug-javascript-backend-runs-in-sloppy-mode.md) guessed from the text of the line.
 
-**Not fixed.** `tests/known-issues/bugs/javascript_undeclared_assignment_still_passes` is expected to fail.
+**Fix.** The bundler parses each bundle with acorn, and eslint-scope lists the identifiers that strict code writes without declaring them. Each becomes a property of an object whose setter throws
+unless the global exists at that time.
+
+**Cost.** Two more packages for the bundler, and one parse of each bundle. An engine without such an assignment runs unchanged code.
+
+**Test.** `typescript_node_defects::every_form_of_an_undeclared_assignment_throws`. The expected-failure test showed the first form before the fix.
+
+**Wrong guess.** The exact check failed the test server's own sloppy package. esbuild makes a project's CommonJS modules strict if its tsconfig.json has `strict`, which the missing check had hidden.
+The bundler now removes those directives.
+
+**Other options.** Without the proxy, V8 would check by itself, but a caught use of a missing global would go unnoticed. The column of the call site does not identify the target, because V8 may report
+the start of the statement. Accessors for the missing globals would make `"caches" in window` true.
+
+**Limits.** Code from `eval` or `new Function` is not checked, nor is a CommonJS dependency in a browser, which some bundlers leave sloppy.

@@ -13,13 +13,21 @@ import path from "node:path";
 import * as esbuild from "esbuild";
 
 import { writeCoverageMap } from "./coverage.js";
+import { checkGlobalAssignments } from "./global-assignments.js";
 import { bundleIndexedDb } from "./indexed-db.js";
-import { Assets, decodeUrlPath, LOCATION_MARKERS } from "./locations.js";
+import { Assets, decodeUrlPath, isFile, LOCATION_MARKERS } from "./locations.js";
 import { createMissingImportPlugin } from "./missing-imports.js";
 import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
-import { defineMainModule, insertStrictFunction, listSloppyModules } from "./strict-mode.js";
+import {
+  createStrictModePlugin,
+  defineMainModule,
+  insertStrictFunction,
+  listSloppyModules,
+  removeAddedDirectives,
+  STRICT_MODE_IMPORTS,
+} from "./strict-mode.js";
 
 /**
  * @typedef {object} Project
@@ -37,10 +45,10 @@ const GLOB_LOOKUP = '["", ".js", ".json", "/index.js"].map((end) => $1[$2 + end]
 
 /**
  * Returns the index of the source, and the line and the column in it, at which each line of `code` starts.
- * @param {string} code @param {import("node:module").SourceMapPayload} payload
+ * @param {string} code @param {SourceMap} sourceMap
  */
-function createLineTable(code, payload) {
-  const sourceMap = new SourceMap(payload);
+function createLineTable(code, sourceMap) {
+  const { payload } = sourceMap;
   const sourceIndexes = new Map(payload.sources.map((source, index) => [source, index]));
   const entries = code.split("\n").flatMap((text, line) => {
     const entry = sourceMap.findEntry(line, Math.max(text.search(/\S/), 0));
@@ -52,12 +60,12 @@ function createLineTable(code, payload) {
 }
 
 /**
- * Bundles the module `entry` in memory. All code is strict unless `sloppyModules` has paths.
+ * Bundles the module `entry` in memory. All code is strict unless there is a `strictModePlugin`.
  * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
- * @param {import("esbuild").LogLevel} logLevel @param {string[]} sloppyModules
+ * @param {import("esbuild").LogLevel} logLevel @param {import("esbuild").Plugin} [strictModePlugin]
  */
-function createBundle(project, fileName, entry, platform, logLevel, sloppyModules = []) {
-  const directive = sloppyModules.length > 0 ? "" : '"use strict";';
+function createBundle(project, fileName, entry, platform, logLevel, strictModePlugin) {
+  const directive = strictModePlugin ? "" : '"use strict";';
   const mayRunOnNode =
     platform === "node" || (fileName === "engine.js" && !project.settings.backend);
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
@@ -82,7 +90,13 @@ function createBundle(project, fileName, entry, platform, logLevel, sloppyModule
     sourcesContent: false,
     logLevel,
     plugins: [
-      createPlugin(entry, project.outputDirectory, mayRunOnNode, sloppyModules),
+      ...(strictModePlugin ? [strictModePlugin] : []),
+      createPlugin(
+        entry,
+        project.outputDirectory,
+        mayRunOnNode,
+        strictModePlugin ? STRICT_MODE_IMPORTS : "",
+      ),
       createMissingImportPlugin(resolveToFailure),
     ],
   });
@@ -95,24 +109,40 @@ function createBundle(project, fileName, entry, platform, logLevel, sloppyModule
  */
 async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
   let bundle = await createBundle(project, fileName, entry, platform, logLevel);
-  const sloppyModules = platform === "node" ? listSloppyModules(bundle.metafile) : [];
-  if (sloppyModules.length > 0)
-    bundle = await createBundle(project, fileName, entry, platform, logLevel, sloppyModules);
+  const sloppyModules = listSloppyModules(bundle.metafile);
+  const hasSloppyCode = platform === "node" && sloppyModules.length > 0;
+  if (hasSloppyCode) {
+    const plugin = createStrictModePlugin(bundle.metafile);
+    bundle = await createBundle(project, fileName, entry, platform, logLevel, plugin);
+  }
   const { outputFiles, metafile } = bundle;
   const findOutput = (/** @type {string} */ extension) =>
     outputFiles.find((file) => file.path.endsWith(extension))?.text ?? "";
   let code = findOutput(".js").replace(GLOB_LOOKUP_PATTERN, GLOB_LOOKUP);
-  if (sloppyModules.length > 0) code = insertStrictFunction(code);
+  if (hasSloppyCode)
+    code = insertStrictFunction(removeAddedDirectives(code, sloppyModules, project.directory));
   if (fileName === BACKEND_BUNDLE) code = defineMainModule(code, path.posix.normalize(entry));
   /** @type {unknown} */
   const sourceMap = JSON.parse(findOutput(".map"));
   const payload = /** @type {import("node:module").SourceMapPayload} */ (sourceMap);
   // They are URLs.
   payload.sources = payload.sources.map(decodeUrlPath);
+  const positions = new SourceMap(payload);
+  // A bundler for browsers may leave the CommonJS modules of a dependency sloppy.
+  const checkedCode = checkGlobalAssignments(code, (line, column) => {
+    const position = positions.findEntry(line, column);
+    const source = "originalSource" in position ? position.originalSource : "";
+    return (
+      platform === "browser" && source.includes("node_modules/") && sloppyModules.includes(source)
+    );
+  });
   const file = path.join(project.outputDirectory, fileName);
-  writeFileSync(file, project.assets.resolveLocations(code, new Set(Object.keys(metafile.inputs))));
+  writeFileSync(
+    file,
+    project.assets.resolveLocations(checkedCode, new Set(Object.keys(metafile.inputs))),
+  );
   writeFileSync(`${file}.map`, JSON.stringify(payload));
-  writeFileSync(`${file}.lines`, createLineTable(code, payload));
+  writeFileSync(`${file}.lines`, createLineTable(code, positions));
   return { platform, entryPath: path.posix.resolve("/", entry), sources: payload.sources };
 }
 
@@ -140,7 +170,9 @@ async function writeWorkerBundles(project) {
         "browser",
         isListed ? "error" : "silent",
       );
-      fileNames[path.posix.resolve("/", entry)] = fileName;
+      const scriptPath = path.posix.resolve("/", entry);
+      // Starting either of two scripts with one path is `unsupported`.
+      fileNames[scriptPath] = scriptPath in fileNames ? "" : fileName;
     } catch (error) {
       // The engine may never start a worker of a dependency. If it does, that is `unsupported`.
       if (isListed) throw error;
@@ -162,6 +194,8 @@ async function bundleProject(directory, outputDirectory) {
     }),
     ...(await writeWorkerBundles(project)),
   };
+  // A server may resolve `process.argv[1]` to tell whether it is the main module.
+  if (isFile(path.resolve(directory, settings.backend))) assets.addPath(settings.backend);
   for (const file of settings.files) assets.addPath(file);
   writeFileSync(path.join(outputDirectory, "bundles.json"), JSON.stringify(bundles));
   writeCoverageMap(outputDirectory, bundles);

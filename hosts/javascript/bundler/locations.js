@@ -3,7 +3,7 @@
  * files that it names relative to them. For the engine, the project's directory is `/`.
  */
 
-import { readdirSync, readFileSync, statSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, statSync } from "node:fs";
 import path from "node:path";
 
 import { writeContent } from "./plugin.js";
@@ -53,10 +53,26 @@ function listFileNames(code) {
   ];
 }
 
+/**
+ * Returns true for a directory that holds private keys or changes with each campaign. `is_written_by_syncsim`
+ * of syncsim-executor has the same rule for the other hosts.
+ * @param {string} directory
+ */
+function isExcludedDirectory(directory) {
+  const hasAny = (/** @type {string[]} */ ...names) =>
+    names.some((name) => existsSync(path.join(directory, name)));
+  return (
+    [".git", ".syncsim", "syncsim-output"].includes(path.basename(directory)) ||
+    (hasAny("campaign.json") && hasAny("builds", "failures", "farm", "verdicts.jsonl")) ||
+    (hasAny("authority/ca.key") && hasAny("worker/worker.toml")) ||
+    (hasAny("ca.pem") && hasAny("registry.json", "store.toml", "worker.toml", "client.toml"))
+  );
+}
+
 export class Assets {
   /** The workers that modules have named so far, relative to the project. @type {Set<string>} */
   workerPaths = new Set();
-  /** @type {Map<string, string>} */
+  /** @type {Map<string, string | null>} */
   #files = new Map();
   #directories = new Set(["/", "/tmp"]);
   #projectDirectory;
@@ -74,10 +90,16 @@ export class Assets {
     const target = path.posix.resolve("/", relativePath);
     if (statSync(source).isDirectory()) {
       this.#addDirectory(target);
-      for (const name of readdirSync(source).sort()) this.addPath(path.join(relativePath, name));
+      for (const name of readdirSync(source).sort()) {
+        if (!isExcludedDirectory(path.join(source, name)))
+          this.addPath(path.join(relativePath, name));
+      }
     } else {
       this.#addDirectory(path.dirname(target));
-      this.#files.set(target, writeContent(readFileSync(source), ".asset", this.#outputDirectory));
+      const fileName = writeContent(readFileSync(source), ".asset", this.#outputDirectory);
+      // A path outside the project loses its leading `..`, and may then equal another.
+      const isAmbiguous = this.#files.has(target) && this.#files.get(target) !== fileName;
+      this.#files.set(target, isAmbiguous ? null : fileName);
     }
   }
 
@@ -133,7 +155,7 @@ export class Assets {
 }
 
 /** @param {string} file */
-function isFile(file) {
+export function isFile(file) {
   try {
     return statSync(file).isFile();
   } catch {

@@ -5,8 +5,6 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { createRequire, isBuiltin } from "node:module";
 import path from "node:path";
 
-import { generateSloppyModuleList, SLOPPY_MODULES_NAME } from "./strict-mode.js";
-
 export const SDK_DIRECTORY = path.dirname(import.meta.dirname);
 /** The optional native addons of `ws`. */
 export const WS_ADDONS = ["bufferutil", "utf-8-validate"];
@@ -15,7 +13,6 @@ const ADDON_PATTERN =
   /^(bindings|node-gyp-build.*|(@mapbox\/)?node-pre-gyp)$|\/(build|prebuilds)\/.*\.node$/;
 /** The namespace of generated modules. Stack traces omit their frames. */
 const NAMESPACE = "syncsim";
-const GENERATED_MODULES = ["syncsim:entry", `syncsim:${SLOPPY_MODULES_NAME}`];
 
 /** Writes `bytes` to a file of the build, and returns its name. @param {Uint8Array} bytes @param {string} extension @param {string} outputDirectory */
 export function writeContent(bytes, extension, outputDirectory) {
@@ -87,10 +84,10 @@ export function resolveToFailure(name) {
 /**
  * `mayRunOnNode` is false for a bundle that only a browser evaluates.
  * @param {string} entry @param {string} outputDirectory @param {boolean} mayRunOnNode
- * @param {string[]} sloppyModules
+ * @param {string} firstImports The statements that precede the import of `entry`.
  * @returns {import("esbuild").Plugin}
  */
-export function createPlugin(entry, outputDirectory, mayRunOnNode, sloppyModules) {
+export function createPlugin(entry, outputDirectory, mayRunOnNode, firstImports) {
   return {
     name: "syncsim",
     setup(build) {
@@ -106,20 +103,11 @@ export function createPlugin(entry, outputDirectory, mayRunOnNode, sloppyModules
           const wsPath = path.relative(resolveDir, findWsDirectory(directory));
           return { path: `ws in ${wsPath}`, namespace: NAMESPACE };
         }
-        if (!GENERATED_MODULES.includes(name) && !isBuiltin(name)) return undefined;
+        if (name !== "syncsim:entry" && !isBuiltin(name)) return undefined;
         return { path: name.replace(/^(node|syncsim):/, ""), namespace: NAMESPACE };
       });
-      build.onLoad(
-        { filter: new RegExp(`^${SLOPPY_MODULES_NAME}$`), namespace: NAMESPACE },
-        () => ({
-          contents: generateSloppyModuleList(sloppyModules),
-          resolveDir,
-        }),
-      );
-      const firstImport =
-        sloppyModules.length > 0 ? `import "syncsim:${SLOPPY_MODULES_NAME}";` : "";
       build.onLoad({ filter: /^entry$/, namespace: NAMESPACE }, () => ({
-        contents: `${firstImport}import * as entry from ${JSON.stringify(`./${entry}`)};
+        contents: `${firstImports}import * as entry from ${JSON.stringify(`./${entry}`)};
           syncsimImports.exportEntry(entry);`,
         resolveDir,
       }));

@@ -1,11 +1,22 @@
 /**
  * Node runs ES modules in strict mode and CommonJS modules in sloppy mode, which a function in strict code
  * cannot be in. So a bundle for Node starts with its CommonJS modules, and the rest is one strict function.
+ *
+ * esbuild prints a module after those that it imports. A CommonJS module therefore imports a stub in place of
+ * an ES module, which calls a loader that the strict function has registered.
  */
 
+import { readFileSync } from "node:fs";
+import path from "node:path";
+
+import { tokenizer } from "acorn";
+
 /** A generated module. esbuild prints it after the modules that it names, although it evaluates none. */
-export const SLOPPY_MODULES_NAME = "sloppy-modules";
+const SLOPPY_MODULES_NAME = "sloppy-modules";
+/** The generated module that registers the loaders. */
+const LOADERS_NAME = "module-loaders";
 const SLOPPY_END_PATTERN = new RegExp(`^// syncsim:${SLOPPY_MODULES_NAME}\\n[^]*?^\\}\\);$`, "m");
+const NAMESPACE = "syncsim";
 
 /** Returns the paths of the CommonJS modules in a bundle. @param {import("esbuild").Metafile} metafile */
 export function listSloppyModules({ inputs, outputs }) {
@@ -14,10 +25,82 @@ export function listSloppyModules({ inputs, outputs }) {
     .filter((name) => /^(?!syncsim:).*\.c?js$/.test(name) && inputs[name]?.format !== "esm");
 }
 
-/** @param {string[]} paths */
-export function generateSloppyModuleList(paths) {
-  const calls = paths.map((modulePath) => `require(${JSON.stringify(`./${modulePath}`)})`);
-  return `module.exports = () => [${calls.join()}];`;
+/** Returns the imports of ES modules by other modules. @param {import("esbuild").Metafile} metafile */
+function listStrictImports({ inputs }) {
+  return Object.entries(inputs)
+    .filter(([, { format }]) => format !== "esm")
+    .flatMap(([importer, { imports }]) => imports.map((entry) => ({ ...entry, importer })))
+    .filter((entry) => inputs[entry.path]?.format === "esm");
+}
+
+const quotePath = (/** @type {string} */ modulePath) => JSON.stringify(`./${modulePath}`);
+
+/** The first lines of the entry module of a bundle that has this plugin. */
+export const STRICT_MODE_IMPORTS = `import "syncsim:${SLOPPY_MODULES_NAME}"; import "syncsim:${LOADERS_NAME}";`;
+
+/**
+ * It must precede the other plugins.
+ * @param {import("esbuild").Metafile} metafile That of the same bundle without this plugin.
+ * @returns {import("esbuild").Plugin}
+ */
+export function createStrictModePlugin(metafile) {
+  const imports = listStrictImports(metafile);
+  const requireCalls = listSloppyModules(metafile).map((name) => `require(${quotePath(name)})`);
+  /** @type {Record<string, string>} */
+  const modules = { [SLOPPY_MODULES_NAME]: `module.exports = () => [${requireCalls.join()}];` };
+  const loaders = imports.map(({ kind, path: modulePath }, index) => {
+    const isDynamic = kind === "dynamic-import";
+    const call = `syncsimImports.moduleLoaders[${index}]()`;
+    modules[`stub-${index}`] = isDynamic
+      ? `exports.then = (resolve) => resolve(${call});`
+      : `module.exports = ${call};`;
+    return `() => ${isDynamic ? "import" : "require"}(${quotePath(modulePath)})`;
+  });
+  modules[LOADERS_NAME] = `syncsimImports.moduleLoaders = [${loaders.join()}]; export {};`;
+  return {
+    name: "strict mode",
+    setup(build) {
+      const resolveDir = build.initialOptions.absWorkingDir ?? "";
+      build.onResolve({ filter: /./ }, ({ path: name, importer, kind }) => {
+        const importerPath = path.relative(resolveDir, importer);
+        const index = imports.findIndex(
+          (entry) =>
+            entry.importer === importerPath && entry.original === name && entry.kind === kind,
+        );
+        const generatedName = index < 0 ? /^syncsim:(.*)/.exec(name)?.[1] : `stub-${index}`;
+        if (!generatedName || !Object.hasOwn(modules, generatedName)) return undefined;
+        return { path: generatedName, namespace: NAMESPACE };
+      });
+      build.onLoad({ filter: /./, namespace: NAMESPACE }, ({ path: name }) =>
+        Object.hasOwn(modules, name) ? { contents: modules[name], resolveDir } : undefined,
+      );
+    },
+  };
+}
+
+/** @param {string} source */
+function hasStrictDirective(source) {
+  for (const { start, end } of tokenizer(source, { ecmaVersion: "latest", allowHashBang: true })) {
+    const text = source.slice(start, end);
+    if (/^["']use strict["']$/.test(text)) return true;
+    if (!/^["';]/.test(text)) break;
+  }
+  return false;
+}
+
+/**
+ * Removes the directives that esbuild adds to the project's CommonJS modules if its tsconfig.json has `strict`.
+ * @param {string} code @param {string[]} sloppyModules @param {string} directory That of the project.
+ */
+export function removeAddedDirectives(code, sloppyModules, directory) {
+  const header = /^( {2}("[^"\n]*")\(.*\) \{\n) {4}"use strict";$/gm;
+  const quotedPaths = new Map(sloppyModules.map((name) => [JSON.stringify(name), name]));
+  return code.replace(header, (text, /** @type {string} */ start, /** @type {string} */ key) => {
+    const name = quotedPaths.get(key);
+    const isAdded =
+      name && !hasStrictDirective(readFileSync(path.resolve(directory, name), "utf8"));
+    return isAdded ? start : text;
+  });
 }
 
 /**
@@ -30,12 +113,22 @@ export function insertStrictFunction(code) {
 }
 
 /**
- * Makes `require.main === module` true in `entry`, if that is a CommonJS module that names `module`.
+ * Gives each CommonJS module a `parent`, except for `entry`, which becomes `require.main` if it is one.
  * @param {string} code @param {string} entry
  */
 export function defineMainModule(code, entry) {
-  const start = code.indexOf(`\n  ${JSON.stringify(entry)}(`);
-  if (start < 0) return code;
-  const pattern = /^(\n.*\(exports\d*, (module\d*)\) \{)(\n *"use strict";)?/;
-  return code.slice(0, start) + code.slice(start).replace(pattern, "$& require.main = $2;");
+  const output = code.replace(/^var __commonJS = [^]*?= \{ exports: \{\}/m, "$&, parent: {}");
+  const start = output.indexOf(`\n  ${JSON.stringify(entry)}(`);
+  if (start < 0) return output;
+  const filename = path.posix.resolve("/", entry);
+  const fields = JSON.stringify({
+    id: ".",
+    parent: null,
+    filename,
+    path: path.posix.dirname(filename),
+  });
+  const header = /^\n.*\((?:exports\d*)?(?:, (module\d*))?\) \{(\n *"use strict";)?/;
+  const addStatement = (/** @type {string} */ text, moduleName = "{}") =>
+    `${text} require.main = Object.assign(${moduleName}, ${fields});`;
+  return output.slice(0, start) + output.slice(start).replace(header, addStatement);
 }

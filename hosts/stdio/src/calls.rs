@@ -185,6 +185,16 @@ impl CallTarget<'_> {
                 });
                 Value::Null
             }
+            Call::SetFilePermissions {
+                handle,
+                permissions,
+            } => {
+                let metadata = context.get_handle_metadata(handles.find_handle(handle)?)?;
+                file_times::change_times(context, metadata, |times| {
+                    times.permissions = Some(permissions);
+                });
+                Value::Null
+            }
             Call::StartHandleSync {
                 handle,
                 sync,

@@ -1,4 +1,4 @@
-//! The times of the files that a child changes by calls, as on a file system with `noatime`.
+//! The times and permissions of the files that a child changes by calls, as on a file system with `noatime`.
 
 use syncsim_core::engine::file_system::{
     Access, FileAttributes, FileHandle, Metadata, OpenMode, StorageResult,
@@ -10,6 +10,7 @@ use crate::protocol::call::FileTimes;
 const NANOS_PER_MICRO: u64 = 1_000;
 const DIRECTORY_MODE: u32 = 0o040_755;
 const FILE_MODE: u32 = 0o100_644;
+const PERMISSION_BITS: u32 = 0o7777;
 
 /// A file that no call has changed has the time 0.
 pub fn get_times(context: &Context<'_>, file: FileId) -> FileTimes {
@@ -17,6 +18,7 @@ pub fn get_times(context: &Context<'_>, file: FileId) -> FileTimes {
         access_micros: attributes.access_nanos / NANOS_PER_MICRO,
         modification_micros: attributes.modification_nanos / NANOS_PER_MICRO,
         change_micros: attributes.change_nanos / NANOS_PER_MICRO,
+        permissions: Some(attributes.mode & PERMISSION_BITS),
     })
 }
 
@@ -29,11 +31,13 @@ pub fn change_times(
     let mut times = get_times(context, metadata.file);
     times.change_micros = context.get_wall_clock().as_micros() as u64;
     change(&mut times);
+    let default_mode = match metadata.is_directory {
+        true => DIRECTORY_MODE,
+        false => FILE_MODE,
+    };
+    let permissions = times.permissions.unwrap_or(default_mode) & PERMISSION_BITS;
     let attributes = FileAttributes {
-        mode: match metadata.is_directory {
-            true => DIRECTORY_MODE,
-            false => FILE_MODE,
-        },
+        mode: default_mode & !PERMISSION_BITS | permissions,
         access_nanos: times.access_micros.saturating_mul(NANOS_PER_MICRO),
         modification_nanos: times.modification_micros.saturating_mul(NANOS_PER_MICRO),
         change_nanos: times.change_micros.saturating_mul(NANOS_PER_MICRO),

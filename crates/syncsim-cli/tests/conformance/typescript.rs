@@ -140,6 +140,7 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         ("memory_usage", "`process.memoryUsage`"),
         ("service_worker", "`navigator.serviceWorker`"),
         ("caught_global", "`caches` cannot be simulated"),
+        ("caught_global_without_failure", "`screen`"),
         (
             "caught_window_member",
             "`RTCPeerConnection` cannot be simulated",
@@ -170,10 +171,11 @@ fn import_of_a_missing_module_fails_only_when_it_is_reached() {
 
 #[test]
 fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_platform() {
-    assert_eq!(execute_misuse("harmless_caught_global"), Outcome::Pass);
+    assert_eq!(execute_misuse("harmless_caught_member"), Outcome::Pass);
     for option in [
         ("misuse", "detected_global"),
         ("misuse", "detected_member"),
+        ("misuse", "detected_by_operator"),
         ("backend_misuse", "caught_global"),
     ] {
         let mut executor = SDK_TEST.start_executor(&[option]).unwrap();

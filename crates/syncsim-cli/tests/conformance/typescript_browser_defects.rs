@@ -70,6 +70,16 @@ fn default_commit_puts_the_old_large_value_at_risk() {
 }
 
 #[test]
+fn default_commit_needs_the_whole_writeback() {
+    assert_power_loss_destroys("default_commit");
+}
+
+#[test]
+fn upgrade_is_as_durable_as_a_strict_commit() {
+    assert_power_loss_destroys("upgrade");
+}
+
+#[test]
 fn commit_of_local_storage_is_not_synced() {
     assert_edit_needs_writeback(
         ENGINE

@@ -4,11 +4,13 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use syncsim_core::result::Outcome;
-use syncsim_executor::{BuildTarget, build_project};
+use syncsim_core::result::{HarnessErrorReason, Outcome};
+use syncsim_executor::{BuildTarget, Executor, build_project, combine_versions};
 use syncsim_generator::scenario::Scenario;
 
-use crate::project::{Project, assert_contains, execute_seed, find_failure, start_executor};
+use crate::project::{
+    Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, start_executor,
+};
 use crate::typescript::read_log;
 
 static ENGINE: Project = Project::new("hosts/javascript/test/node-defects", BuildTarget::Native);
@@ -29,7 +31,7 @@ const IDLE_CLIENT: &str = r#"export default {
 #[test]
 fn request_can_run_between_two_asynchronous_calls() {
     let scenario = Scenario::parse(BURST_SCENARIO).unwrap();
-    for feature in ["positional_write", "write_file", "digest"] {
+    for feature in ["positional_write", "write_file", "digest", "compression"] {
         let start = |defect| ENGINE.start_executor(&[("feature", feature), ("defect", defect)]);
         let (seed, violation) = find_failure(&mut start("on").unwrap(), &scenario, 30);
         assert_contains(&violation.message, "the log has each appended ID");
@@ -45,19 +47,26 @@ fn write_project(directory: &Path, settings: &str, files: &[(&str, &str)]) {
         ("package.json", manifest.as_str()),
         ("src/engine.ts", IDLE_CLIENT),
     ];
-    fs::create_dir_all(directory.join("src")).unwrap();
     for (path, content) in common_files.iter().chain(files) {
-        fs::write(directory.join(path), content).unwrap();
+        let path = directory.join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
     }
 }
 
 /// Returns what the first of `files` logs as the backend's entry point.
 fn read_backend_log(files: &[(&str, &str)]) -> Vec<String> {
-    let directory = tempfile::tempdir().unwrap();
+    read_log(&mut start_backend(files))
+}
+
+/// The first of `files` is the backend's entry point.
+fn start_backend(files: &[(&str, &str)]) -> Executor {
+    let parent_directory = tempfile::tempdir().unwrap();
+    let directory = parent_directory.path().join("project");
     let settings = format!(r#"{{"backend": "{}"}}"#, files[0].0);
-    write_project(directory.path(), &settings, files);
-    let build = build_project(directory.path(), BuildTarget::Native, &Default::default()).unwrap();
-    read_log(&mut start_executor(&build, &[]).unwrap())
+    write_project(&directory, &settings, files);
+    let build = build_project(&directory, BuildTarget::Native, &Default::default()).unwrap();
+    start_executor(&build, &[]).unwrap()
 }
 
 #[test]
@@ -98,6 +107,141 @@ fn assignment_to_an_undeclared_variable_throws_only_in_strict_code() {
         try { undeclared = 3; } catch (error) { console.log(sloppy, declared, String(error)); }";
     let log = read_backend_log(&[("src/backend.js", entry), ("src/sloppy.cjs", "sloppy = 1;")]);
     assert_eq!(log, ["1 2 ReferenceError: undeclared is not defined"]);
+}
+
+#[test]
+fn every_form_of_an_undeclared_assignment_throws() {
+    let entry = "import { assign } from './strict.cjs';
+        const body = { a: 1 };
+        console.log([
+            () => { a = body.a; },
+            () => { for (b of [1]); },
+            () => { for (c in body); },
+            () => { [d] = [1]; },
+            () => { ({ e } = body); },
+            () => { ({ f = 1, a: body.a } = body); },
+            () => { const local = (g = 1); return local; },
+            assign,
+            () => { cache = Object.assign(globalThis, { cache: 1 }); ({ cache } = { cache: 2 }); },
+        ].map((run) => { try { run(); return cache; } catch (error) { return error.message[0]; } }).join(''));";
+    let library = "'use strict'; exports.assign = () => { h = 1; };";
+    let log = read_backend_log(&[("src/backend.js", entry), ("src/strict.cjs", library)]);
+    assert_eq!(log, ["abcdefgh2"]);
+}
+
+#[test]
+fn es_module_is_strict_if_a_commonjs_module_imports_it() {
+    let entry = "const required = require('./required.js');
+        const describe = (module) => [module.default, module.isStrict(), module.isInnerStrict()].join();
+        console.log(describe(required));
+        import('./dynamic.js').then((module) => console.log(describe(module)));";
+    let module = "export { isInnerStrict } from './inner.cjs';
+        export function isStrict() { return !this; }
+        isStrict = isStrict.bind(undefined);
+        export default 1;";
+    let inner = "exports.isInnerStrict = () => (function () { return !this; })();";
+    let log = read_backend_log(&[
+        ("src/backend.cjs", entry),
+        ("src/required.js", module),
+        ("src/dynamic.js", &format!("await 0; {module}")),
+        ("src/inner.cjs", inner),
+    ]);
+    assert_eq!(log, ["1,true,false"; 2]);
+}
+
+#[test]
+fn write_to_a_leftover_file_of_the_project_is_unsupported() {
+    let entry = "import { appendFileSync } from 'node:fs';
+        appendFileSync(new URL('journal', import.meta.url), 'start');";
+    let executor = start_backend(&[("src/backend.js", entry), ("src/journal", "start")]);
+    assert_unsupported(executor, "/src/journal, which is part of the build");
+}
+
+fn assert_unsupported(mut executor: Executor, expected: &str) {
+    match execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome {
+        Outcome::HarnessError(error) if error.reason == HarnessErrorReason::Unsupported => {
+            assert_contains(&error.message, expected);
+        }
+        outcome => panic!("{outcome:?}"),
+    }
+}
+
+#[test]
+fn file_outside_the_project_is_not_mistaken_for_one_inside() {
+    let reader = "import { readFileSync } from 'node:fs';
+        readFileSync(new URL('settings.json', import.meta.url));";
+    let executor = start_backend(&[
+        (
+            "src/backend.js",
+            &format!("import '../../src/library.js'; {reader}"),
+        ),
+        ("src/settings.json", "1"),
+        ("../src/library.js", reader),
+        ("../src/settings.json", "2"),
+    ]);
+    assert_unsupported(executor, "/src/settings.json, which stands for files");
+}
+
+#[test]
+fn listed_directory_omits_keys_and_output_directories() {
+    let directory = tempfile::tempdir().unwrap();
+    let entry = "console.log(require('node:fs').readdirSync('/').join());";
+    let files = [
+        ("src/backend.cjs", entry),
+        ("data/seed.json", "1"),
+        ("client/ca.pem", ""),
+        ("client/client.toml", ""),
+        ("results/campaign.json", ""),
+        ("results/verdicts.jsonl", ""),
+    ];
+    let settings = r#"{"backend": "src/backend.cjs", "files": ["."]}"#;
+    write_project(directory.path(), settings, &files);
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default()).unwrap();
+    let log = read_log(&mut start_executor(&build, &[]).unwrap());
+    assert_eq!(log, ["data,package.json,src,tmp"]);
+}
+
+#[test]
+fn uptime_restarts_after_a_power_loss() {
+    // The stage `recovery` cuts the backend's power.
+    let entry = "console.log(require('node:os').uptime());";
+    let faults = r#"survivedFaults: ["backend_crash", "torn_write"]"#;
+    let engine = IDLE_CLIENT.replace("survivedFaults: []", faults);
+    let log = read_backend_log(&[("src/backend.cjs", entry), ("src/engine.ts", &engine)]);
+    assert_eq!(log, ["1", "1"]);
+}
+
+#[test]
+fn previous_build_with_the_framing_of_the_first_release_is_refused() {
+    let create_build = |host: &str, engine: &str| {
+        let directory = tempfile::tempdir().unwrap();
+        let manifest = "version = 1\ncommand = ['node', 'host.cjs']\nfiles = ['.']";
+        for (name, content) in [
+            ("syncsim.toml", manifest),
+            ("host.cjs", host),
+            ("engine.js", engine),
+        ] {
+            fs::write(directory.path().join(name), content).unwrap();
+        }
+        build_project(directory.path(), BuildTarget::Native, &Default::default()).unwrap()
+    };
+    let newest = ENGINE.get_build();
+    let old_build = create_build("", "node.serveHttp(handle)");
+    let error = combine_versions(newest, &old_build).err().unwrap();
+    assert_contains(&error.to_string(), "pass its project directory");
+    assert!(combine_versions(&old_build, &old_build).is_ok());
+    assert!(combine_versions(newest, &create_build("", "node.connect()")).is_ok());
+    assert!(combine_versions(newest, newest).is_ok());
+}
+
+#[test]
+fn only_the_entry_point_has_no_parent() {
+    let entry = "require('./library.cjs');
+        console.log(require('node:fs').realpathSync(process.argv[1]));";
+    let library =
+        "console.log(Boolean(module.parent), require.main.filename, require.main.parent);";
+    let log = read_backend_log(&[("src/backend.cjs", entry), ("src/library.cjs", library)]);
+    assert_eq!(log, ["true /src/backend.cjs null", "/src/backend.cjs"]);
 }
 
 #[test]

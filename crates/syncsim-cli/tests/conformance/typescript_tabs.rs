@@ -131,3 +131,35 @@ fn shared_worker_that_outlives_its_tab_is_unsupported() {
     assert_eq!(error.reason, HarnessErrorReason::Unsupported);
     assert_contains(&error.message, "`SharedWorker` that outlives the tab");
 }
+
+#[test]
+fn tabs_share_the_six_connections_of_their_browser() {
+    static CONNECTIONS: Project =
+        Project::new("hosts/javascript/test/connections", BuildTarget::Native);
+    let create_scenario = |tab_count: u32| {
+        let text = "client_count = 1\nedit_count = 20\nduration = '5m'\nswarm = false";
+        Scenario::parse(&format!("{text}\ndevices.tab_count = {tab_count}")).unwrap()
+    };
+    let mut endless = CONNECTIONS.start_executor(&[("polls", "endless")]).unwrap();
+    let result = execute_seed(&mut endless, &create_scenario(0), 0);
+    assert_eq!(result.outcome, Outcome::Pass);
+    let (seed, _) = find_failure(&mut endless, &create_scenario(4), 8);
+    let mut finite = CONNECTIONS.start_executor(&[]).unwrap();
+    for seed in seed.0..seed.0 + 4 {
+        let result = execute_seed(&mut finite, &create_scenario(4), seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+    }
+}
+
+#[test]
+fn new_tab_may_show_what_another_has_put_into_local_storage() {
+    static LOCAL_STORAGE: Project =
+        Project::new("hosts/javascript/test/local-storage", BuildTarget::Native);
+    let text = "client_count = 2\nedit_count = 20\nduration = '10m'\ndevices.tab_count = 2";
+    let scenario = Scenario::parse(text).unwrap();
+    let mut executor = LOCAL_STORAGE.start_executor(&[]).unwrap();
+    for seed in 0..12 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+    }
+}

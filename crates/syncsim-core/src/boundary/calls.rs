@@ -78,6 +78,9 @@ macro_rules! with_declared_calls {
                 /// Tells the oracles whether the process holds or has queued for a lock that is not on a file. The
                 /// other processes of the device may then wait for the whole of its freeze.
                 fn report_lock_use(&mut self, is_using_lock: bool);
+                /// Tells the oracles that the process has read memory which another process of its device, or an
+                /// earlier start, has written. It may then show what they had, as after a notification.
+                fn report_shared_memory_read(&mut self);
                 /// Does nothing if there is no such file.
                 fn delete_file(&mut self, name: &str);
                 /// Atomically replaces `to`.

@@ -116,6 +116,71 @@ export const FILE_PROBES: Probes = {
       () => fs.writeFile("arguments", "", undefined as unknown as () => void),
     ].map((operation) => (captureError(operation) as string[])[0]);
   },
+  callback_before_undefined: () =>
+    new Promise((resolve) => {
+      const callback = (error: unknown, stats: fs.Stats) => resolve([error, stats.isDirectory()]);
+      Reflect.apply(fs.stat, fs, [".", callback, undefined]);
+    }),
+  async encoded_iterable() {
+    await promises.writeFile("chunks", ["6162", new Uint16Array([0x6463])], "hex");
+    return fs.readFileSync("chunks", "utf8");
+  },
+  async interrupted_iterable() {
+    fs.writeFileSync("upload", "old");
+    const contents: string[] = [];
+    function* generateChunks(): Generator<string> {
+      contents.push(fs.readFileSync("upload", "utf8"));
+      yield "first";
+      throw new Error("interrupted");
+    }
+    const error = await promises.writeFile("upload", generateChunks()).catch(String);
+    return [contents, error, fs.readFileSync("upload", "utf8")];
+  },
+  async aborted_file_calls() {
+    const controller = new AbortController();
+    const { signal } = controller;
+    await promises.writeFile("aborted", "old", { signal });
+    const pendingRead = promises.readFile("aborted", { signal });
+    controller.abort("reason");
+    const handle = await Promise.allSettled([pendingRead]).then(() =>
+      promises.open("aborted", "r+"),
+    );
+    const results = await Promise.allSettled([
+      pendingRead,
+      promises.writeFile("aborted", "new", { signal }),
+      promises.appendFile("aborted", "new", { signal } as object),
+      handle.writeFile("new", { signal }),
+      promisify(fs.writeFile)("aborted", "new", { signal }),
+      promisify(fs.readFile)("aborted", { signal } as object),
+    ]);
+    await handle.close();
+    const errors = results.map((result) => {
+      const { name, code, cause } = Object(Reflect.get(result, "reason")) as NodeJS.ErrnoException;
+      return [name, code, cause];
+    });
+    return [errors, fs.readFileSync("aborted", "utf8")];
+  },
+  async file_modes() {
+    const oldMask = process.umask(0o027);
+    fs.mkdirSync("modes/a", { recursive: true, mode: 0o711 });
+    fs.writeFileSync("modes/b", "", { mode: 0o600 });
+    fs.writeFileSync("modes/b", "changed", { mode: 0o666 });
+    await promises.appendFile("modes/c", "", { mode: "755" });
+    await (await promises.open("modes/d", "w", 0o640)).close();
+    fs.copyFileSync("modes/b", "modes/e");
+    fs.writeFileSync("modes/f", "");
+    fs.writeFileSync("modes/g", "");
+    await promises.chmod("modes/g", 0o707);
+    process.umask(oldMask);
+    const readMode = (name: string) => fs.statSync(`modes/${name}`).mode.toString(8);
+    return [
+      [".", "a", "b", "c", "d", "e", "f", "g"].map(readMode),
+      ["b", "c"].map((name) =>
+        captureError(() => fs.accessSync(`modes/${name}`, fs.constants.X_OK)),
+      ),
+      (captureError(() => fs.chmodSync("modes/b", "rw")) as string[])[0],
+    ];
+  },
   stdout_calls_back: () => new Promise((resolve) => process.stdout.write("", () => resolve(true))),
   async file_times() {
     fs.mkdirSync("times");

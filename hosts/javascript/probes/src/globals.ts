@@ -1,9 +1,9 @@
 /** Probes of the global functions and classes that differ between a browser and Node. */
 
 import { waitForRequest } from "./indexed-db.js";
-import { captureOutcome, type Probes } from "./probe.js";
+import { captureOutcome, type Probes, waitForEvent } from "./probe.js";
 
-async function openStore(): Promise<() => IDBObjectStore> {
+export async function openStore(): Promise<() => IDBObjectStore> {
   const request = indexedDB.open("globals");
   request.onupgradeneeded = () => request.result.createObjectStore("store");
   const database = await waitForRequest(request);
@@ -68,6 +68,66 @@ export const GLOBAL_PROBES: Probes = {
     const file = (await waitForRequest(getStore().get(2))) as File;
     return [file instanceof File, file.name, file.lastModified, await file.text()];
   },
+  async stored_cause_and_named_property() {
+    const getStore = await openStore();
+    const value = [new Error("a", { cause: 7 }), Object.assign([1], { name: "b" })];
+    await waitForRequest(getStore().put(value, 3));
+    const [error, array] = (await waitForRequest(getStore().get(3))) as [Error, object];
+    return [error.cause, Array.isArray(array), Object.entries(array)];
+  },
+  async reads_keep_their_order(host) {
+    const { db: database } = (await openStore())().transaction;
+    await fetch(`http://${host}/empty`);
+    const order: number[] = [];
+    async function readRecord(_: unknown, index: number): Promise<void> {
+      await waitForRequest(database.transaction("store").objectStore("store").get(1));
+      order.push(index);
+    }
+    await Promise.all(Array.from({ length: 12 }, readRecord));
+    return order;
+  },
+  async database_event_and_cursor() {
+    const request = (await openStore())().openCursor();
+    const event = await waitForEvent(request, "success");
+    return [event instanceof Event, Reflect.set(request.result as object, "key", 0)];
+  },
+  error_handler: () =>
+    new Promise((resolve) => {
+      window.onerror = (message, _source, _line, _column, error) => {
+        window.onerror = null;
+        resolve([typeof message, error?.message]);
+        return true;
+      };
+      setTimeout(() => {
+        throw new Error("accepted");
+      });
+    }),
+  async exception_of_a_nested_listener() {
+    const messages: string[] = [];
+    window.onerror = (_message, _source, _line, _column, error) => messages.push(String(error)) > 0;
+    const target = new EventTarget();
+    target.addEventListener("change", () => {
+      throw new Error("nested");
+    });
+    const store = (await openStore())();
+    store.put(1, 5).onsuccess = () => target.dispatchEvent(new Event("change"));
+    const endings = ["complete", "abort"].map((type) => waitForEvent(store.transaction, type));
+    const { type } = await Promise.race(endings);
+    window.onerror = null;
+    return [type, messages, await new Blob(["text"]).text()];
+  },
+  async cloned_response_has_its_own_chunks() {
+    const response = new Response(new Blob(["text"]).stream());
+    const clone = response.clone();
+    ((await response.body?.getReader().read())?.value as Uint8Array).fill(0);
+    return clone.text();
+  },
+  invalid_calls: () =>
+    Promise.all(
+      [BroadcastChannel, MessagePort, StorageEvent].map((Class) =>
+        captureOutcome(() => Reflect.construct(Class, []) as unknown),
+      ),
+    ),
   cloned_classes: () =>
     Promise.all(
       [

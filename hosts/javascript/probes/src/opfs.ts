@@ -1,6 +1,8 @@
 /** The origin private file system. */
 
-import { captureOutcome, type Probes } from "./probe.js";
+import { openStore } from "./globals.js";
+import { waitForRequest } from "./indexed-db.js";
+import { captureOutcome, type Probes, waitForEvent } from "./probe.js";
 import { callWorker, startWorker } from "./worker-client.js";
 
 const CREATE = { create: true };
@@ -12,6 +14,25 @@ async function listEntries(directory: FileSystemDirectoryHandle): Promise<string
 }
 
 export const OPFS_PROBES: Probes = {
+  async blobs_of_a_removed_file(host) {
+    const root = await navigator.storage.getDirectory();
+    const handle = await root.getFileHandle("staged", CREATE);
+    const stream = await handle.createWritable();
+    await stream.write("text");
+    await stream.close();
+    const file = await handle.getFile();
+    const getStore = await openStore();
+    await waitForEvent(getStore().put(file, 4).transaction as IDBTransaction, "complete");
+    await root.removeEntry("staged");
+    const stored = (await waitForRequest(getStore().get(4))) as File;
+    const body = new FormData();
+    body.append("file", file);
+    const reads = [stored, file.slice(1), new Blob([file]), new File([file], "a")].map((blob) =>
+      blob.text(),
+    );
+    const upload = fetch(`http://${host}/echo`, { method: "POST", body });
+    return (await Promise.allSettled([...reads, upload])).map((result) => result.status);
+  },
   async opfs_file_is_a_snapshot() {
     const handle = await (await navigator.storage.getDirectory()).getFileHandle("snapshot", CREATE);
     const first = await handle.getFile();

@@ -2,11 +2,14 @@
 
 import { Buffer as ImportedBuffer } from "node:buffer";
 import { randomFillSync, randomInt } from "node:crypto";
+import { readdirSync } from "node:fs";
 import { isIP, isIPv6 } from "node:net";
+import { loadavg, networkInterfaces } from "node:os";
+import { parse as parsePath } from "node:path";
 import { parse } from "node:querystring";
 import { Readable } from "node:stream";
-import { text } from "node:stream/consumers";
-import { isDeepStrictEqual, promisify } from "node:util";
+import { json, text } from "node:stream/consumers";
+import { isDeepStrictEqual, parseArgs, promisify } from "node:util";
 import { deflateRawSync, gunzip, gzip, inflateRawSync } from "node:zlib";
 
 import { captureOutcome, type Probes } from "./probe.js";
@@ -42,6 +45,37 @@ export const VALUE_PROBES: Probes = {
     isDeepStrictEqual(parse("a=1&a=2").a, ["1", "2"]),
     isDeepStrictEqual(Buffer.from([7]).toJSON(), { type: "Buffer", data: [7] }),
   ],
+  async returned_objects() {
+    const values = [
+      parsePath("/a"),
+      await json(Readable.from(['{"a":[]}'])),
+      loadavg(),
+      networkInterfaces(),
+      readdirSync("."),
+      parseArgs({ args: [] }).positionals,
+      process.argv,
+      process.versions,
+    ];
+    const prototypes: unknown[] = [Object.prototype, Array.prototype];
+    const errorClasses = [() => new URL("invalid"), () => readdirSync("absent")].map(
+      (operation) => {
+        try {
+          return operation();
+        } catch (error) {
+          return [Error, TypeError].indexOf((error as Error).constructor as ErrorConstructor);
+        }
+      },
+    );
+    return [
+      values.map((value) => prototypes.indexOf(Object.getPrototypeOf(value))),
+      process.memoryUsage().constructor === Object,
+      errorClasses,
+    ];
+  },
+  environment_has_strings() {
+    Object.assign(process.env, { PROBE_PORT: 80 });
+    return [process.env.PROBE_PORT, structuredClone(process.env).PROBE_PORT];
+  },
   ip_addresses: () => [isIP("192.0.2.1"), isIP("name"), isIPv6("2001:db8::1")],
   stream_consumer: () => text(Readable.from(["a", "b"])),
   async compression() {

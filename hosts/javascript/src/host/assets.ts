@@ -3,11 +3,12 @@
 import { readFileSync } from "node:fs";
 
 import type { AssetPaths } from "./messages.js";
+import { getActiveRuntime } from "./runtime.js";
 
 /** What the bundler writes to `assets.json`. Paths are absolute, and `/` is the project's directory. */
 interface AssetIndex {
-  /** The name of each asset's file in the build. */
-  files: Record<string, string>;
+  /** The name of each asset's file in the build, or `null` if different files have its path. */
+  files: Record<string, string | null>;
   /** The directories of the assets, and of the modules that ask for their own location. */
   directories: string[];
 }
@@ -21,6 +22,10 @@ function getIndex(): AssetIndex {
 /** `path` is absolute and normalized, as in the other functions. */
 export function readAsset(path: string): Buffer | undefined {
   const fileName = getIndex().files[path];
+  if (fileName === null) {
+    const api = `the path ${path}, which stands for files inside and outside the project,`;
+    return getActiveRuntime().rejectUnsupported(api, "rename one of them");
+  }
   return fileName === undefined ? undefined : readFileSync(fileName);
 }
 

@@ -1,71 +1,67 @@
 /**
- * Reports each use of a missing global or member, also if the engine catches the exception.
+ * Reports each use of a missing global or member, also if the engine catches the exception. That of a global
+ * ends the execution. Common libraries try members such as `process.binding`, so those only affect a failure.
  *
  * A lookup that finds nothing reaches the prototype, which is a proxy here. The proxy cannot tell a
  * use from feature detection, so the line of the bundle decides.
  */
 
 import type { RealmServices } from "./active-realm.js";
-import { UnsupportedError } from "./failure.js";
-import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
+import {
+  findMissingGlobal,
+  findMissingMember,
+  isMissingGlobal,
+  type MissingApi,
+} from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
-import { findCallerLine, mapStack } from "./stack.js";
-import { checkGlobalAssignment } from "./undeclared-assignment.js";
+import { findCallerLine } from "./stack.js";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
 
 /** Whether a lookup throws, by its name and its line of a bundle. */
 const throwingLookups = new Map<string, boolean>();
 
-/** Returns true if `line` evaluates the identifier `name` without a `typeof` test. */
+/** Returns true if `line` evaluates the identifier `name` and has no test that also looks it up. */
 function isUnguardedIdentifier(line: string, name: string): boolean {
   const isEvaluated = new RegExp(String.raw`(?<![\w$."'])${name}\b(?!["'])`).test(line);
-  return isEvaluated && !new RegExp(String.raw`typeof \(?${name}\b`).test(line);
+  const test = String.raw`typeof \(?${name}\b|("${name}"|[^"]) in [\w$(]|Reflect\.has\(`;
+  return isEvaluated && !new RegExp(test).test(line);
 }
 
-/** Returns true if each access of the member `name` in `line` is called or dereferenced. */
+/** Returns true if each access in `line` that may be to the member `name` is called or dereferenced. */
 function isUnguardedMember(line: string, name: string): boolean {
-  const accesses = [...line.matchAll(new RegExp(String.raw`\.${name}\b([.([])?`, "g"))];
+  const access = String.raw`(?:\.${name}\b|\b(?:window|self|global|globalThis)\[[\w$.]+\])([.([])?`;
+  const accesses = [...line.matchAll(new RegExp(access, "g"))];
   return accesses.length > 0 && accesses.every(([, operator]) => operator !== undefined);
 }
 
-/** The processes that have reported a use. */
+/** The processes that have reported the use of a member. */
 const reportingRuntimes = new WeakSet<Runtime>();
 
-function checkLookup(
-  runtime: Runtime,
-  name: string,
-  api: MissingApi,
-  isUnguarded: typeof isUnguardedMember,
-): void {
-  const [bundle, line = 0] = findCallerLine(checkLookup) ?? [];
+/** Returns true if the running lookup of `name` makes its caller throw. */
+function isThrowingLookup(name: string, isUnguarded: typeof isUnguardedMember): boolean {
+  const [bundle, line = 0] = findCallerLine(isThrowingLookup) ?? [];
   const key = `${isUnguarded.name} ${name} ${bundle?.fileName ?? ""} ${line}`;
   const isThrowing = throwingLookups.get(key) ?? isUnguarded(bundle?.readLine(line) ?? "", name);
   throwingLookups.set(key, isThrowing);
-  if (!isThrowing) return;
-  reportingRuntimes.add(runtime);
-  const { message } = new UnsupportedError(`\`${api.name}\``, api.advice);
-  const location = mapStack(new Error().stack ?? "")[0]?.location ?? "an unknown location";
-  runtime.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
+  return isThrowing;
 }
 
 function watchObject(
-  runtime: Runtime,
   owner: object,
   findApi: (name: string) => MissingApi | undefined,
-  otherTraps: ProxyHandler<object> = {},
+  reportUse: (api: MissingApi) => void,
 ): void {
   const createTrap =
     (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
     (prototype: object, name: string | symbol, receiver?: unknown): boolean => {
-      if (typeof name === "string" && !(name in prototype) && !reportingRuntimes.has(runtime)) {
+      if (typeof name === "string" && !(name in prototype)) {
         const api = findApi(name);
-        if (api) checkLookup(runtime, name, api, isUnguarded);
+        if (api && isThrowingLookup(name, isUnguarded)) reportUse(api);
       }
       return forward(prototype, name, receiver) as boolean;
     };
   const handler = {
-    ...otherTraps,
     has: createTrap(Reflect.has, isUnguardedIdentifier),
     get: createTrap(Reflect.get, isUnguardedMember),
   };
@@ -74,7 +70,12 @@ function watchObject(
 
 /** `owner` is the value of the global `ownerName`. */
 export function watchMembers({ runtime }: RealmServices, owner: object, ownerName: string): void {
-  watchObject(runtime, owner, (name) => findMissingMember(ownerName, name));
+  const findMember = (name: string) =>
+    reportingRuntimes.has(runtime) ? undefined : findMissingMember(ownerName, name);
+  watchObject(owner, findMember, ({ name, advice }) => {
+    reportingRuntimes.add(runtime);
+    runtime.reportMissingApi(`\`${name}\``, advice);
+  });
 }
 
 /** Call it after the simulated globals of a node or a worker are installed. */
@@ -85,11 +86,8 @@ export function watchMissingApis(realm: RealmServices): void {
       watchMembers(realm, Reflect.get(global, name) as object, name);
   }
   const findGlobal = (name: string) =>
-    isBrowser || Object.hasOwn(globalThis, name) ? findMissingGlobal(name) : undefined;
-  watchObject(runtime, global, findGlobal, {
-    set(prototype, name, value, receiver) {
-      if (typeof name === "string" && !(name in prototype)) checkGlobalAssignment(global, name);
-      return Reflect.set(prototype, name, value, receiver);
-    },
-  });
+    isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
+  watchObject(global, findGlobal, ({ name, advice }) =>
+    runtime.rejectUnsupported(`\`${name}\``, advice),
+  );
 }

@@ -40,16 +40,24 @@ export class CompletionDelays {
     this.#pendingCallbacks.set(timeout, bindAsyncContext(callback));
   }
 
-  /** Like `delayCallback`, but the callbacks of one `api` keep their order. */
+  /** Like `delayCallback`, but the callbacks of one `api` keep their order, each in a task of its own. */
   delayOrderedCallback(api: string, callback: () => void): void {
     const backlog = this.#backlogs.get(api);
-    if (backlog) return void backlog.push(callback);
+    if (backlog) return void backlog.push(bindAsyncContext(callback));
     const callbacks = [callback];
     this.#backlogs.set(api, callbacks);
-    this.delayCallback(api, () => {
-      this.#backlogs.delete(api);
-      for (const next of callbacks) next();
-    });
+    const runNext = (): void => {
+      const next = callbacks.shift();
+      if (callbacks.length > 0) this.#runtime.tasks.queueTask(runNext);
+      else this.#backlogs.delete(api);
+      next?.();
+    };
+    this.delayCallback(api, runNext);
+  }
+
+  /** Like `delayCallback`, but `task` never runs within this call. */
+  delayTask(api: string, task: () => void): void {
+    this.delayCallback(api, () => this.#runtime.tasks.queueTask(task));
   }
 
   /** Returns a promise that settles as `operation` does, after a delay. */

@@ -2,6 +2,7 @@
 
 import { startCoverage } from "./coverage.js";
 import { startWatchdog } from "./hang.js";
+import { catchTickExceptions } from "./microtasks.js";
 import { INCOMPATIBLE_HOST_STATUS } from "./protocol.js";
 import { serveRequests } from "./request-loop.js";
 import { getActiveRuntime } from "./runtime.js";
@@ -28,7 +29,9 @@ Error.stackTraceLimit = 30;
 // Node also calls it for every context that has none of its own.
 Error.prepareStackTrace = formatStack;
 prepareSharedGlobals();
-process.on("uncaughtException", (error) => getActiveRuntime().reportException(error));
+const reportException = (error: unknown): void => getActiveRuntime().reportException(error);
+catchTickExceptions(reportException);
+process.on("uncaughtException", reportException);
 process.on("unhandledRejection", (reason, promise) =>
   getActiveRuntime().reportRejection(reason, promise),
 );

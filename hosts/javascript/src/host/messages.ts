@@ -101,6 +101,7 @@ export type Effect =
   | { type: "close_listener"; port: number }
   | { type: "watch_locks" }
   | { type: "report_lock_use"; is_using_lock: boolean }
+  | { type: "report_shared_memory_read" }
   | { type: "delete_file"; name: string }
   | { type: "rename_file"; from: string; to: string };
 
@@ -129,6 +130,7 @@ export type Call =
   | { type: "get_handle_metadata"; handle: number }
   | { type: "get_file_times"; inode: number }
   | { type: "set_file_times"; handle: number; access_micros: number; modification_micros: number }
+  | { type: "set_file_permissions"; handle: number; permissions: number }
   | { type: "read_handle"; handle: number; offset: number; max_length: number }
   | { type: "write_handle"; handle: number; offset?: number | null; data: Payload }
   | { type: "set_handle_length"; handle: number; length: number }
@@ -161,7 +163,7 @@ export type CallResult =
 
 export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
 
-export type FileTimes = { access_micros: number; modification_micros: number; change_micros: number };
+export type FileTimes = { access_micros: number; modification_micros: number; change_micros: number; permissions?: number | null };
 
 export type StreamData = { data: Buffer; is_ended: boolean };
 

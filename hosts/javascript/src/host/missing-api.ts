@@ -44,6 +44,11 @@ export function findMissingGlobal(name: string): MissingApi | undefined {
   return Object.hasOwn(globalThis, name) ? { name, advice: DEFAULT_ADVICE } : undefined;
 }
 
+/** Returns true if the real platform has the global `name`, provided that the simulation lacks it. */
+export function isMissingGlobal(name: string, isBrowser: boolean): boolean {
+  return (isBrowser || Object.hasOwn(globalThis, name)) && findMissingGlobal(name) !== undefined;
+}
+
 export function findMissingMember(owner = "", member = ""): MissingApi | undefined {
   if (/^(window|self|global|globalThis)$/.test(owner)) return findMissingGlobal(member);
   if (owner === "document" && MISSING_DOCUMENT_MEMBERS.test(member)) {

@@ -11,6 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
+import { createCheckedGlobals } from "./checked-globals.js";
 import { CompletionDelays } from "./completion-delays.js";
 import { createContext } from "./contexts.js";
 import {
@@ -44,6 +45,7 @@ interface BundleImports {
   /** Returns the `import.meta` of the module at `path`. */
   getImportMeta(path: string): object;
   exportEntry(exports: object): void;
+  checkedGlobals: object;
 }
 
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
@@ -109,6 +111,7 @@ export class Realm implements RealmServices {
         dirname: dirname(path),
       }),
       exportEntry: (exported) => (exports = exported),
+      checkedGlobals: createCheckedGlobals(this),
     };
     await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
     return exports;
@@ -139,7 +142,7 @@ export class Realm implements RealmServices {
     Object.assign(global, this.timers.functions, {
       global,
       console: createConsole(runtime),
-      process: createProcess(runtime, clocks, this.bundle, loadBuiltin),
+      process: createProcess(this, clocks, this.bundle, loadBuiltin),
       performance: clocks.performance,
       crypto: this.webCrypto,
       CloseEvent,

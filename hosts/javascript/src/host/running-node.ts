@@ -22,6 +22,7 @@ import type {
 } from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
+import { shareConstructors } from "./web/language.js";
 import { fireEvent } from "./web/listeners.js";
 
 export interface Configuration {
@@ -74,6 +75,7 @@ export class RunningNode {
     const runtime = this.#runtime;
     const { timers, disk, network } = this.#realm;
     runtime.setFrame(request);
+    shareConstructors(this.#realm.global);
     runtime.mayDelayCompletions = !UNDELAYED_REQUESTS.has(request.type);
     switch (request.type) {
       case "message":

@@ -15,7 +15,7 @@ import { pendingRequestId } from "./hang.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
-import { mapLoggedFrames } from "./stack.js";
+import { mapLoggedFrames, mapStack } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
 
 /** A computation that must have its result without virtual time passing. */
@@ -92,7 +92,10 @@ export class Runtime implements Handler {
   }>();
   /** Whether this start has met a storage error or an eviction. */
   hasMetStorageFault = false;
+  /** The permissions that a new file or directory does not get. */
+  umask = 0o22;
 
+  #startMicros: number | undefined;
   #requestId = 0;
   /** A task that has left the queue and has not begun. */
   #nextTask: Task | undefined;
@@ -108,7 +111,13 @@ export class Runtime implements Handler {
     readonly contract: Contract = {},
   ) {}
 
+  /** The time since this node start. */
+  get elapsedMicros(): number {
+    return this.monotonicMicros - (this.#startMicros ?? 0);
+  }
+
   setFrame(frame: Frame): void {
+    this.#startMicros ??= frame.monotonic_micros;
     this.monotonicMicros = frame.monotonic_micros;
     this.wallClockMicros = frame.wall_clock_micros;
     this.isOnline = frame.is_online;
@@ -227,6 +236,13 @@ export class Runtime implements Handler {
     const error = new UnsupportedError(api, advice);
     this.fail(error);
     throw error;
+  }
+
+  /** Makes a later failure of the execution `unsupported`, since the absence of `api` may have caused it. */
+  reportMissingApi(api: string, advice: string): void {
+    const { message } = new UnsupportedError(api, advice);
+    const location = mapStack(new Error().stack ?? "")[0]?.location ?? "an unknown location";
+    this.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
   }
 
   /** Fails the execution, unless a listener of `process` or of the global object accepts `error`. */

@@ -68,6 +68,10 @@ define_call_messages! {
             access_micros: u64,
             modification_micros: u64,
         },
+        SetFilePermissions {
+            handle: u64,
+            permissions: u32,
+        },
         ReadHandle {
             handle: u64,
             offset: u64,
@@ -177,6 +181,9 @@ pub struct FileTimes {
     pub access_micros: u64,
     pub modification_micros: u64,
     pub change_micros: u64,
+    /// The lower 12 bits of the mode. They are absent if no call has changed the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub permissions: Option<u32>,
 }
 
 /// The bytes that a stream has received, and whether they are the last ones.

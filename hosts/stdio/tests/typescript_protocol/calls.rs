@@ -5,7 +5,7 @@ use syn::{FnArg, Pat, ReturnType, TraitItemFn};
 use crate::syntax::{convert_to_camel_case, format_comment, format_type, read_documentation};
 
 /// The host makes these calls for the platform's APIs, whose state a direct call would bypass.
-const HOST_CALLS: [&str; 17] = [
+const HOST_CALLS: [&str; 18] = [
     "close_listener",
     "complete_operation",
     "create_directory",
@@ -23,6 +23,7 @@ const HOST_CALLS: [&str; 17] = [
     "report_queued_edit",
     "watch_locks",
     "report_lock_use",
+    "report_shared_memory_read",
 ];
 
 /// A call that reaches stdio engines.

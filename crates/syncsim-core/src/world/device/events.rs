@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use crate::engine::DeviceSession;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::world::calls::WorldContext;
@@ -34,6 +35,11 @@ impl WorldContext<'_> {
 
     pub fn report_lock_use(&mut self, is_using_lock: bool) {
         self.world.processes[self.world.handler.process].is_using_lock = is_using_lock;
+    }
+
+    pub fn report_shared_memory_read(&mut self) {
+        let process = self.world.handler.process;
+        (self.world).observe(process, Observation::NotificationDelivered);
     }
 
     pub fn watch_wall_clock(&mut self) {

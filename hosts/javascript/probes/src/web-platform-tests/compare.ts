@@ -14,8 +14,8 @@ const MISSING_API_MESSAGE =
 /** The harness catches the exception of a missing API, which makes an engine's failure `unsupported`. */
 function isMissingApi(message: string, source: string): boolean {
   const [text = "", type] = MISSING_API_MESSAGE.exec(message) ?? [];
-  // The harness reports no line, so each use of `navigator` is a candidate.
-  const listUses = () => source.match(/\bnavigator\.[\w.]+/g)?.join(" ") ?? "";
+  // The harness reports no line, so each use of `navigator` or `document` is a candidate.
+  const listUses = () => source.match(/\b(navigator|document)\.[\w.]+/g)?.join(" ") ?? "";
   return (
     findMissingApi(type === "defined" ? "ReferenceError" : "TypeError", text, listUses) !==
     undefined

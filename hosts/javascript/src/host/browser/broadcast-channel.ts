@@ -3,6 +3,7 @@
 import type { RealmServices } from "../active-realm.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
+import { checkArgumentCount } from "../web/fetch/web-idl.js";
 import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { cloneValue } from "../web/structured-clone.js";
 import { getTab, type Profile } from "./profile.js";
@@ -26,11 +27,13 @@ export function createBroadcastChannelClass(realm: RealmServices): object {
 
     constructor(name: unknown) {
       super();
+      checkArgumentCount("BroadcastChannel", arguments.length, 1);
       this.name = String(name);
       channels.set(this, realm);
     }
 
     postMessage(data: unknown): void {
+      checkArgumentCount("BroadcastChannel.postMessage", arguments.length, 1);
       if (realm.lifetime.hasEnded) return;
       if (!channels.has(this)) throw new DOMException("the channel is closed", "InvalidStateError");
       const message = cloneValue(realm.global, data);

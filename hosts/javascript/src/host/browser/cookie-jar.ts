@@ -6,7 +6,7 @@
 import { parseSetCookie } from "set-cookie-parser";
 
 import type { Cookies, RealmServices } from "../active-realm.js";
-import { getActiveRuntime } from "../runtime.js";
+import { getActiveRuntime, type Runtime } from "../runtime.js";
 import { getWallClockMillis } from "../web/clocks.js";
 import { getTab, type Profile } from "./profile.js";
 import { SnapshotStore } from "./snapshot-store.js";
@@ -65,6 +65,8 @@ export class CookieJar implements Cookies {
   #cookies: Cookie[] = [];
   #savedText = "[]";
   #isLoaded = false;
+  /** The processes that have read each change of the other processes. */
+  #informedRuntimes = new WeakSet<Runtime>();
 
   constructor(profile: Profile) {
     this.#snapshots = new SnapshotStore(profile, "cookies", {
@@ -83,12 +85,18 @@ export class CookieJar implements Cookies {
       this.#savedText = this.#snapshots.loadText(realm) ?? "[]";
       this.#cookies = JSON.parse(this.#savedText) as Cookie[];
       this.#isLoaded = true;
+      this.#informedRuntimes.add(realm.runtime);
     }
     return this;
   }
 
   formatHeader(url: URL, isForScript = false): string {
     if (this.#cookies.length === 0) return "";
+    const runtime = getActiveRuntime();
+    if (isForScript && !this.#informedRuntimes.has(runtime)) {
+      this.#informedRuntimes.add(runtime);
+      runtime.emitEffect({ type: "report_shared_memory_read" });
+    }
     return this.#cookies
       .filter((cookie) => this.#isCurrent(cookie) && matchesUrl(url, cookie))
       .filter((cookie) => !(isForScript && cookie.isHttpOnly))
@@ -99,6 +107,8 @@ export class CookieJar implements Cookies {
 
   storeCookies(realm: RealmServices, url: URL, headers: string[], isFromScript = false): void {
     if (headers.length === 0) return;
+    const { runtime } = realm;
+    this.#informedRuntimes = new WeakSet(this.#informedRuntimes.has(runtime) ? [runtime] : []);
     for (const header of headers) {
       const cookie = parseCookie(header, url, getWallClockMillis(getActiveRuntime()));
       if (!cookie || !matchesDomain(url.hostname, cookie)) continue;

@@ -11,9 +11,14 @@ export function installEventTarget(global: object, events: EventTarget, types: s
     removeEventListener: events.removeEventListener.bind(events),
     dispatchEvent: events.dispatchEvent.bind(events),
   });
-  const allTypes = ["online", "offline", "unhandledrejection", ...types];
+  const allTypes = ["online", "offline", "unhandledrejection", "message", "messageerror", ...types];
   defineEventHandlers(events, allTypes);
-  for (const name of allTypes.map((type) => `on${type}`)) {
+  defineEventHandlers(events, ["error"], (handler, event) => {
+    const { message, error } = event as { message?: string; error?: unknown };
+    const parameters = "error" in event ? [message, "", 0, 0, error] : [event];
+    if (Reflect.apply(handler, global, parameters) === true) (event as Event).preventDefault();
+  });
+  for (const name of [...allTypes, "error"].map((type) => `on${type}`)) {
     Object.defineProperty(global, name, {
       configurable: true,
       get: (): unknown => Reflect.get(events, name),

@@ -3,6 +3,7 @@
 import type { RealmServices } from "../active-realm.js";
 import * as modules from "../lazy-modules.js";
 import { ProgressEvent } from "../network/events.js";
+import { getQuotaErrorClass } from "../web/dom-exception.js";
 import { defineLazily } from "../web/shared.js";
 import { installEventTarget } from "./global-events.js";
 import { installBrowserTimers } from "./global-functions.js";
@@ -28,6 +29,8 @@ const PAGE_AND_WORKER_GLOBALS: LazyMembers = {
   EventSource: (realm) => modules.loadEventSource().createEventSourceClass(realm),
   Worker: (realm) => modules.loadWorkers().createWorkerClass(realm),
   XMLHttpRequest: (realm) => modules.loadXmlHttpRequest().createXmlHttpRequestClass(realm),
+  QuotaExceededError: getQuotaErrorClass,
+  ...listMembers(["Lock", "LockManager"], () => modules.loadWebLocks().LOCK_CLASSES),
   ...listMembers(INDEXED_DB_NAMES, (realm) => modules.loadIndexedDb().getIndexedDbGlobals(realm)),
   ...listMembers(FILE_SYSTEM_NAMES, (realm) => modules.loadOpfs().getHandleClasses(realm)),
 };
@@ -58,7 +61,7 @@ function defineMembers(realm: RealmServices, target: object, members: LazyMember
 }
 
 function createNavigator(realm: RealmServices): object {
-  const navigator = {
+  const prototype = {
     userAgent: "syncsim",
     language: "en-US",
     hardwareConcurrency: 1,
@@ -66,9 +69,9 @@ function createNavigator(realm: RealmServices): object {
       return realm.runtime.isOnline;
     },
   };
-  defineMembers(realm, navigator, NAVIGATOR_MEMBERS);
-  if (realm.page === realm) defineMembers(realm, navigator, PAGE_NAVIGATOR_MEMBERS);
-  return navigator;
+  defineMembers(realm, prototype, NAVIGATOR_MEMBERS);
+  if (realm.page === realm) defineMembers(realm, prototype, PAGE_NAVIGATOR_MEMBERS);
+  return Object.create(prototype) as object;
 }
 
 /** A worker adds its event target itself. */

@@ -103,6 +103,7 @@ export class MessagePort extends PlatformEventTarget {
 
   constructor(realm: RealmServices, end: ChannelEnd) {
     super();
+    if (!(end instanceof ChannelEnd)) throw new TypeError("Illegal constructor");
     this.#realm = realm;
     this.#end = end;
     Object.defineProperty(this, PORT_INDEX, { enumerable: true, get: () => this.#findIndex() });

@@ -9,6 +9,7 @@ import { constants } from "node:os";
 import type { RealmServices } from "../active-realm.js";
 import type { Call } from "../protocol.js";
 import { RESERVED_PREFIX } from "../storage.js";
+import { createDomException } from "../web/dom-exception.js";
 import { getLockClient } from "./lock-table.js";
 import type { Profile, Tab } from "./profile.js";
 
@@ -47,7 +48,7 @@ function makeCall({ runtime }: RealmServices, call: Call): unknown {
   const { result, errno } = runtime.makeCall(call);
   if (!errno) return result;
   const name = errno === constants.errno.ENOSPC ? "QuotaExceededError" : "UnknownError";
-  throw new DOMException("The browser cannot access its profile.", name);
+  throw createDomException("The browser cannot access its profile.", name);
 }
 
 export class SnapshotStore {

@@ -1,5 +1,7 @@
 /** The items of `localStorage` or `sessionStorage`, and the `Storage` object that exposes them. */
 
+import { createDomException } from "../web/dom-exception.js";
+
 /** The UTF-16 code units of all keys and values. */
 const MAX_LENGTH = 5 * 2 ** 20;
 
@@ -17,7 +19,7 @@ export class StorageArea {
   checkQuota(key: string, newValue: string): void {
     const growth = this.#computeGrowth(key, newValue);
     if (growth <= 0 || this.#totalLength + growth <= MAX_LENGTH) return;
-    throw new DOMException(`the value of "${key}" exceeds the quota`, "QuotaExceededError");
+    throw createDomException(`the value of "${key}" exceeds the quota`, "QuotaExceededError");
   }
 
   /** Removes the item if `newValue` is `null`. Returns nothing if the item stays as it is. */

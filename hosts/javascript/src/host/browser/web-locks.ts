@@ -16,6 +16,19 @@ interface LockOptions {
 
 type LockCallback = (lock: { name: string; mode: LockMode } | null) => unknown;
 
+/** The interfaces by which a script detects Web Locks. */
+export const LOCK_CLASSES = {
+  Lock: class Lock {
+    constructor(
+      readonly name: string,
+      readonly mode: LockMode,
+    ) {}
+  },
+  LockManager: class LockManager {
+    readonly [Symbol.toStringTag] = "LockManager";
+  },
+};
+
 function checkRequest(name: string, options: LockOptions, callback: unknown): void {
   const { mode = "exclusive", ifAvailable, steal, signal } = options;
   if (typeof callback !== "function" || !["shared", "exclusive"].includes(mode)) {
@@ -52,7 +65,7 @@ export function createLockManager(realm: RealmServices): object {
       const holdLock = (): void => {
         if (signal?.aborted) return;
         signal?.removeEventListener("abort", withdrawRequest);
-        callWith({ name, mode })
+        callWith(new LOCK_CLASSES.Lock(name, mode))
           .finally(() => locks.releaseLock(request))
           .then(resolve, reject);
       };
@@ -73,7 +86,7 @@ export function createLockManager(realm: RealmServices): object {
     }));
   }
 
-  return {
+  return Object.assign(new LOCK_CLASSES.LockManager(), {
     request: (
       name: unknown,
       options: LockOptions | LockCallback | undefined,
@@ -94,5 +107,5 @@ export function createLockManager(realm: RealmServices): object {
         locks.tab.queueTask(() => resolve(adoptClone(realm.global, snapshot))),
       );
     },
-  };
+  });
 }

@@ -13,23 +13,16 @@ import { fireEvent } from "../web/listeners.js";
 import { shuffleNames } from "./listing-order.js";
 import { getTab, type Profile, type Tab } from "./profile.js";
 import { SnapshotStore } from "./snapshot-store.js";
+import { StorageEvent } from "./storage-event.js";
 import { type Change, createStorage, createStorageClass, StorageArea } from "./storage-area.js";
+
+export { StorageEvent };
 
 const MIN_COMMIT_DELAY_MICROS = 5_000_000;
 /** Chromium limits an origin to 60 commits an hour, averaged since it opened the storage. */
 const MICROS_PER_COMMIT = 60_000_000;
 /** A change takes one of these times to reach another tab. A message or a lock takes 1 ms. */
 const PROPAGATION_DELAYS_MILLIS = [1, 1, 4, 16];
-
-export class StorageEvent extends Event {
-  constructor(type: string, init?: object | null) {
-    super(type, init ?? {});
-    const defaults = { key: null, oldValue: null, newValue: null, url: "", storageArea: null };
-    for (const [name, value] of Object.entries(defaults)) {
-      Reflect.set(this, name, Reflect.get(init ?? {}, name) ?? value);
-    }
-  }
-}
 
 interface RemoteChange extends Change {
   arrivalMicros: number;
@@ -51,6 +44,11 @@ class CachedArea extends StorageArea {
     }
     return this;
   }
+}
+
+/** Call it when `tab` gets the items of `area` from the browser's memory, without a read of the disk. */
+function reportSharedItems(tab: Tab, area: StorageArea): void {
+  if (area.items.size > 0) tab.runtime.emitEffect({ type: "report_shared_memory_read" });
 }
 
 class LocalStorage {
@@ -83,6 +81,8 @@ class LocalStorage {
       const items = JSON.parse(this.#snapshots.loadText(tab.page) ?? "[]") as [string, string][];
       for (const [key, value] of items) this.#area.writeItem(key, value);
       this.#allowedCommitMicros = tab.runtime.monotonicMicros;
+    } else {
+      reportSharedItems(tab, this.#area);
     }
     const cache = new CachedArea();
     for (const [key, value] of this.#area.items) cache.writeItem(key, value);
@@ -152,6 +152,7 @@ export function createSessionStorage(realm: RealmServices): object {
   const areas = getTab(realm).profile.getShared(createSessionAreas);
   const area = areas.get(realm.identity.name) ?? new StorageArea();
   areas.set(realm.identity.name, area);
+  reportSharedItems(getTab(realm), area);
   return createStorage(getStorageClass(realm).prototype, {
     getArea: () => area,
     orderKeys: (keys) => shuffleNames(realm, keys),

@@ -78,7 +78,7 @@ class RunningWorker {
   constructor(parent: RealmServices, kind: WorkerKind, [url, bundle]: [URL, Bundle], name: string) {
     const realm = (this.realm = parent.createWorkerRealm(bundle));
     const { global, lifetime, runtime } = realm;
-    installEventTarget(global, this.events, ["message", "messageerror", "connect"]);
+    installEventTarget(global, this.events, ["connect"]);
     const scopeClass = Object.defineProperty(() => undefined, Symbol.hasInstance, {
       value: (value: unknown) => value === global,
     });

@@ -6,6 +6,7 @@
 
 import type { RealmServices } from "../active-realm.js";
 import { isContent } from "../web/fetch/body.js";
+import { ConnectionLimit } from "./connection-limit.js";
 import {
   CLOSED_ERROR_CODE,
   HttpConnection,
@@ -16,8 +17,6 @@ import type { BodySource } from "./incoming-body.js";
 import { getPort } from "./network.js";
 
 const IDLE_TIMEOUT_MICROS = { browser: 300_000_000, node: 4_000_000 };
-/** Further requests to one origin wait for a connection. */
-const MAX_CONNECTION_COUNTS = { browser: 6, node: Infinity };
 const RESEND_ERROR_CODES = ["ECONNRESET", "ECONNABORTED", "EPIPE", CLOSED_ERROR_CODE];
 
 interface IdleConnection {
@@ -26,18 +25,13 @@ interface IdleConnection {
   expiryMicros: number;
 }
 
-interface OriginState {
-  connectionCount: number;
-  /** Each starts a request that waits for a connection, the oldest first. */
-  waitingRequests: Set<() => void>;
-}
-
 class ConnectionPool {
   /** The most recently used one is the last. */
   #idleConnections: IdleConnection[] = [];
-  readonly #origins = new Map<string, OriginState>();
+  readonly #limit: ConnectionLimit;
 
   constructor(private readonly page: RealmServices) {
+    this.#limit = new ConnectionLimit(page);
     if (!page.isBrowser) return;
     // Chromium closes its idle connections when the device's network changes.
     page.runtime.globalEvents.addEventListener("offline", () => this.#closeExpired(Infinity));
@@ -46,12 +40,13 @@ class ConnectionPool {
   sendRequest(request: HttpRequest, listener: ResponseListener): BodySource {
     const mayResend = this.page.isBrowser && isContent(request.body ?? "");
     const { origin } = request.url;
-    const { waitingRequests } = this.#getOriginState(origin);
     let attempt: BodySource | undefined;
     // Each resend removes an idle connection, so their number is bounded.
     const startAttempt = (): void => {
       const reused = this.#takeIdleConnection(origin);
-      attempt = (reused ?? this.#connect(request.url)).sendRequest(request, {
+      const connection = reused ?? this.#connect(request.url);
+      this.#limit.markAsBusy(origin, connection);
+      attempt = connection.sendRequest(request, {
         onResponse: (head) => listener.onResponse(head),
         onError(error) {
           const isResent = reused && mayResend && RESEND_ERROR_CODES.includes(error.code ?? "");
@@ -60,59 +55,30 @@ class ConnectionPool {
         },
       });
     };
-    waitingRequests.add(startAttempt);
-    this.#startWaitingRequests(origin);
+    this.#limit.addRequest(origin, startAttempt);
     return {
       setPaused: (isPaused) => attempt?.setPaused(isPaused),
-      cancel() {
-        waitingRequests.delete(startAttempt);
+      cancel: () => {
+        this.#limit.removeRequest(origin, startAttempt);
         attempt?.cancel();
       },
     };
   }
 
-  #getOriginState(origin: string): OriginState {
-    const state = this.#origins.get(origin) ?? { connectionCount: 0, waitingRequests: new Set() };
-    this.#origins.set(origin, state);
-    return state;
-  }
-
-  #startWaitingRequests(origin: string): void {
-    const { monotonicMicros, platform } = this.page.runtime;
-    const state = this.#getOriginState(origin);
-    for (const startAttempt of state.waitingRequests) {
-      this.#closeExpired(monotonicMicros);
-      const hasIdleConnection = this.#idleConnections.some((idle) => idle.origin === origin);
-      if (!hasIdleConnection && state.connectionCount >= MAX_CONNECTION_COUNTS[platform]) return;
-      state.waitingRequests.delete(startAttempt);
-      startAttempt();
-    }
-  }
-
   #connect(url: URL): HttpConnection {
     const { network, runtime } = this.page;
     const { origin } = url;
-    const state = this.#getOriginState(origin);
-    // The connection is still handling the end of its exchange.
-    const queueNextRequest = (): void => {
-      if (state.waitingRequests.size > 0)
-        runtime.tasks.queueTask(() => this.#startWaitingRequests(origin));
-    };
     const handleIdle = (): void => {
       const expiryMicros = runtime.monotonicMicros + IDLE_TIMEOUT_MICROS[runtime.platform];
       this.#idleConnections.push({ connection, origin, expiryMicros });
-      queueNextRequest();
+      releaseConnection();
     };
-    const handleClose = (): void => {
-      state.connectionCount--;
-      queueNextRequest();
-    };
+    const releaseConnection = (): void => this.#limit.releaseConnection(origin, connection);
     const connection = new HttpConnection(
       network.connect(url.hostname, getPort(url)),
       handleIdle,
-      handleClose,
+      releaseConnection,
     );
-    state.connectionCount++;
     return connection;
   }
 

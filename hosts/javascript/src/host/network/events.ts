@@ -51,11 +51,17 @@ interface ListenerTarget {
 }
 
 /** Defines `onopen` and the like. A handler runs in the order in which it was first set. */
-export function defineEventHandlers(prototype: ListenerTarget, types: string[]): void {
+export function defineEventHandlers(
+  prototype: ListenerTarget,
+  types: string[],
+  invokeHandler = (handler: EventHandler, event: object, target: object) =>
+    handler.call(target, event),
+): void {
   for (const type of types) {
     const handlers = new WeakMap<object, EventHandler>();
     function callHandler(this: object, event: object): void {
-      handlers.get(this)?.call(this, event);
+      const handler = handlers.get(this);
+      if (handler) invokeHandler(handler, event, this);
     }
     Object.defineProperty(prototype, `on${type}`, {
       configurable: true,

@@ -107,7 +107,11 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
 
     setRequestHeader(name: string, value: string): void {
       this.#checkUnsent();
-      this.#request.headers.append(name, value);
+      try {
+        this.#request.headers.append(name, value);
+      } catch (error) {
+        throw new DOMException((error as Error).message, "SyntaxError");
+      }
     }
 
     overrideMimeType(mimeType: string): void {

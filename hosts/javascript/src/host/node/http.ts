@@ -2,6 +2,8 @@
 
 import * as http from "node:http";
 
+import { getActiveRealm } from "../active-realm.js";
+import { adoptClone } from "../web/language.js";
 import { allowCallWithoutNew } from "./callable-class.js";
 import { createServerClass } from "./server.js";
 import { createConnectFunction, Socket, TLSSocket } from "./socket.js";
@@ -34,7 +36,22 @@ function patchDateHeader(): void {
   };
 }
 
+/** Makes the headers of a message objects of the receiving node's realm. */
+function patchHeaders(): void {
+  const { prototype } = http.IncomingMessage;
+  const addLines = Reflect.get(prototype, "_addHeaderLines") as (...lines: unknown[]) => void;
+  Reflect.set(
+    prototype,
+    "_addHeaderLines",
+    function (this: http.IncomingMessage, ...lines: unknown[]) {
+      addLines.apply(this, lines);
+      adoptClone(getActiveRealm().global, [this.headers, this.rawHeaders]);
+    },
+  );
+}
+
 patchDateHeader();
+patchHeaders();
 
 /** Some versions of Node end it at the first byte of the next request, and others after its headers. */
 function endKeepAliveTimeout(server: http.Server, socket: HttpSocket): void {

@@ -13,6 +13,7 @@ import { readAsset } from "../assets.js";
 import { enableAsyncContexts } from "../async-context.js";
 import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
+import { adoptResults } from "../web/language.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
 import { loadZlib } from "./lazy-zlib.js";
@@ -58,6 +59,19 @@ const ADVICE: [modules: RegExp, advice: string][] = [
   [/^async_hooks/, "use `AsyncLocalStorage`"],
 ];
 
+/** By module, the functions that return new arrays and plain objects. */
+const DATA_FUNCTIONS: Partial<Record<string, string[]>> = {
+  crypto: ["getHashes"],
+  os: ["cpus", "loadavg", "networkInterfaces", "userInfo"],
+  path: ["parse"],
+  "path/posix": ["parse"],
+  "path/win32": ["parse"],
+  "stream/consumers": ["json"],
+  util: ["parseArgs"],
+};
+/** The modules whose data functions are wrapped already. All realms share some. */
+const adoptingModules = new WeakSet<object>();
+
 const MEMORY_BYTES = 4 * 2 ** 30;
 /** Every node is the same machine, with one core. */
 const OS_FUNCTIONS = {
@@ -88,7 +102,7 @@ const styleTextForLog: typeof styleText = (format, text, options) => {
 
 /** The exports that the simulation provides in place of Node's. */
 const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object>> = {
-  buffer: () => ({ Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
+  buffer: () => ({ Blob, Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
   crypto: createCryptoExports,
   dns: (realm) => loadNet().createDnsExports(realm),
   fs: (realm) => loadFileSystem().createFileSystemExports(realm),
@@ -149,6 +163,9 @@ function createModule(realm: RealmServices, name: string): object {
 export function loadModule(realm: RealmServices, name: string): object {
   const modules = loadedModules.get(realm) ?? new Map<string, object>();
   const exports = modules.get(name) ?? createModule(realm, name);
+  if (!adoptingModules.has(exports))
+    for (const key of DATA_FUNCTIONS[name] ?? []) adoptResults(exports, key);
+  adoptingModules.add(exports);
   loadedModules.set(realm, modules.set(name, exports));
   return exports;
 }

@@ -1,6 +1,7 @@
 /**
  * `node:zlib`. The output of Node's deflate depends on its version and on the processor, so pako
- * compresses instead. Node's streams and callback functions use a thread pool, so they become tasks.
+ * compresses instead. Node's streams and callback functions use a thread pool, so they become tasks
+ * with a delay.
  */
 
 import { Transform, type TransformCallback } from "node:stream";
@@ -8,6 +9,7 @@ import * as zlib from "node:zlib";
 
 import { Deflate, Inflate } from "pako";
 
+import { getActiveRealm } from "../active-realm.js";
 import { toBuffer } from "../bytes.js";
 import { getActiveRuntime } from "../runtime.js";
 import { allowCallWithoutNew } from "./callable-class.js";
@@ -35,6 +37,10 @@ const DECOMPRESSORS: Partial<Record<string, object>> = {
 };
 /** The formats of this version of Node, such as `Gzip` and `BrotliDecompress`. */
 const FORMATS = Object.keys(zlib).flatMap((name) => /^create(\w+)/.exec(name)?.[1] ?? []);
+
+function queueCompletion(task: () => void): void {
+  getActiveRealm().completionDelays.delayTask("node:zlib", task);
+}
 
 function getFunctionName(format: string): string {
   return format.replace(/^./, (letter) => letter.toLowerCase());
@@ -141,7 +147,7 @@ class ZlibStream extends Transform {
   }
 
   #queueChunk(input: Buffer, flushMode: number, callback: TransformCallback): void {
-    getActiveRuntime().tasks.queueTask(() => {
+    queueCompletion(() => {
       let output: Uint8Array[];
       try {
         output = this.#codec(input, flushMode);
@@ -175,12 +181,11 @@ function createFormatExports(format: string): object {
   };
   function convertWithCallback(data: unknown, ...rest: unknown[]): void {
     const callback = rest.pop() as (error: unknown, output?: Buffer) => void;
-    const { tasks } = getActiveRuntime();
     try {
       const output = convertBuffer(data, rest[0] as Options | undefined);
-      tasks.queueTask(() => callback(null, output));
+      queueCompletion(() => callback(null, output));
     } catch (error) {
-      tasks.queueTask(() => callback(error));
+      queueCompletion(() => callback(error));
     }
   }
   return {

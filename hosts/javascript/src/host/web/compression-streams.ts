@@ -2,6 +2,7 @@
 
 import { constants } from "node:zlib";
 
+import { getActiveRealm } from "../active-realm.js";
 import { copyBytes, toBuffer } from "../bytes.js";
 import { createCodec } from "../node/zlib.js";
 
@@ -27,11 +28,18 @@ function createTransformer(format: string, isCompressing: boolean) {
       throw new TypeError((cause as Error).message, { cause });
     }
   };
+  // A browser converts a chunk at once, and Node on its thread pool.
+  const runConversion = (...parameters: Parameters<typeof convertChunk>) => {
+    const { completionDelays, isBrowser } = getActiveRealm();
+    if (isBrowser) return convertChunk(...parameters);
+    const conversion = Promise.resolve().then(() => convertChunk(...parameters));
+    return completionDelays.delayOutcome("node:zlib", conversion);
+  };
   return {
     transform: (chunk: unknown, controller: TransformStreamDefaultController) =>
-      convertChunk(chunk, controller, constants.Z_NO_FLUSH),
+      runConversion(chunk, controller, constants.Z_NO_FLUSH),
     flush: (controller: TransformStreamDefaultController) =>
-      convertChunk("", controller, constants.Z_FINISH),
+      runConversion("", controller, constants.Z_FINISH),
   };
 }
 

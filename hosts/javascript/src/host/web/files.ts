@@ -1,16 +1,14 @@
 /** Node would take the default of a file's `lastModified` from the real clock. */
 
+import { inheritReadChecks } from "./blob-read-checks.js";
 import { adoptResults } from "./language.js";
 
 export function patchFile(): void {
   const patched = new Proxy(File, {
     construct(target, [parts, name, options], newTarget): object {
       const { lastModified = Date.now(), ...rest } = (options ?? {}) as { lastModified?: number };
-      return Reflect.construct(
-        target,
-        [parts, name, { ...rest, lastModified }],
-        newTarget,
-      ) as object;
+      const parameters = [parts, name, { ...rest, lastModified }];
+      return inheritReadChecks(Reflect.construct(target, parameters, newTarget) as object, parts);
     },
   });
   Reflect.set(patched.prototype, "constructor", patched);

@@ -9,15 +9,16 @@ import { cloneValue } from "./structured-clone.js";
 type Global = typeof globalThis;
 
 /** The classes of which the host creates instances for the engine. */
-const CROSS_REALM_CLASSES = [
+const DATA_CLASSES = [
   "Error",
   "TypeError",
   "RangeError",
-  "Promise",
+  "SyntaxError",
+  "URIError",
   "Object",
-  "Array",
-  "Function",
 ] as const;
+/** For these, V8 leaves its fast paths in all realms if `prototype.constructor` changes. */
+const CROSS_REALM_CLASSES = [...DATA_CLASSES, "Promise", "Array", "Function"] as const;
 const CLONED_CLASSES = ["Object", "Array", "Map", "Set", "Date", "RegExp", "Error"] as const;
 
 /** Never releases its target, as the specification permits. */
@@ -60,6 +61,12 @@ function acceptHostInstances(global: Global): void {
   }
 }
 
+/** Makes `constructor` of the host's plain objects and errors a class of `global`, until the next call. */
+export function shareConstructors(global: Global): void {
+  if (Object.prototype.constructor === global.Object) return;
+  for (const name of DATA_CLASSES) globalThis[name].prototype.constructor = global[name];
+}
+
 /** Gives the host's objects in `value` the prototypes of `global`. */
 export function adoptClone<Value>(global: Global, value: Value): Value {
   if (typeof value !== "object" || value === null) return value;
@@ -76,16 +83,20 @@ export function adoptClone<Value>(global: Global, value: Value): Value {
   return value;
 }
 
-/** Makes `owner[method]`, which returns new plain data, return objects of the calling node's realm. */
+function adoptResult(result: unknown): unknown {
+  if (result instanceof Promise) return result.then(adoptResult);
+  const hasPrototype = Object.getPrototypeOf(result ?? {}) !== null;
+  for (const value of hasPrototype ? [result] : Object.values(result as object)) {
+    adoptClone(getActiveRealm().global, value);
+  }
+  return result;
+}
+
+/** Makes `owner[method]`, which returns or resolves to new plain data, use the calling node's realm. */
 export function adoptResults(owner: object, method: string): void {
-  const original = Reflect.get(owner, method) as (...parameters: unknown[]) => object;
-  Reflect.set(owner, method, function (this: unknown, ...parameters: unknown[]): object {
-    const result = original.apply(this, parameters);
-    const hasPrototype = Object.getPrototypeOf(result) !== null;
-    for (const value of hasPrototype ? [result] : Object.values(result)) {
-      adoptClone(getActiveRealm().global, value);
-    }
-    return result;
+  const original = Reflect.get(owner, method) as (...parameters: unknown[]) => unknown;
+  Reflect.set(owner, method, function (this: unknown, ...parameters: unknown[]): unknown {
+    return adoptResult(original.apply(this, parameters));
   });
 }
 

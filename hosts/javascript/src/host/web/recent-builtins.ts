@@ -17,10 +17,12 @@ const BUNDLE = "polyfills.js";
 
 let script: Script | undefined;
 
+export function getIteratorPrototype(global: Global): object {
+  return Object.getPrototypeOf(Object.getPrototypeOf(new global.Array().values())) as object;
+}
+
 function findOwner(global: Global, path: string): object {
-  if (path === "Iterator.prototype") {
-    return Object.getPrototypeOf(Object.getPrototypeOf(new global.Array().values())) as object;
-  }
+  if (path === "Iterator.prototype") return getIteratorPrototype(global);
   return path
     .split(".")
     .reduce<object>((owner, name) => Reflect.get(owner, name) as object, global);

@@ -9,7 +9,7 @@ import { inspect, type InspectOptions } from "node:util";
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
 import { MAX_DELAY_MILLIS } from "../timers.js";
-import { blobReadChecks } from "./blob-read-checks.js";
+import { blobReadChecks, inheritReadChecks } from "./blob-read-checks.js";
 import { createPooledBufferClass } from "./buffer.js";
 import { replaceWallClock } from "./clocks.js";
 import { patchFile, patchFormData } from "./files.js";
@@ -60,9 +60,15 @@ function patchAbortSignal(): void {
 /** Node's readers of a `Blob` may complete in a later turn of the event loop. */
 function patchBlob(): void {
   const readBuffer = Reflect.get(Blob.prototype, "arrayBuffer");
+  const sliceBlob = Reflect.get(Blob.prototype, "slice");
   async function readBytes(blob: Blob): Promise<Uint8Array<ArrayBuffer>> {
     blobReadChecks.get(blob)?.();
-    return new Uint8Array(await getActiveRuntime().tasks.sequenceOperation(readBuffer.call(blob)));
+    const { completionDelays, isBrowser, runtime } = getActiveRealm();
+    const buffer = await runtime.tasks.sequenceOperation(readBuffer.call(blob));
+    // A browser keeps the content in another process.
+    if (isBrowser)
+      await new Promise<void>((resolve) => completionDelays.delayOrderedCallback("Blob", resolve));
+    return new Uint8Array(buffer);
   }
   const methods: Record<string, (this: Blob) => unknown> = {
     arrayBuffer() {
@@ -74,6 +80,9 @@ function patchBlob(): void {
     text() {
       return readBytes(this).then((bytes) => new TextDecoder().decode(bytes));
     },
+    slice(...parameters: Parameters<Blob["slice"]>) {
+      return inheritReadChecks(sliceBlob.apply(this, parameters), [this]);
+    },
     stream() {
       const pull = async (controller: ReadableStreamDefaultController): Promise<void> => {
         controller.enqueue(await readBytes(this));
@@ -82,13 +91,18 @@ function patchBlob(): void {
       return new ReadableStream({ pull });
     },
   };
-  Object.assign(Blob.prototype, methods);
+  const constructor = new Proxy(Blob, {
+    construct: (target, parameters, newTarget): object =>
+      inheritReadChecks(Reflect.construct(target, parameters, newTarget) as object, parameters[0]),
+  });
+  Object.assign(Blob.prototype, methods, { constructor });
+  Reflect.set(globalThis, "Blob", constructor);
 }
 
 /** Node formats an event with a private field that has the real time. */
 function patchEvent(): void {
   Object.defineProperty(Event.prototype, "timeStamp", {
-    get: () => getActiveRuntime().monotonicMicros / 1000,
+    get: () => getActiveRuntime().elapsedMicros / 1000,
   });
   function formatEvent(this: Event, depth: number, options: InspectOptions): string {
     const { constructor, type, defaultPrevented, cancelable, timeStamp } = this;
@@ -96,6 +110,15 @@ function patchEvent(): void {
     return depth < 0 ? constructor.name : `${constructor.name} ${inspect(fields, options)}`;
   }
   Reflect.set(Event.prototype, inspect.custom, formatEvent);
+  // The events of IndexedDB have a class of their own in each realm.
+  Object.defineProperty(Event, Symbol.hasInstance, {
+    value(this: unknown, value: unknown): boolean {
+      return (
+        Function.prototype[Symbol.hasInstance].call(this, value) ||
+        (this === Event && Symbol.for("syncsim.isEvent") in (Object(value) as object))
+      );
+    },
+  });
 }
 
 /** The characters of the bytes 0x80 to 0x9f in windows-1252. */

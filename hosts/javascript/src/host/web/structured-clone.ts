@@ -23,6 +23,9 @@ const NATIVE_TAGS = /^(Blob|CryptoKey|KeyObject|SharedArrayBuffer|WebAssembly\.M
 const UNCLONABLE_TAGS =
   /^(Promise|Symbol|Weak(Map|Set)|(Async)?Generator|.* Iterator|Intl\..*|IDB.*)$/;
 
+/** The proxies that stand for an ordinary object of the platform. */
+export const clonableProxies = new WeakSet<object>();
+
 function createCloneError(subject: string): DOMException {
   return new DOMException(`${subject} could not be cloned.`, "DataCloneError");
 }
@@ -57,7 +60,7 @@ class Cloner {
 
   #cloneObject(source: object): object {
     const { global } = this;
-    if (types.isProxy(source)) throw createCloneError("A proxy");
+    if (types.isProxy(source) && !clonableProxies.has(source)) throw createCloneError("A proxy");
     if (Array.isArray(source)) return this.#copyProperties(source, new global.Array(source.length));
     if (ArrayBuffer.isView(source)) return this.#register(source, this.#cloneView(source));
     if (isPlainObject(source)) return this.#copyProperties(source, new global.Object());

@@ -146,6 +146,34 @@ export const startLargeValue = (node: ClientNode, hasDefect: boolean) =>
 export const startBlob = (node: ClientNode, hasDefect: boolean) =>
   startBarrier(node, new Blob(["content"]), hasDefect ? "default" : "strict");
 
+/** The defect does not wait until Linux has written a default commit back. */
+export async function startDefaultCommit(node: ClientNode, hasDefect: boolean): Promise<Feature> {
+  const database = await openDatabase();
+  return createFeature(node, await readAllRecords(database), hasDefect ? 31_000 : 36_000, (id) =>
+    putRecord(database, id, { ids: [id] }, "default"),
+  );
+}
+
+/** Each edit rewrites a record with a blob in an upgrade. The defect uses a default transaction. */
+export async function startUpgrade(node: ClientNode, hasDefect: boolean): Promise<Feature> {
+  const openVersion = async (version?: number, record?: StoredIds) => {
+    const request = indexedDB.open("upgrades", version);
+    request.onupgradeneeded = () => {
+      if (record) request.transaction?.objectStore("records").put(record, 0);
+      else request.result.createObjectStore("records");
+    };
+    return waitForRequest(request);
+  };
+  let database = await openVersion();
+  const state = await readAllRecords(database);
+  return createFeature(node, state, 0, async () => {
+    const record = { ids: [...state], attachment: new Blob(["content"]) };
+    if (hasDefect) return putRecord(database, 0, record, "default");
+    database.close();
+    return (database = await openVersion(database.version + 1, record));
+  });
+}
+
 /** One large record has all edits. The defect overwrites it without a sync. */
 export async function startOverwrite(node: ClientNode, hasDefect: boolean): Promise<Feature> {
   const database = await openDatabase();

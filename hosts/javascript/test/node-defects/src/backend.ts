@@ -3,6 +3,8 @@
 import { constants, promises as fs } from "node:fs";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
+import { promisify } from "node:util";
+import { gzip } from "node:zlib";
 
 import type { BackendNode } from "syncsim";
 
@@ -20,6 +22,11 @@ const APPENDERS = {
   async digest(text: string): Promise<void> {
     const oldContent = content;
     await crypto.subtle.digest("SHA-256", Buffer.from(oldContent));
+    await log.write((content = oldContent + text), 0);
+  },
+  async compression(text: string): Promise<void> {
+    const oldContent = content;
+    await promisify(gzip)(oldContent);
     await log.write((content = oldContent + text), 0);
   },
 };

@@ -56,7 +56,8 @@ async function startStore(defect: string): Promise<void> {
   // A torn write leaves an invalid line, and each write starts a new one.
   const cards = new Set((await log.readFile("utf8")).match(/^\d+\/card \d+;$/gm));
   await log.sync();
-  await checkAssets();
+  // A failure after a refused write is `unsupported`.
+  if (!defect) await checkAssets();
 
   async function answerRequest(incoming: IncomingMessage, outgoing: ServerResponse): Promise<void> {
     const received = (await json(incoming).catch(() => [])) as string[];

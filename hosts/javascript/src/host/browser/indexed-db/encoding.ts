@@ -30,7 +30,7 @@ function tagKey(key: Key): unknown {
 /** Returns a copy of an array of strings and numbers, and nothing for any other `value`. */
 export function copyFlatKey(value: unknown, arrayClass: ArrayConstructor): Key[] | undefined {
   if (!Array.isArray(value)) return undefined;
-  const key = new arrayClass<Key>();
+  const key: Key[] = [];
   for (let index = 0; index < value.length; index++) {
     // The library reads the element again, so a getter must not run here.
     const element: unknown = Object.getOwnPropertyDescriptor(value, index)?.value;
@@ -38,7 +38,7 @@ export function copyFlatKey(value: unknown, arrayClass: ArrayConstructor): Key[]
       return undefined;
     key.push(element);
   }
-  return key;
+  return arrayClass.from(key);
 }
 
 export function encodeKey(key: Key): string {
@@ -98,13 +98,28 @@ function reviveBlob([content, type, name, lastModified]: BlobFields, damage?: Fi
   return blob;
 }
 
-function reviveError([name, message]: [string, string]): Error {
-  return new (ERROR_CLASSES.find((errorClass) => errorClass.name === name) ?? Error)(message);
+function reviveError([name, message, options]: [string, string, ErrorOptions?]): Error {
+  const ErrorClass = ERROR_CLASSES.find((errorClass) => errorClass.name === name) ?? Error;
+  return new ErrorClass(message, options);
+}
+
+/** Returns nothing unless `array` is one with a named property, which the serializer would omit. */
+function reduceArray(array: unknown): [length: number, properties: object] | undefined {
+  if (!Array.isArray(array) || /^\d+$/.test(Object.keys(array).at(-1) ?? "0")) return undefined;
+  return [array.length, Object.fromEntries(Object.entries(array))];
+}
+
+function reviveArray([length, properties]: [number, object]): unknown[] {
+  return Object.assign(new Array<unknown>(length), properties);
 }
 
 export function decodeRecord(text: string, damage?: FileDamage): StoredRecord {
   const header = parseHeader(text);
-  const revivers = { Blob: (fields: BlobFields) => reviveBlob(fields, damage), Error: reviveError };
+  const revivers = {
+    Blob: (fields: BlobFields) => reviveBlob(fields, damage),
+    Error: reviveError,
+    NamedArray: reviveArray,
+  };
   const [key, value] = parse(header?.body ?? text, revivers) as [Key, unknown];
   if (!damage || header?.content !== "value") return { key, value };
   const unreadableValue = Object(value) as object;
@@ -128,8 +143,17 @@ function encodeRecord({ key, value }: StoredRecord, contents: BlobContents): str
     return [contents.get(blob), type, name, lastModified];
   };
   const reduceError = (error: unknown) =>
-    typeof error === "object" && isError(error) && [error.name, error.message];
-  const text = stringify([key, value], { Blob: reduceBlob, Error: reduceError });
+    typeof error === "object" &&
+    isError(error) && [
+      error.name,
+      error.message,
+      ...("cause" in error ? [{ cause: error.cause }] : []),
+    ];
+  const text = stringify([key, value], {
+    Blob: reduceBlob,
+    Error: reduceError,
+    NamedArray: reduceArray,
+  });
   // Base64 adds a third to binary data, and a blob is no part of its value.
   const blobBytes = blobs.reduce((sum, blob) => sum + (contents.get(blob)?.length ?? 0), 0);
   const valueBytes = Buffer.byteLength(text) - binaryBytes / 3 - blobBytes;

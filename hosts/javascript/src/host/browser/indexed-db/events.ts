@@ -1,8 +1,9 @@
 /** Replaces the event dispatch of `fake-indexeddb`, which differs from a browser's. */
 
 import {
-  type FakeEvent,
+  FakeEvent,
   FakeEventTarget,
+  IDBCursor,
   IDBDatabase,
   IDBOpenDBRequest,
   IDBRequest,
@@ -125,6 +126,9 @@ export function patchEventTargets(): void {
   };
   prototype.dispatchEvent = dispatchEvent;
   for (const [owner, types] of HANDLER_TYPES) for (const type of types) defineHandler(owner, type);
+  Reflect.set(FakeEvent.prototype, Symbol.for("syncsim.isEvent"), true);
+  for (const name of ["source", "request", "direction", "key", "primaryKey"])
+    Object.defineProperty(IDBCursor.prototype, name, { set: undefined });
   Object.defineProperty(IDBRequest.prototype, "error", {
     set(this: IDBRequest, error: unknown) {
       this._error = error ?? null;

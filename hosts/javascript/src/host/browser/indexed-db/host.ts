@@ -12,6 +12,8 @@ import type { StoredRecord } from "fake-indexeddb:internals";
 import type { RealmServices } from "../../active-realm.js";
 import type { Call } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
+import { blobReadChecks } from "../../web/blob-read-checks.js";
+import { createDomException } from "../../web/dom-exception.js";
 import {
   callListener,
   getListenerCallCount,
@@ -36,8 +38,8 @@ import { SortedRecords } from "./sorted-records.js";
 
 const BUNDLE = "indexed-db.js";
 const KEY_PREFIX = `${RESERVED_PREFIX}idb/`;
-/** Linux writes a dirty page back after this time. */
-const WRITEBACK_DELAY_MILLIS = 30_000;
+/** Linux looks every 5 s for pages that have been dirty for 30 s. */
+const WRITEBACK_DELAY_MILLIS = 35_000;
 
 /** What the IndexedDB of another tab or worker may ask of this one. */
 export interface Peer {
@@ -56,7 +58,7 @@ const createPeers = () => new Set<Peer>();
 
 function createStorageException(errno: number | undefined): DOMException {
   return errno === constants.errno.ENOSPC
-    ? new DOMException("The disk is full.", "QuotaExceededError")
+    ? createDomException("The disk is full.", "QuotaExceededError")
     : new DOMException("The backing store has met an I/O error.", "UnknownError");
 }
 
@@ -117,14 +119,12 @@ export class IndexedDbHost {
     const contents: BlobContents = new Map();
     const batch = encodeRecords(records, contents);
     if (contents.size === 0) return onEncoded(batch);
-    const readBlob = async (blob: Blob) =>
-      contents.set(
-        blob,
-        await blob.arrayBuffer().then(
-          (bytes) => new Uint8Array(bytes),
-          () => null,
-        ),
-      );
+    const readBlob = async (blob: Blob): Promise<void> => {
+      const buffer = await blob.arrayBuffer().catch(() => null);
+      contents.set(blob, buffer && new Uint8Array(buffer));
+      // The record has its own copy now, whatever happens to the blob's file.
+      if (buffer) blobReadChecks.delete(blob);
+    };
     void Promise.all(Array.from(contents.keys(), readBlob)).then(() =>
       this.queueTask(() => onEncoded(encodeRecords(records, contents))),
     );

@@ -95,6 +95,8 @@ declare module "fake-indexeddb:internals" {
     dispatchEvent(event: FakeEvent): boolean;
   }
 
+  export const IDBCursor: { prototype: object };
+
   export class IDBVersionChangeEvent extends FakeEvent {
     constructor(type: string, versions: { oldVersion: number; newVersion: number | null });
   }

@@ -79,7 +79,7 @@ export class TransactionDriver {
       syncsimHost.runWithEmptyStack(() => this.#begin()),
     );
     this.#lock = locks.requestLock(names, mode, () =>
-      realm.completionDelays.delayCallback("IndexedDB", begin),
+      realm.completionDelays.delayOrderedCallback("IndexedDB", begin),
     );
   }
 
@@ -139,6 +139,11 @@ export class TransactionDriver {
     return this.#transaction.mode === "versionchange";
   }
 
+  /** Chromium syncs an upgrade, which has no option for its durability. */
+  #isStrict(): boolean {
+    return this.#transaction.durability === "strict" || this.#isUpgrade();
+  }
+
   #abort(error: unknown): void {
     if (!(error instanceof DOMException)) throw error;
     this.#transaction._abort(error.name);
@@ -167,8 +172,7 @@ export class TransactionDriver {
     } catch (error) {
       return this.#abort(error);
     }
-    if (this.#transaction.durability !== "strict" || fileNames.length === 0)
-      return this.#writeBatch(batch);
+    if (!this.#isStrict() || fileNames.length === 0) return this.#writeBatch(batch);
     syncsimHost.syncFiles(fileNames, (error) =>
       error ? this.#abort(error) : this.#writeBatch(batch),
     );
@@ -185,7 +189,7 @@ export class TransactionDriver {
     } catch (error) {
       return this.#abort(error);
     }
-    if (this.#transaction.durability !== "strict" || batch.size === 0) {
+    if (!this.#isStrict() || batch.size === 0) {
       syncsimHost.files.removeFiles(replacedRecords.values());
       return queueTask(() => this.#complete());
     }

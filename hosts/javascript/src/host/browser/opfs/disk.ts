@@ -15,6 +15,7 @@ import { RESERVED_PREFIX } from "../../storage.js";
 import { scheduleJournalCommit } from "../journal-commit.js";
 import { shuffleNames } from "../listing-order.js";
 import { getLockClient } from "../lock-table.js";
+import { createDomException } from "../../web/dom-exception.js";
 import { recordModification } from "./modification-counts.js";
 
 export const ROOT_PATH = `/${RESERVED_PREFIX}opfs`;
@@ -34,7 +35,7 @@ const EXCEPTION_NAMES = new Map([
 
 function createException(errno: number): DOMException {
   const name = EXCEPTION_NAMES.get(errno) ?? "InvalidStateError";
-  return new DOMException(`the file operation has failed with errno ${errno}`, name);
+  return createDomException(`the file operation has failed with errno ${errno}`, name);
 }
 
 interface Entry {
@@ -48,6 +49,8 @@ export class PrivateDisk {
   makeCall(call: Call): unknown {
     if (this.realm.lifetime.hasEnded) throw createException(EBADF);
     const { result, errno } = this.realm.runtime.makeCall(call);
+    if (errno === constants.errno.ENAMETOOLONG)
+      this.realm.runtime.rejectUnsupported("a name of over 255 bytes in OPFS", "use its hash");
     if (errno) throw createException(errno);
     return result;
   }

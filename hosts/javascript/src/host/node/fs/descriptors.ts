@@ -59,6 +59,14 @@ export class Descriptors {
   /** Returns the result of `call`, or throws Node's error for `syscall` on `paths`. */
   makeCall(call: Call, syscall: string, ...paths: string[]): unknown {
     const { result, errno } = this.#realm.runtime.makeCall(call);
+    if (errno === osConstants.errno.EROFS) {
+      const advice =
+        "if a run outside syncsim has left it, delete it from the project; otherwise write to a copy";
+      this.#realm.runtime.reportMissingApi(
+        `a change of ${paths.join(" or ")}, which is part of the build,`,
+        advice,
+      );
+    }
     if (errno) throw createFileError(errno, syscall, ...paths);
     return result;
   }
@@ -126,15 +134,27 @@ export class Descriptors {
     this.makeCall({ type: "set_handle_length", handle, length }, "ftruncate");
   }
 
-  setTimes(descriptor: number, times: Omit<FileTimes, "change_micros">): void {
+  setTimes(
+    descriptor: number,
+    times: Pick<FileTimes, "access_micros" | "modification_micros">,
+  ): void {
     const { handle } = this.#findDiskFile(descriptor, "futime");
     this.makeCall({ type: "set_file_times", handle, ...times }, "futime");
+  }
+
+  /** An asset keeps its own. */
+  setPermissions(descriptor: number, permissions: number): void {
+    const file = this.#findFile(descriptor, "fchmod");
+    if ("handle" in file)
+      this.makeCall({ type: "set_file_permissions", handle: file.handle, permissions }, "fchmod");
   }
 
   /** Without a `range`, it syncs the whole file. */
   sync(descriptor: number, range?: ByteRange): void {
     if (descriptor === STDOUT || descriptor === STDERR) return;
-    const { handle } = this.#findDiskFile(descriptor, "fsync");
+    const file = this.#findFile(descriptor, "fsync");
+    if ("content" in file) return;
+    const { handle } = file;
     if (!this.startedSyncs)
       return void this.makeCall({ type: "sync_handle_blocking", handle, range }, "fsync");
     const startSync = (sync: number) =>

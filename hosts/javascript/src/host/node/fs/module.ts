@@ -7,9 +7,10 @@ import * as nodeFs from "node:fs";
 import { promisify } from "node:util";
 
 import type { RealmServices } from "../../active-realm.js";
+import { adoptClone } from "../../web/language.js";
 import { createNodeError } from "../system-error.js";
 import { Descriptors } from "./descriptors.js";
-import { encodeData, FileOperations, parseOptions } from "./operations.js";
+import { encodeData, FileOperations, findAbortError, parseOptions } from "./operations.js";
 import { createPromiseFunctions, type FileFunctions } from "./promises.js";
 
 type Callback = (error: unknown, ...results: unknown[]) => void;
@@ -31,31 +32,49 @@ function insertReadBuffer([descriptor, ...rest]: unknown[]): unknown[] {
   return [descriptor, options.buffer ?? Buffer.alloc(DEFAULT_READ_BYTES), options];
 }
 
-/** Removes the callback from `parameters`. Only that of `close` is optional. */
+/** Removes the callback and what follows it from `parameters`. Only that of `close` is optional. */
 function takeCallback(name: string, parameters: unknown[]): Callback | undefined {
-  if (typeof parameters.at(-1) === "function") return parameters.pop() as Callback;
+  const index = parameters.findIndex((parameter) => typeof parameter === "function");
+  if (index >= 0) return parameters.splice(index)[0] as Callback;
   if (name === "close") return undefined;
   const message = `The "cb" argument of fs.${name} must be of type function`;
   throw createNodeError("ERR_INVALID_ARG_TYPE", message, TypeError);
 }
 
-function queueCompletion({ runtime, completionDelays }: RealmServices, task: () => void): void {
-  completionDelays.delayCallback("node:fs", () => runtime.tasks.queueTask(task));
-}
-
-/** As in Node, other calls may run between the opening of a path and the write. */
+/** As in Node, other calls may run between the opening of a path and the write, and so may an abort. */
 function createWriter(fs: FileFunctions, name: string, defaultFlag: string): FileFunction {
   const writeDescriptor = fs[name] as FileFunction;
   return (file, data, ...rest) => {
-    if (typeof file === "number") return writeDescriptor(file, data, ...rest);
-    const callback = takeCallback(name, rest);
-    const { encoding, flag, flush } = parseOptions(rest[0]);
+    const callback = takeCallback(name, rest) as Callback;
+    const { encoding, flag, flush, mode } = parseOptions(rest[0]);
     const bytes = encodeData(data, encoding);
-    return fs.open?.(file, flag || defaultFlag, (openError: unknown, descriptor: number) => {
-      if (openError) return callback?.(openError);
-      writeDescriptor(descriptor, bytes, { flush }, (writeError: unknown) =>
-        fs.close?.(descriptor, (closeError: unknown) => callback?.(writeError ?? closeError)),
+    function writeUnlessAborted(descriptor: number, onDone: Callback): void {
+      const error = findAbortError(rest[0]);
+      if (error) onDone(error);
+      else writeDescriptor(descriptor, bytes, { flush }, onDone);
+    }
+    if (typeof file === "number") return writeUnlessAborted(file, callback);
+    const abortError = findAbortError(rest[0]);
+    if (abortError) return callback(abortError);
+    fs.open?.(file, flag || defaultFlag, mode, (openError: unknown, descriptor: number) => {
+      if (openError) return callback(openError);
+      writeUnlessAborted(descriptor, (writeError) =>
+        fs.close?.(descriptor, (closeError: unknown) => callback(writeError ?? closeError)),
       );
+    });
+  };
+}
+
+/** An abort before the completion of `readFile` fails the call. */
+function createReader(readFile: FileFunction): FileFunction {
+  return (file, ...rest) => {
+    const callback = takeCallback("readFile", rest) as Callback;
+    const abortError = findAbortError(rest[0]);
+    if (abortError) return callback(abortError);
+    readFile(file, rest[0], (...results: Parameters<Callback>) => {
+      const error = results[0] ?? findAbortError(rest[0]);
+      if (error) callback(error);
+      else callback(...results);
     });
   };
 }
@@ -71,7 +90,7 @@ function createCallbackFunction(
     const callback = takeCallback(name, given);
     const parameters = name === "read" ? insertReadBuffer(given) : given;
     const queueCallback = (error: unknown, ...results: unknown[]): void =>
-      queueCompletion(realm, () => callback?.(error, ...results));
+      realm.completionDelays.delayTask("node:fs", () => callback?.(error, ...results));
     const syncs: Promise<void>[] = (descriptors.startedSyncs = []);
     try {
       const result = operation(...parameters);
@@ -91,7 +110,8 @@ function createCallbackFunction(
     new Promise((resolve, reject) => {
       runOperation(...parameters, (error: Error | null, count: number, buffer: unknown) => {
         if (error) reject(error);
-        else resolve({ [resultNames[0]]: count, [resultNames[1]]: buffer });
+        else
+          resolve(adoptClone(realm.global, { [resultNames[0]]: count, [resultNames[1]]: buffer }));
       });
     });
   return Object.assign(runOperation, { [promisify.custom]: runWithPromise });
@@ -126,10 +146,13 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
   const fs: FileFunctions = {};
   for (const name of Object.getOwnPropertyNames(FileOperations.prototype)) {
     if (name === "constructor") continue;
-    const operation = (Reflect.get(operations, name) as FileFunction).bind(operations);
+    const method = Reflect.get(operations, name) as FileFunction;
+    const operation: FileFunction = (...parameters) =>
+      adoptClone(realm.global, method.apply(operations, parameters));
     fs[`${name}Sync`] = operation;
     fs[name] = createCallbackFunction(realm, descriptors, name, operation);
   }
+  fs.readFile = createReader(fs.readFile as FileFunction);
   fs.writeFile = createWriter(fs, "writeFile", "w");
   fs.appendFile = createWriter(fs, "appendFile", "a");
   for (const name of ["realpath", "realpathSync"])
@@ -144,7 +167,7 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
   }
   function exists(path: unknown, callback: (isPresent: boolean) => void): void {
     const isPresent = existsSync(path);
-    queueCompletion(realm, () => callback(isPresent));
+    realm.completionDelays.delayTask("node:fs", () => callback(isPresent));
   }
   Reflect.set(
     exists,

@@ -11,7 +11,7 @@ import { toBuffer } from "../../bytes.js";
 import type { Metadata } from "../../protocol.js";
 import { createFileError, createNodeError } from "../system-error.js";
 import { type Descriptors, parseFlags } from "./descriptors.js";
-import { createStats } from "./stats.js";
+import { createStats, DEFAULT_PERMISSIONS } from "./stats.js";
 import { ignoreMissing, Tree } from "./tree.js";
 
 interface Options {
@@ -19,7 +19,9 @@ interface Options {
   flag?: number | string;
   flush?: boolean;
   force?: boolean;
+  mode?: number | string | null;
   recursive?: boolean;
+  signal?: AbortSignal;
   withFileTypes?: boolean;
   throwIfNoEntry?: boolean;
   bigint?: boolean;
@@ -31,7 +33,8 @@ interface Range {
   position?: number | bigint | null;
 }
 
-const { EINVAL } = osConstants.errno;
+const { EACCES, EINVAL } = osConstants.errno;
+const PERMISSION_BITS = 0o7777;
 const MAX_FILE_BYTES = 2 ** 30;
 /** libuv's types of directory entries. */
 const ENTRY_TYPES = { file: 1, directory: 2 };
@@ -45,9 +48,29 @@ function convertPath(path: unknown): string {
 
 /** A string in place of the options is their encoding, and a number is a mode. */
 export function parseOptions(options: unknown): Options {
+  if (typeof options === "number") return { mode: options };
   return typeof options === "string"
     ? { encoding: options as BufferEncoding }
     : (Object(options) as Options);
+}
+
+/** Returns the error of a call whose `options` have an aborted signal. */
+export function findAbortError(options: unknown): Error | undefined {
+  const { signal } = parseOptions(options);
+  if (!signal?.aborted) return undefined;
+  const error = createNodeError("ABORT_ERR", "The operation was aborted");
+  return Object.assign(error, { name: "AbortError", cause: signal.reason as unknown });
+}
+
+/** `mode` is a number or octal digits. */
+function parseMode(mode: unknown): number {
+  const value = typeof mode === "string" && /^[0-7]+$/.test(mode) ? parseInt(mode, 8) : mode;
+  if (typeof value === "number" && value >>> 0 === value) return value & PERMISSION_BITS;
+  const code =
+    { number: "ERR_OUT_OF_RANGE", string: "ERR_INVALID_ARG_VALUE" }[typeof mode as string] ??
+    "ERR_INVALID_ARG_TYPE";
+  const message = `The argument 'mode' must be a 32-bit unsigned integer or an octal string. Received ${String(mode)}`;
+  throw createNodeError(code, message, typeof mode === "number" ? RangeError : TypeError);
 }
 
 function convertView(view: unknown): Buffer {
@@ -105,8 +128,17 @@ export class FileOperations {
     this.#realm = realm;
   }
 
-  open(path: unknown, flags?: number | string | null): number {
-    return this.#tree.open(convertPath(path), parseFlags(flags ?? "r"));
+  open(path: unknown, flags?: number | string | null, mode?: unknown): number {
+    const text = convertPath(path);
+    const flagBits = parseFlags(flags ?? "r");
+    const permissions = this.#applyUmask(mode ?? 0o666);
+    const needsMode =
+      flagBits & constants.O_CREAT &&
+      permissions !== DEFAULT_PERMISSIONS.file &&
+      !ignoreMissing(() => this.#findPath(text, "open"));
+    const descriptor = this.#tree.open(text, flagBits);
+    if (needsMode) this.fchmod(descriptor, permissions);
+    return descriptor;
   }
 
   close(descriptor: number): void {
@@ -145,22 +177,24 @@ export class FileOperations {
   }
 
   writeFile(file: unknown, data: unknown, options?: unknown): void {
-    const { encoding, flag, flush } = parseOptions(options);
+    const { encoding, flag, flush, mode } = parseOptions(options);
     const bytes = encodeData(data, encoding);
-    this.#useFile(file, flag || "w", (descriptor) => {
+    const writeBytes = (descriptor: number): void => {
       this.#descriptors.write(descriptor, bytes);
       if (flush) this.fsync(descriptor);
-    });
+    };
+    this.#useFile(file, flag || "w", writeBytes, mode);
   }
 
   appendFile(file: unknown, data: unknown, options?: unknown): void {
-    const { encoding, flag, flush } = parseOptions(options);
-    this.writeFile(file, data, { encoding, flag: flag || "a", flush });
+    const { encoding, flag, flush, mode } = parseOptions(options);
+    this.writeFile(file, data, { encoding, flag: flag || "a", flush, mode });
   }
 
   copyFile(source: unknown, target: unknown, mode = 0): void {
     const flag = mode & constants.COPYFILE_EXCL ? "wx" : "w";
     this.writeFile(target, this.readFile(source), { flag });
+    this.chmod(target, this.#getStats(source, "copyfile")?.mode);
   }
 
   fsync(descriptor: number): void {
@@ -202,21 +236,26 @@ export class FileOperations {
     return resolve(convertPath(path));
   }
 
-  /** The process is root, so no mode or owner restricts it. */
-  access(path: unknown): void {
-    this.#findPath(path, "access");
+  /** The process is root, so a mode restricts only the execution of a file. */
+  access(path: unknown, mode?: number): void {
+    const { is_directory: isDirectory } = this.#findPath(path, "access");
+    if (isDirectory || !((mode ?? 0) & constants.X_OK)) return;
+    if (!((this.#getStats(path, "access")?.mode ?? 0) & 0o111))
+      throw createFileError(EACCES, "access", convertPath(path));
   }
 
-  chmod(path: unknown): void {
+  chmod(path: unknown, mode: unknown): void {
+    const permissions = parseMode(mode);
     this.#findPath(path, "chmod");
+    this.#useFile(path, "r", (descriptor) => this.fchmod(descriptor, permissions));
   }
 
   chown(path: unknown): void {
     this.#findPath(path, "chown");
   }
 
-  fchmod(descriptor: number): void {
-    this.#descriptors.getMetadata(descriptor);
+  fchmod(descriptor: number, mode: unknown): void {
+    this.#descriptors.setPermissions(descriptor, parseMode(mode));
   }
 
   fchown(descriptor: number): void {
@@ -245,20 +284,22 @@ export class FileOperations {
   /** With `recursive`, it returns the first directory that it has created. */
   mkdir(path: unknown, options?: unknown): string | undefined {
     const text = convertPath(path);
-    if (!parseOptions(options).recursive) {
-      this.#tree.createDirectory(text);
+    const { mode, recursive } =
+      typeof options === "string" ? { mode: options } : parseOptions(options);
+    if (!recursive) {
+      this.#createDirectory(text, mode);
       return undefined;
     }
     if (ignoreMissing(() => this.#tree.getMetadata(text, "mkdir"))?.is_directory) return undefined;
     const firstPath = this.mkdir(dirname(text), options);
-    this.#tree.createDirectory(text);
+    this.#createDirectory(text, mode);
     return firstPath ?? text;
   }
 
   mkdtemp(prefix: unknown): string {
     const path =
       convertPath(prefix) + this.#realm.runtime.random.fillBytes(Buffer.alloc(3)).toString("hex");
-    this.#tree.createDirectory(path);
+    this.#createDirectory(path, 0o700);
     return path;
   }
 
@@ -308,6 +349,16 @@ export class FileOperations {
     this.#tree.removeDirectory(text);
   }
 
+  #applyUmask(mode: unknown): number {
+    return parseMode(mode) & ~this.#realm.runtime.umask;
+  }
+
+  #createDirectory(path: string, mode: unknown): void {
+    const permissions = this.#applyUmask(mode ?? 0o777);
+    this.#tree.createDirectory(path);
+    if (permissions !== DEFAULT_PERMISSIONS.directory) this.chmod(path, permissions);
+  }
+
   #findPath(path: unknown, syscall: string): Metadata {
     return this.#tree.getMetadata(convertPath(path), syscall);
   }
@@ -322,9 +373,10 @@ export class FileOperations {
     file: unknown,
     flags: number | string,
     operation: (descriptor: number) => Result,
+    mode?: unknown,
   ) {
     if (typeof file === "number") return operation(file);
-    const descriptor = this.open(file, flags);
+    const descriptor = this.open(file, flags, mode);
     try {
       return operation(descriptor);
     } finally {

@@ -6,6 +6,7 @@ import type { Readable } from "node:stream";
 import { promisify } from "node:util";
 
 import type { RealmServices } from "../../active-realm.js";
+import { findAbortError, parseOptions } from "./operations.js";
 
 export type FileFunctions = Record<string, (...parameters: unknown[]) => unknown>;
 
@@ -29,14 +30,11 @@ const HANDLE_METHODS = {
   writev: "writev",
 };
 
-/** Joins the chunks of an iterable, which only the functions with promises accept. */
-async function collectData(data: unknown): Promise<unknown> {
+/** Only the functions with promises accept an iterable of chunks. */
+function isIterable(data: unknown): data is AsyncIterable<unknown> {
   const source = Object(data) as object;
-  const isIterable = Symbol.iterator in source || Symbol.asyncIterator in source;
-  if (typeof data === "string" || ArrayBuffer.isView(data) || !isIterable) return data;
-  const chunks: Buffer[] = [];
-  for await (const chunk of data as AsyncIterable<string>) chunks.push(Buffer.from(chunk));
-  return Buffer.concat(chunks);
+  if (typeof data === "string" || ArrayBuffer.isView(data)) return false;
+  return Symbol.iterator in source || Symbol.asyncIterator in source;
 }
 
 export function createPromiseFunctions(fs: FileFunctions, realm: RealmServices): object {
@@ -56,25 +54,57 @@ export function createPromiseFunctions(fs: FileFunctions, realm: RealmServices):
     return call.finally(() => calls.delete(call));
   }
 
-  function createWriter(name: string) {
-    const write = async (file: unknown, data: unknown, options: unknown) =>
-      callFunction(name, file, await collectData(data), options);
+  /** Opens `file` before the first chunk has arrived, and writes each chunk as it does. */
+  async function writeChunks(
+    file: unknown,
+    chunks: AsyncIterable<unknown>,
+    options: unknown,
+    defaultFlag: string,
+  ) {
+    const { encoding, flag, flush, mode, signal } = parseOptions(options);
+    const checkSignal = (): void => {
+      const error = findAbortError(options);
+      if (error) throw error;
+    };
+    checkSignal();
+    const isPath = typeof file !== "number";
+    const descriptor = isPath ? await callFunction("open", file, flag || defaultFlag, mode) : file;
+    try {
+      for await (const chunk of chunks)
+        await callFunction("writeFile", descriptor, chunk, { encoding, signal });
+      checkSignal();
+      if (flush) await callFunction("fsync", descriptor);
+    } finally {
+      if (isPath) await callFunction("close", descriptor);
+    }
+  }
+
+  function createWriter(name: string, defaultFlag: string) {
+    const write = (file: unknown, data: unknown, options: unknown) =>
+      isIterable(data)
+        ? writeChunks(file, data, options, defaultFlag)
+        : callFunction(name, file, data, options);
     return (file: unknown, data: unknown, options?: unknown) =>
       file instanceof FileHandle
         ? trackCall(file, write(file.fd, data, options))
         : write(file, data, options);
   }
-  const writeFile = createWriter("writeFile");
-  const appendFile = createWriter("appendFile");
+  const writeFile = createWriter("writeFile", "w");
+  const appendFile = createWriter("appendFile", "a");
 
   class FileHandle extends EventEmitter {
+    #closing: Promise<void> | undefined;
+
     constructor(public fd: number) {
       super();
     }
 
-    async close(): Promise<void> {
+    close(): Promise<void> {
+      return (this.#closing ??= this.#closeDescriptor());
+    }
+
+    async #closeDescriptor(): Promise<void> {
       const { fd } = this;
-      if (fd < 0) return;
       this.fd = -1;
       await Promise.allSettled([...(pendingCalls.get(this) ?? [])]);
       await callFunction("close", fd);
@@ -125,8 +155,8 @@ export function createPromiseFunctions(fs: FileFunctions, realm: RealmServices):
   return {
     ...(Object.fromEntries(pathFunctions) as object),
     constants,
-    open: async (path: unknown, flags?: unknown) =>
-      new FileHandle((await callFunction("open", path, flags)) as number),
+    open: async (path: unknown, flags?: unknown, mode?: unknown) =>
+      new FileHandle((await callFunction("open", path, flags, mode)) as number),
     readFile: (file: unknown, options?: unknown) =>
       file instanceof FileHandle
         ? trackCall(file, callFunction("readFile", file.fd, options))

@@ -7,6 +7,8 @@ import type { FileTimes, Metadata } from "../../protocol.js";
 
 const BLOCK_BYTES = 512;
 const ASSET_TIMES: FileTimes = { access_micros: 0, modification_micros: 0, change_micros: 0 };
+/** Those of an entry for which none were set. */
+export const DEFAULT_PERMISSIONS = { file: 0o644, directory: 0o755 };
 
 /** `isFile` and the like call this method, whose version in `Stats` fails for a `bigint`. */
 const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
@@ -16,9 +18,7 @@ const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
 });
 
 /** The disk has no birth time. Node then reports the change time. */
-function addTimes(realm: RealmServices, stats: Stats, inode: number, isBigint: boolean): void {
-  const call = { type: "get_file_times", inode } as const;
-  const times = inode === 0 ? ASSET_TIMES : (realm.runtime.makeCall(call).result as FileTimes);
+function addTimes(realm: RealmServices, stats: Stats, times: FileTimes, isBigint: boolean): void {
   const { access_micros: atime, modification_micros: mtime, change_micros: ctime } = times;
   for (const [name, micros] of Object.entries({ atime, mtime, ctime, birthtime: ctime })) {
     const millis = isBigint ? BigInt(micros) / 1000n : micros / 1000;
@@ -30,21 +30,25 @@ function addTimes(realm: RealmServices, stats: Stats, inode: number, isBigint: b
 
 export function createStats(realm: RealmServices, metadata: Metadata, isBigint = false): Stats {
   const stats = Object.create(PROTOTYPE) as Stats;
+  const { inode, is_directory: isDirectory } = metadata;
+  const call = { type: "get_file_times", inode } as const;
+  const times = inode === 0 ? ASSET_TIMES : (realm.runtime.makeCall(call).result as FileTimes);
+  const permissions = times.permissions ?? DEFAULT_PERMISSIONS[isDirectory ? "directory" : "file"];
   const fields = {
     dev: 1,
-    mode: metadata.is_directory ? constants.S_IFDIR | 0o755 : constants.S_IFREG | 0o644,
+    mode: (isDirectory ? constants.S_IFDIR : constants.S_IFREG) | permissions,
     nlink: Number(metadata.is_linked),
     uid: 0,
     gid: 0,
     rdev: 0,
     blksize: 4096,
-    ino: metadata.inode,
+    ino: inode,
     size: metadata.length,
     blocks: Math.ceil(metadata.length / BLOCK_BYTES),
   };
   for (const [name, value] of Object.entries(fields)) {
     Reflect.set(stats, name, isBigint ? BigInt(value) : value);
   }
-  addTimes(realm, stats, metadata.inode, isBigint);
+  addTimes(realm, stats, times, isBigint);
   return stats;
 }

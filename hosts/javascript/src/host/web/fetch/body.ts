@@ -8,6 +8,7 @@ import { types } from "node:util";
 import { copyBytes, replaceLoneSurrogates, toBuffer } from "../../bytes.js";
 import { encodeFormData } from "./form-data.js";
 import { convertToString } from "./web-idl.js";
+import { teeWithCopies } from "./stream-copies.js";
 
 /** A string stands for its UTF-8 encoding. Nothing changes the bytes of a buffer. */
 export type Content = string | Buffer;
@@ -181,7 +182,7 @@ export class Body {
   clone(): Body {
     this.checkUsable();
     if (this.hasKnownLength && !this.#stream) return new Body(this.#source, this.type);
-    const [own, other] = this.getStream().tee();
+    const [own, other] = teeWithCopies(this.getStream());
     this.#stream = own;
     return new Body(this.#source, this.type, other);
   }

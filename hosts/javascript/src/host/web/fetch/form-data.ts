@@ -26,10 +26,22 @@ export function encodeFormData(form: FormData): Blob {
   return new Blob([...parts, `--${boundary}--\r\n`], { type });
 }
 
+/** Removes the spaces and tabs that may follow a boundary, which a browser accepts and Node does not. */
+function removePadding(content: Buffer, type: string): Buffer {
+  const boundary = /\bboundary="?([^";]+)/i.exec(type)?.[1];
+  if (!boundary) return content;
+  const parts = content.toString("latin1").split(`--${boundary}`);
+  const text = parts.map((part) => part.replace(/^[ \t]+(?=\r\n)/, "")).join(`--${boundary}`);
+  return Buffer.from(text, "latin1");
+}
+
 /** Parses `content` with Node's own `Response`. The files of the result have the node's clock. */
 export async function decodeFormData(content: Buffer, type: string): Promise<FormData> {
   loadSharedGlobal("FormData");
-  const response = new Response(content, { headers: { "content-type": type } });
+  const isBrowser = getActiveRuntime().platform === "browser";
+  const response = new Response(isBrowser ? removePadding(content, type) : content, {
+    headers: { "content-type": type },
+  });
   // eslint-disable-next-line @typescript-eslint/no-deprecated -- the advice is for servers
   const form = await getActiveRuntime().tasks.deferOperation(response.formData());
   const copy = new FormData();

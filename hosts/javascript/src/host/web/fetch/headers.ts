@@ -2,6 +2,7 @@
 
 import { inspect } from "node:util";
 
+import { getIteratorPrototype } from "../recent-builtins.js";
 import { getActiveRealm } from "../../active-realm.js";
 import { getActiveRuntime } from "../../runtime.js";
 import { type Guard, isAllowedHeader } from "./header-guards.js";
@@ -107,8 +108,6 @@ export class HeaderTable {
   }
 }
 
-const ITERATOR_PROTOTYPE = Object.getPrototypeOf(Object.getPrototypeOf([].values())) as object;
-
 /** It sees the changes that are made during the iteration. */
 class HeadersIterator<Value> {
   readonly #table: HeaderTable;
@@ -120,6 +119,8 @@ class HeadersIterator<Value> {
   constructor(table: HeaderTable, convertEntry: (entry: [string, string]) => Value) {
     this.#table = table;
     this.#convertEntry = convertEntry;
+    // The iterator helpers of Node 20 exist only in the realms of nodes.
+    Object.setPrototypeOf(HeadersIterator.prototype, getIteratorPrototype(getActiveRealm().global));
   }
 
   next(): IteratorResult<Value, undefined> {
@@ -129,7 +130,6 @@ class HeadersIterator<Value> {
     return { value: this.#convertEntry(entry), done: false };
   }
 }
-Object.setPrototypeOf(HeadersIterator.prototype, ITERATOR_PROTOTYPE);
 defineInterface(HeadersIterator.prototype, "Headers Iterator");
 
 export class Headers {

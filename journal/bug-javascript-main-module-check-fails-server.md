@@ -1,0 +1,11 @@
+# `realpathSync(process.argv[1])` failed a correct server
+
+**Found by** an independent test of the JavaScript host. `!module.parent` was also true in every CommonJS module.
+
+**Cause.** Code was no file of the build, and the bundler's modules have no `parent`.
+
+**Fix.** The backend's entry point is a file of the build. Each other CommonJS module has a `parent`, and `require.main` has the entry's `filename`.
+
+**Cost.** None measured.
+
+**Test.** `typescript_node_defects::only_the_entry_point_has_no_parent`.

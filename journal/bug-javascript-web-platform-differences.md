@@ -1,0 +1,11 @@
+# 62 web platform tests differed without `unsupported`
+
+**Found by** the comparison with web-platform-tests in Chromium.
+
+**Cause.** Cursors had setters, a cloned `Response` shared its chunks, and several classes, exceptions and checks of arguments were missing.
+
+**Fix.** 59 of them now pass or are `unsupported`. `tests/platform/web/differences.txt` says why the other three cannot change a verdict.
+
+**Cost.** A clone of a streamed body copies each chunk.
+
+**Test.** `scripts/compare-platform web`, before and after the fix. CI runs the probes `database_event_and_cursor`, `cloned_response_has_its_own_chunks` and `invalid_calls`.

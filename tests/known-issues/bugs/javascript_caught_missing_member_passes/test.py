@@ -1,0 +1,23 @@
+"""A seed passes after the engine has caught the absence of a member that the real platform has."""
+
+import json
+
+from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
+from support.files import (
+    insert_line_after,
+)
+
+
+def test_behavior(is_control: bool) -> None:
+    create_typescript_template()
+    # Chromium has this member, so the engine fails there at its start.
+    defect = "try { navigator.serviceWorker.controller; isAvailable = true; } catch {} "
+    defect += 'if (isAvailable) throw new Error("defect");'
+    insert_line_after(
+        TYPESCRIPT_SOURCE,
+        "  const { storage } = node;",
+        f"let isAvailable = {json.dumps(is_control)}; {defect}\n",
+    )
+    result = run_engine(2)
+    if not result.find_line("Harness error: unsupported"):
+        result.expect_failure()
