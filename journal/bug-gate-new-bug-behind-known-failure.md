@@ -11,4 +11,11 @@ trigger passes.
 **Tried.** A shrink for each further trigger gave every seed a passing remainder, but did not change the exit status. See
 [The gate fails closed](gate-fails-closed.md).
 
+**Tried again.** The cycle needs two concurrent moves, which the disconnection provided. So we gave the steps of the passing remainder one time in random bursts of 16 or 32, which makes edits concurrent without a fault.
+200 such plans of that seed found nothing, and we removed the code. `move_cycle` alone failed 1 of 300 `quick` seeds.
+
+**No gate can be sure to find it.** With and without `move_cycle`, the seed ends in the known assertion before the first of those moves. Its execution thus cannot tell the two builds apart, and a gate sees only
+executions. Every other plan is a new sample, which finds the bug at its ordinary rate. For any finite set of further plans, some bug fails only the part of this plan that never runs.
+Only fixing the known bug, or more seeds, tests that part.
+
 **Not fixed.** `tests/known-issues/bugs/gate_new_bug_behind_known_failure` is expected to fail.

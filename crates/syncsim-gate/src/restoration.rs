@@ -10,7 +10,6 @@ use syncsim_core::random::RandomKey;
 
 /// A sample lacks one in this many steps.
 const SAMPLE_REMOVAL_INTERVAL: u64 = 16;
-const MEAN_BURST_STEP_COUNTS: [u64; 2] = [32, 16];
 
 pub(crate) struct Restoration<'a> {
     seed_plan: &'a Plan,
@@ -50,21 +49,6 @@ impl<'a> Restoration<'a> {
                     .draw_below(SAMPLE_REMOVAL_INTERVAL)
                     > 0
             });
-        }
-        plan
-    }
-
-    /// Returns the passing steps in bursts, whose steps have one time. Edits that a removed fault has kept apart, such as
-    /// those of a disconnected client, are then concurrent again without that fault. `index` selects the bursts.
-    pub fn create_burst_plan(&self, index: u64) -> Plan {
-        let mut plan = self.seed_plan.clone();
-        (plan.steps).retain(|step| self.passing_steps.contains(&step.id));
-        let key = (RandomKey::from_seed(plan.seed).derive_named("bursts")).derive(index);
-        let mean_step_count = MEAN_BURST_STEP_COUNTS[index as usize % MEAN_BURST_STEP_COUNTS.len()];
-        for step_index in 1..plan.steps.len() {
-            if key.derive(step_index as u64).draw_below(mean_step_count) > 0 {
-                plan.steps[step_index].at = plan.steps[step_index - 1].at;
-            }
         }
         plan
     }

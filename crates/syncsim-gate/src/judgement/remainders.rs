@@ -18,8 +18,6 @@ const BASE_REMAINDER_EVENT_LIMIT: u64 = 20_000;
 /// How many plans of a [`Restoration`] a seed executes within its budget.
 const RESTORED_PLAN_COUNT: u64 = 2;
 const THOROUGH_RESTORED_PLAN_COUNT: u64 = 16;
-/// How many plans with bursts of steps a thorough seed executes.
-const BURST_PLAN_COUNT: u64 = 4;
 /// The most shrinks of one seed that look for a further trigger.
 const MAX_TRIGGER_SHRINK_COUNT: u32 = 4;
 /// A plan that passes with less than this share of its edits has shown too little.
@@ -75,19 +73,6 @@ impl Judgement<'_, '_> {
                 self.judge_result(&plan, result)?;
             }
             restoration.record_result(result.is_some_and(|result| result.outcome == Outcome::Pass));
-        }
-        let burst_plan_count = if self.seed.is_thorough {
-            BURST_PLAN_COUNT
-        } else {
-            0
-        };
-        for index in 0..burst_plan_count {
-            let mut plan = restoration.create_burst_plan(index);
-            if plan.validate().is_ok()
-                && let Some(result) = self.execute_remainder(&mut plan)?
-            {
-                self.judge_result(&plan, &result)?;
-            }
         }
         Ok(())
     }

@@ -469,22 +469,3 @@ fn plan_that_the_baseline_cannot_execute_is_undecided() {
         );
     }
 }
-
-#[test]
-fn concurrent_edits_are_tested_without_the_known_trigger() {
-    // Only a reset or one time keeps two edits concurrent.
-    let with_both_bugs: Engine = |plan| {
-        let are_concurrent = |steps: &[Step]| steps[0].at == steps[1].at;
-        fail_after_reset(plan).or(plan
-            .steps
-            .windows(2)
-            .any(are_concurrent)
-            .then_some(OTHER_KIND))
-    };
-    let conclusion = ScriptedExecutor::new(with_both_bugs, fail_after_reset)
-        .judge_shrunk_plan(&create_plan(&[EDIT, RESET, EDIT]), create_plan(&[RESET]));
-    assert!(
-        matches!(conclusion, Conclusion::Regression(Some(_))),
-        "{conclusion:?}"
-    );
-}
