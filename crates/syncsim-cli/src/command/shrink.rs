@@ -45,7 +45,8 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
             ));
         }
     };
-    let mut file = AtomicFile::create_with_parents(&path)?;
+    // An unusable path is reported before the search. A timeout or a signal would leave an open file behind.
+    drop(AtomicFile::create_with_parents(&path)?);
     if (subject.get_shrunk_failure()).is_some_and(is_shrunk_against_baseline) {
         return Err(CliError::InvalidInput(
             "the gate has shrunk this plan among those that the baseline passes; a shrink without the baseline \
@@ -113,6 +114,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();
+    let mut file = AtomicFile::create_with_parents(&path)?;
     file.write_bytes(text.as_bytes())?;
     file.commit()?;
     let subject = subject.replace_failure(path, failure);

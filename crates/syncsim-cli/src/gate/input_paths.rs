@@ -7,7 +7,7 @@ use crate::arguments::{EngineArguments, GateArguments};
 use crate::error::{CliError, CliResult};
 use crate::output::{
     BUILDS_DIRECTORY_NAME, CampaignRecord, DEFAULT_PARENT_DIRECTORY, LATEST_LINK_NAME,
-    RESULT_DIRECTORY_NAMES,
+    MASKED_DIRECTORY_NAME, RESULT_DIRECTORY_NAMES, list_masked_files,
 };
 
 const OVERWRITE_PROBLEM: &str = "--overwrite replaces it with this campaign's results; copy it, or choose another --output-directory";
@@ -28,6 +28,11 @@ pub fn check_gate_paths(
         is_same_file(path, own_directory)
             || (path.canonicalize()).is_ok_and(|path| path.ancestors().any(is_result))
     };
+    let has_own_masked_files = |path: &Path| {
+        let masked_directory = own_directory.join(MASKED_DIRECTORY_NAME);
+        (is_same_file(path, own_directory) || is_same_file(path, &masked_directory))
+            && list_masked_files(own_directory).is_ok_and(|paths| !paths.is_empty())
+    };
     let inputs = [
         ("--baseline", arguments.baseline.as_deref()),
         // Earlier releases accept the previous campaign's failures by way of the link.
@@ -43,6 +48,8 @@ pub fn check_gate_paths(
         let Some(path) = path else { continue };
         let problem = if should_overwrite && is_own(path) {
             OVERWRITE_PROBLEM
+        } else if option == "--known-failures" && has_own_masked_files(path) {
+            "the gate replaces its masked failures; copy them, or choose another --output-directory"
         } else if output_directory.is_none() && path.ancestors().any(is_latest_link) {
             "this command points that link to its own results, whatever its exit status; name the accepted campaign's directory"
         } else {

@@ -37,8 +37,8 @@ pub use self::integrity::{IntegrityError, SavedResults};
 pub use self::live_report::LiveReport;
 pub use self::paths::{
     BUILDS_DIRECTORY_NAME, COMPARISON_FILE_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
-    HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, RESULT_DIRECTORY_NAMES, VERDICTS_FILE_NAME,
-    get_relative_failure_path,
+    HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, MASKED_DIRECTORY_NAME, RESULT_DIRECTORY_NAMES,
+    VERDICTS_FILE_NAME, get_relative_failure_path,
 };
 pub use self::plan_details::create_plan_details;
 pub use self::problems::{ProblemAnalyzer, create_problem, list_masked_files};

@@ -139,3 +139,13 @@ fn export_keeps_the_files_of_a_large_build_in_the_cache() {
         33
     );
 }
+
+#[test]
+fn shrink_leaves_no_temporary_file_at_its_timeout() {
+    let workspace = Workspace::new();
+    write_python_project(&workspace, "while request['type'] == 'apply_edit': pass");
+    workspace.write_file("saved/notes.txt", "");
+    let options = "--engine engine --scenario scenario.toml --seed 0 --output saved/0.json";
+    workspace.run_command(&format!("shrink {options} --timeout 3s"), 4);
+    assert_eq!(workspace.list_directory("saved"), ["notes.txt"]);
+}

@@ -344,3 +344,16 @@ fn overwrite_accepts_a_saved_build_that_it_saves_again() {
     workspace.run_command(&format!("{run} --engine out/builds/{}", names[0]), 0);
     assert_eq!(workspace.list_directory("out/builds"), names);
 }
+
+#[test]
+fn gate_never_deletes_the_masked_failures_that_it_reads() {
+    let workspace = Workspace::new();
+    let failure = workspace.read_text(&workspace.create_failure_file());
+    workspace.write_file("out/masked_failures/1-1.json", &failure);
+    for directory in ["out", "out/masked_failures"] {
+        let output =
+            workspace.run_command(&format!("{FAILING_RUN} --known-failures {directory}"), 2);
+        assert_contains(&output.stderr, "replaces its masked failures");
+    }
+    assert_eq!(workspace.read_text("out/masked_failures/1-1.json"), failure);
+}

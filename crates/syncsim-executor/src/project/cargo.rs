@@ -161,13 +161,7 @@ pub fn build_cargo_project(
     let mut advice = String::new();
     if target == BuildTarget::Wasm {
         command.args(["--target", WASM_TARGET]);
-        // Cargo ignores configured flags when the variable is set.
-        match std::env::var("RUSTFLAGS") {
-            Ok(flags) => command.env("RUSTFLAGS", format!("{flags} {GETRANDOM_FLAG}")),
-            Err(_) => command.arg(format!(
-                "--config=target.{WASM_TARGET}.rustflags=['{GETRANDOM_FLAG}']"
-            )),
-        };
+        add_getrandom_flag(&mut command, directory)?;
         advice = format!(
             "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
              {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"
@@ -180,6 +174,42 @@ pub fn build_cargo_project(
         .find_map(|line| serde_json::from_str::<Artifact>(line).ok())
         .ok_or_else(|| InvalidInput(format!("cargo built no executable for {binary_name}")))?;
     Build::open(&artifact.executable)
+}
+
+/// Appends `GETRANDOM_FLAG` to the flags of a wasm build. Cargo takes those from only the first of four sources that has any.
+fn add_getrandom_flag(command: &mut Command, directory: &Path) -> Result<(), ExecutorError> {
+    const PROBE_FLAG: &str = "--syncsim-probe";
+    const BUILD_VARIABLE: &str = "CARGO_BUILD_RUSTFLAGS";
+    const ENCODED_VARIABLE: &str = "CARGO_ENCODED_RUSTFLAGS";
+    // No stable command prints the configuration. Cargo fails at once if it passes rustc an unknown flag.
+    let uses_build_flags = || {
+        let mut probe = create_cargo_command(directory, BuildTarget::Wasm)?;
+        probe.args(["tree", "--depth=0", "--target", WASM_TARGET]);
+        let output = probe
+            .env(BUILD_VARIABLE, PROBE_FLAG)
+            .stderr(Stdio::piped())
+            .output();
+        Ok::<_, ExecutorError>(
+            output.is_ok_and(|it| String::from_utf8_lossy(&it.stderr).contains(PROBE_FLAG)),
+        )
+    };
+    let mut overriding_variables = [ENCODED_VARIABLE, "RUSTFLAGS"].into_iter();
+    let variable = match overriding_variables.find(|name| std::env::var_os(name).is_some()) {
+        Some(variable) => variable,
+        None if uses_build_flags()? => BUILD_VARIABLE,
+        None => "CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUSTFLAGS",
+    };
+    let mut flags = std::env::var_os(variable).unwrap_or_default();
+    if !flags.is_empty() {
+        flags.push(if variable == ENCODED_VARIABLE {
+            "\x1f"
+        } else {
+            " "
+        });
+    }
+    flags.push(GETRANDOM_FLAG);
+    command.env(variable, flags);
+    Ok(())
 }
 
 /// Compiles the binaries of a package or workspace as they are, and returns their paths.
@@ -376,5 +406,36 @@ mod tests {
         write_library("later", u32::MAX.into());
         assert_eq!(read_name(), b"later");
         assert!(marker.exists());
+    }
+
+    #[test]
+    fn wasm_build_keeps_the_configured_flags() {
+        for setting in [
+            "build.rustflags = ['--own-flag']",
+            "build.rustflags = '--own-flag'",
+            "target.wasm32-unknown-unknown.rustflags = ['--own-flag']",
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            for (path, text) in [
+                (".cargo/config.toml", setting),
+                ("Cargo.toml", "package.name = 'notes'\n[workspace]"),
+                ("src/main.rs", "fn main() {}"),
+            ] {
+                let path = root.path().join(path);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            }
+            let mut command = create_cargo_command(root.path(), BuildTarget::Wasm).unwrap();
+            add_getrandom_flag(&mut command, root.path()).unwrap();
+            // The error for the unknown flag has the command line of rustc.
+            command
+                .args(["check", "--target", WASM_TARGET])
+                .stderr(Stdio::piped());
+            let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+            assert!(
+                error.contains("--own-flag") && error.contains("getrandom_backend"),
+                "{error}"
+            );
+        }
     }
 }

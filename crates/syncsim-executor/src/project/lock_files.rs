@@ -15,7 +15,7 @@ pub const PNPM_LOCK_NAME: &str = "pnpm-lock.yaml";
 pub const PNPM_RECORD_PATH: &str = "node_modules/.modules.yaml";
 pub const YARN_1_RECORD_PATH: &str = "node_modules/.yarn-integrity";
 pub const YARN_2_RECORD_PATH: &str = "node_modules/.yarn-state.yml";
-const YARN_LOCK_NAME: &str = "yarn.lock";
+pub const YARN_LOCK_NAME: &str = "yarn.lock";
 const PNPM_DEPENDENCY_KEYS: [&str; 3] = ["dependencies", "devDependencies", "optionalDependencies"];
 
 /// A dependency of package.json that Node can resolve.
@@ -218,7 +218,7 @@ fn remove_virtual_hash(locator: &str) -> String {
 }
 
 /// Returns the last document of the file, or the default value.
-fn read_yaml<T: DeserializeOwned + Default>(path: &Path) -> T {
+pub fn read_yaml<T: DeserializeOwned + Default>(path: &Path) -> T {
     let text = read_text_file(path, MAX_LOCK_FILE_BYTES).unwrap_or_default();
     let document = text.rsplit("\n---\n").next().unwrap_or_default();
     serde_norway::from_str(document).unwrap_or_default()
