@@ -4,7 +4,8 @@
 
 **Cause.** The hosts implement these calls differently, or not at all, and do not report that.
 
-**Not fixed.** Each kind has one test: [javascript_cloned_response_shares_chunks](../tests/known-issues/bugs/javascript_cloned_response_shares_chunks),
-[process_scheduler_calls_have_no_effect](../tests/known-issues/bugs/process_scheduler_calls_have_no_effect), [javascript_request_timeout_never_expires](../tests/known-issues/bugs/javascript_request_timeout_never_expires) and
+**Fixed in the JavaScript host:** see [the web platform tests](bug-javascript-web-platform-differences.md).
+
+**Not fixed.** Each other kind has one test: [process_scheduler_calls_have_no_effect](../tests/known-issues/bugs/process_scheduler_calls_have_no_effect) and
 [process_socket_buffer_size_is_ignored](../tests/known-issues/bugs/process_socket_buffer_size_is_ignored).
 The files `differences.txt` of tests/platform list them; CI runs neither suite. See [Where the browser platform differed from Chromium](chromium-fidelity.md) and [Fidelity of the process host](linux-fidelity.md).
