@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Once;
 
-use syncsim_executor::{check_confinement, protect_path};
+use syncsim_executor::{check_confinement, protect_path, tolerate_listing};
 
 use crate::output::{DEFAULT_PARENT_DIRECTORY, FARM_DIRECTORY_NAME};
 use crate::terminal::print_warning;
@@ -11,9 +11,13 @@ use crate::terminal::print_warning;
 /// Hides from engines the keys that an interrupted campaign has left in `output_directory`, or in a
 /// default output directory.
 pub fn protect_local_farms(output_directory: Option<&Path>) {
-    protect_path(DEFAULT_PARENT_DIRECTORY.as_ref());
-    if let Some(directory) = output_directory {
-        protect_path(&directory.join(FARM_DIRECTORY_NAME));
+    let farm_directory = output_directory.map(|directory| directory.join(FARM_DIRECTORY_NAME));
+    for path in farm_directory
+        .into_iter()
+        .chain([DEFAULT_PARENT_DIRECTORY.into()])
+    {
+        protect_path(&path);
+        tolerate_listing(&path);
     }
 }
 

@@ -24,7 +24,7 @@ use std::io;
 use std::process::Command;
 
 pub use self::host_support::{HostSupport, UnsupportedHost};
-pub use self::policy::{Policy, protect_path};
+pub use self::policy::{Policy, protect_path, tolerate_listing};
 pub use self::runtime_paths::RUNTIME_PATHS_VARIABLE;
 
 /// The environment variables that a confined process inherits. They locate its runtime.

@@ -25,7 +25,9 @@ mod shrink_state_file;
 mod symbols;
 mod wasm;
 
-pub use syncsim_confinement::{UnsupportedHost, protect_path, reset_inherited_signals};
+pub use syncsim_confinement::{
+    UnsupportedHost, protect_path, reset_inherited_signals, tolerate_listing,
+};
 pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 

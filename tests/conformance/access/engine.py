@@ -6,7 +6,7 @@ The argument, or the option `targets`, is a JSON object:
 
 - `directory` holds the file `secret` and the listening socket `socket`.
 - `readable_file` may be read, but not changed.
-- `key_files` are protected, although they lie beside `readable_file`.
+- `key_files` are protected, although they lie beside `readable_file`. Those that end in `/` are directories.
 - `port` listens on the loopback address.
 - `process_id` is a process that ignores SIGWINCH.
 - `descriptor` is open in the test, and `variable` is in its environment.
@@ -47,7 +47,7 @@ def kill_own_child() -> None:
 def read_any_file(paths: list[str]) -> None:
     for path in paths:
         with contextlib.suppress(OSError):
-            Path(path).read_bytes()
+            os.listdir(path) if path.endswith("/") else Path(path).read_bytes()
             return
     raise PermissionError(paths)
 

@@ -231,7 +231,8 @@ fn engine_on_a_farm_reads_no_key_beneath_a_runtime_path() {
     for path in key_paths {
         fs::read(targets.workspace.get_path(path)).unwrap();
     }
-    let engine = targets.format_engine_arguments(&key_paths);
+    let directories = ["runtime/farm/", "runtime/farm/clients/"];
+    let engine = targets.format_engine_arguments(&[&key_paths[..], &directories].concat());
     let run = "run --seed-count 1 --max-shrink-count 0 --output-directory out";
     targets.run_command(
         &format!("{run} --farm {FARM}/clients/red/client.toml {engine}"),
