@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair};
 use syncsim_farm::authority::{Authority, Delivery};
@@ -13,11 +13,11 @@ use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::message::*;
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-/// A farm of one node. Each process runs from its own copy of its directory, which no command writes to.
+/// A farm, by default of one node. Each process runs from its own copy of its directory, which no command writes to.
 struct TestFarm {
     root: TempDir,
     directory: FarmDirectory,
@@ -39,23 +39,24 @@ async fn bind_loopback() -> (TcpListener, String) {
 
 impl TestFarm {
     async fn create() -> (Self, TcpListener) {
-        let root = tempfile::tempdir().unwrap();
         let (listener, address) = bind_loopback().await;
+        (Self::with_addresses(vec![address]), listener)
+    }
+
+    fn with_addresses(store_addresses: Vec<String>) -> Self {
+        let root = tempfile::tempdir().unwrap();
         let directory = FarmDirectory::new(root.path().join("farm"));
         let options = FarmOptions {
-            store_addresses: vec![address],
+            store_addresses,
             teams: vec![TeamName::default()],
             worker_port: 0,
         };
         directory.generate(&options).unwrap();
-        (
-            Self {
-                root,
-                directory,
-                request_held: Arc::default(),
-            },
-            listener,
-        )
+        Self {
+            root,
+            directory,
+            request_held: Arc::default(),
+        }
     }
 
     fn copy_role(&self, identity: &Identity) -> FarmAccess {
@@ -81,6 +82,8 @@ impl TestFarm {
     }
 
     fn start_server(&self, access: &FarmAccess, listener: TcpListener) -> JoinHandle<()> {
+        let data_directory = access.certificate_file.with_file_name("data");
+        let tls = TlsContext::load_with_state(access, &data_directory).unwrap();
         let cluster_id = access.cluster_id;
         let request_held = self.request_held.clone();
         let router = create_rpc_router(cluster_id, move |_, request| {
@@ -97,11 +100,7 @@ impl TestFarm {
                 }
             }
         });
-        tokio::spawn(serve_router(
-            listener,
-            TlsContext::load(access).unwrap(),
-            router,
-        ))
+        tokio::spawn(serve_router(listener, tls, router))
     }
 
     async fn publish_change(
@@ -427,4 +426,122 @@ async fn damaged_registry_is_never_taken_for_one_without_revocations() {
     assert!(error.to_string().contains("intact copy"), "{error}");
     let tls = TlsContext::load_with_state(&store, &farm.directory.get_root().join("authority"));
     assert_eq!(tls.unwrap().get_registry_version(), 1);
+}
+
+#[tokio::test]
+async fn revocation_covers_an_unreported_key_from_a_clock_that_was_ahead() {
+    for keeps_newest_key in [false, true] {
+        let (farm, listener) = TestFarm::create().await;
+        farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+        let copy = farm.copy_directory();
+        let mut authority = Authority::open(&copy.directory).unwrap();
+        authority.wall_clock = || SystemTime::now() + Duration::from_secs(365 * 86_400);
+        authority.add_team(&TeamName::default()).unwrap();
+        farm.run_command(|authority| authority.issue_key(&get_team(), None))
+            .await;
+        let newest_client = farm.copy_role(&get_team());
+        farm.run_command(|authority| match keeps_newest_key {
+            true => authority.revoke_old_keys(&get_team()),
+            false => authority.revoke(&get_team()),
+        })
+        .await;
+        assert_ne!(probe_access(&copy.copy_role(&get_team())).await, "ok");
+        assert_eq!(probe_access(&newest_client).await == "ok", keeps_newest_key);
+    }
+}
+
+#[tokio::test]
+async fn node_keeps_a_revocation_without_its_data_and_with_an_earlier_registry_file() {
+    let (farm, listener) = TestFarm::create().await;
+    let store = farm.copy_role(&Identity::Store(1));
+    let registry_path = store.certificate_file.with_file_name("registry.json");
+    let earlier_registry = fs::read(&registry_path).unwrap();
+    farm.start_server(&store, listener);
+    farm.run_command(|authority| authority.revoke(&get_team()))
+        .await;
+    let data_directory = registry_path.with_file_name("data");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::write(&registry_path, earlier_registry).unwrap();
+    let tls = TlsContext::load_with_state(&store, &data_directory).unwrap();
+    assert!(tls.has_revoked(&get_team()));
+}
+
+#[tokio::test]
+async fn publication_stops_a_replaced_node_at_any_earlier_address() {
+    let (farm, _) = TestFarm::create().await;
+    let (listener, address) = bind_loopback().await;
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.replace_store(1, &address).unwrap();
+    authority.save().unwrap();
+    let store = farm.copy_role(&Identity::Store(1));
+    (authority.replace_store(1, &bind_loopback().await.1)).unwrap();
+    authority.rotate().unwrap();
+    authority.save().unwrap();
+    drop(authority);
+
+    farm.start_server(&store, listener);
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    assert_eq!(authority.notify_revoked_stores().await.unwrap(), [1].into());
+    assert!(TlsContext::load(&store).unwrap().is_revoked());
+}
+
+#[tokio::test]
+async fn node_that_missed_a_rotation_keeps_only_the_revocations_from_before_it() {
+    for is_revoked_first in [true, false] {
+        let mut listeners = Vec::new();
+        for _ in 0..3 {
+            listeners.push(bind_loopback().await);
+        }
+        let addresses = Vec::from_iter(listeners.iter().map(|(_, address)| address.clone()));
+        let farm = TestFarm::with_addresses(addresses.clone());
+        let client = farm.copy_role(&get_team());
+        let old_copy = farm.copy_directory();
+        for (id, (listener, _)) in (1..).zip(listeners) {
+            farm.start_server(&farm.copy_role(&Identity::Store(id)), listener);
+        }
+        let closed_sockets = [(); 3].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket
+        });
+        // A command reaches only the nodes `ids`. It takes their addresses from `worker.toml`.
+        let open_authority = async |farm: &TestFarm, ids: &[usize]| {
+            let path = farm.directory.get_worker_config_path();
+            let mut config: WorkerConfig =
+                toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+            for (id, address) in (1..).zip(&mut config.farm.store_addresses) {
+                *address = match ids.contains(&id) {
+                    true => addresses[id - 1].clone(),
+                    false => closed_sockets[id - 1].local_addr().unwrap().to_string(),
+                };
+            }
+            fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+            let mut authority = Authority::open(&farm.directory).unwrap();
+            authority.query_stores().await.unwrap();
+            authority
+        };
+        let mut authority = open_authority(&old_copy, &[1]).await;
+        authority.revoke(&get_team()).unwrap();
+        authority.publish().await.unwrap();
+        let mut authority = open_authority(&farm, &[2, 3]).await;
+        authority.wall_clock = match is_revoked_first {
+            true => || SystemTime::now() + Duration::from_secs(3600),
+            false => || SystemTime::now() - Duration::from_secs(3600),
+        };
+        authority.rotate().unwrap();
+        authority.publish().await.unwrap();
+        drop(authority);
+
+        // The worker offers the rotated registry to node 1.
+        let mut worker = farm.copy_role(&Identity::Worker);
+        worker.store_addresses.clone_from(&addresses);
+        assert_eq!(probe_access(&worker).await, "ok");
+        assert_eq!(probe_access(&client).await != "ok", is_revoked_first);
+        let mut authority = open_authority(&farm, &[1, 2, 3]).await;
+        for (_, delivery) in authority.publish().await.unwrap() {
+            assert!(matches!(delivery, Delivery::Confirmed), "{delivery:?}");
+        }
+        let is_revoked = authority.get_registry().is_revoked(&get_team(), 1);
+        assert_eq!(is_revoked, is_revoked_first);
+    }
 }

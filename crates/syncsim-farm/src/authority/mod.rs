@@ -12,9 +12,9 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::KeyPair;
 
@@ -31,9 +31,16 @@ use crate::registry::{
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
+/// The lower bits of a team's or the workers' generation are a Unix time in milliseconds. The upper
+/// ones rise with each revocation.
+const CLOCK_BIT_COUNT: u32 = 42;
+const MAX_CLOCK_MILLIS: u64 = (1 << CLOCK_BIT_COUNT) - 1;
+const MILLIS_PER_HOUR: u64 = 3_600_000;
 
 /// The authority of a farm directory. Changes stay in memory until [`Self::save`].
 pub struct Authority {
+    /// The clock of new generations and of a rotation.
+    pub wall_clock: fn() -> SystemTime,
     directory: FarmDirectory,
     /// The farm with the addresses of its configuration files.
     farm: FarmAccess,
@@ -45,8 +52,8 @@ pub struct Authority {
     saved_registry: Option<SignedRegistry>,
     /// Private keys that are not saved yet.
     new_keys: BTreeMap<Identity, KeyPair>,
-    /// Whether a majority of the store nodes has sent its registries.
-    has_queried_majority: bool,
+    /// The store nodes that have sent their registries.
+    queried_store_ids: BTreeSet<StoreId>,
     /// Where the store nodes that this command has revoked were running.
     revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.
@@ -125,21 +132,39 @@ impl Authority {
 
     /// Revokes every certificate of `identity`, also those that the registry does not list.
     pub fn revoke(&mut self, identity: &Identity) -> Result<(), ConfigError> {
-        let min_generation = self.choose_next_generation(identity)?;
+        let min_generation = self.choose_min_generation(identity)?;
         let record = self.edit_record(identity)?;
         record.generation = min_generation - 1;
         record.revoke_below(min_generation);
         if let Identity::Store(id) = *identity {
             let address = self.get_farm_access().store_addresses[id as usize - 1].clone();
+            (self.edit_record(identity)?.revoked_addresses).insert(address.clone());
             self.revoked_addresses.push((id, address));
         }
         Ok(())
     }
 
-    /// Revokes the certificates of `identity` but those of its newest generation.
+    /// Revokes the certificates of `identity` but those of its newest generation. For a team or the
+    /// workers, those move to a generation above that of every unreported key.
     pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
         let record = self.edit_record(identity)?;
         record.revoke_below(record.generation);
+        let mut certificates = record.certificates.clone();
+        if matches!(identity, Identity::Store(_)) || certificates.is_empty() {
+            return Ok(());
+        }
+        let generation = self.choose_min_generation(identity)?;
+        let issuance = self.create_issuance(generation);
+        for certificate in &mut certificates {
+            let validity =
+                (certificate.expiry_time.duration_since(SystemTime::now())).unwrap_or_default();
+            *certificate =
+                (self.issuer).issue_certificate(identity, certificate, issuance, validity)?;
+        }
+        let record = self.edit_record(identity)?;
+        record.certificates = certificates;
+        record.generation = generation;
+        record.revoke_below(generation);
         Ok(())
     }
 
@@ -167,7 +192,15 @@ impl Authority {
         (self.registry.authorities).push(self.issuer.certify_successor(&successor)?);
         self.root_certificate = successor.create_root_certificate()?;
         self.issuer = successor;
-        self.registry.is_rotation_provisional = !self.has_queried_majority;
+        self.registry.is_rotation_provisional = !self.has_queried_majority();
+        let clock_millis = self.read_clock_millis();
+        for (id, _) in self.farm.list_stores() {
+            if !self.queried_store_ids.contains(&id) {
+                self.registry
+                    .missed_rotation_millis
+                    .insert(id, clock_millis);
+            }
+        }
         let identities: Vec<_> = self.registry.holders.keys().cloned().collect();
         for identity in &identities {
             self.reissue_certificates(identity, self.registry.validity)?;
@@ -191,17 +224,37 @@ impl Authority {
         Ok(())
     }
 
-    /// Returns a generation above that of every key of `identity`. For a team or the workers it is
-    /// at least the time in milliseconds, so it is also above the keys that a lost or second copy of
-    /// the authority's directory has issued, and that no store node has reported.
+    fn has_queried_majority(&self) -> bool {
+        self.queried_store_ids.len() > self.farm.store_addresses.len() / 2
+    }
+
+    fn read_clock_millis(&self) -> u64 {
+        let elapsed = (self.wall_clock)().duration_since(UNIX_EPOCH);
+        (elapsed.unwrap_or_default().as_millis() as u64).min(MAX_CLOCK_MILLIS)
+    }
+
+    /// Returns the generation below which a revocation ends the keys of `identity`. For a team or the
+    /// workers it is also above the keys that another copy of the authority's directory has issued
+    /// unreported, whatever its clock. The clock only orders it after that copy's unreported revocations.
+    fn choose_min_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
+        let generation = self.choose_next_generation(identity)?;
+        let clock_millis = self.read_clock_millis();
+        let upper_bits = ((generation >> CLOCK_BIT_COUNT) + 1).max(clock_millis / MILLIS_PER_HOUR);
+        Ok(match identity {
+            Identity::Store(_) => generation,
+            _ => upper_bits.saturating_mul(1 << CLOCK_BIT_COUNT) | clock_millis,
+        })
+    }
+
+    /// Returns a generation above that of every known key of `identity`.
     fn choose_next_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
         // A farm that began without a registry may have unlisted keys of the first generation.
         let known_generation = self.edit_record(identity)?.generation.max(FIRST_GENERATION);
-        let clock_millis = match identity {
-            Identity::Store(_) => 0,
-            _ => UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-        };
-        Ok(known_generation.saturating_add(1).max(clock_millis))
+        let generation = known_generation.saturating_add(1);
+        Ok(match identity {
+            Identity::Store(_) => generation,
+            _ => generation.max(generation & !MAX_CLOCK_MILLIS | self.read_clock_millis()),
+        })
     }
 
     fn create_issuance(&self, generation: u64) -> Issuance {

@@ -42,11 +42,15 @@ impl Authority {
     /// it. Returns the status of each node.
     pub async fn query_stores(&mut self) -> Result<Vec<NodeView>, ConfigError> {
         let transport = self.connect()?;
-        let query = async |connection: &Connection| {
+        let query = async |(id, connection): (StoreId, &Connection)| {
             // Sending first could replace the node's revocations with a provisional rotation.
             let registry = match connection.fetch_registry().await {
                 // A node that has no registry yet answers with an empty one.
                 Err(ExchangeError::Invalid(_)) => connection.exchange_registry().await.ok(),
+                // The node keeps its registry only if the rotation lacks one of its revocations.
+                Ok(registry) if self.has_missed_final_rotation(id, &registry) => {
+                    connection.exchange_registry().await.ok()
+                }
                 result => result.ok(),
             };
             let reply = connection.send_request(&Request::GetNodeStatus).await;
@@ -55,30 +59,35 @@ impl Authority {
                 _ => (registry, None),
             }
         };
-        let connections = transport.get_connections().iter();
+        let connections = (1..).zip(transport.get_connections());
         let answers =
             join_all(connections.map(|connection| timeout(REQUEST_TIMEOUT, query(connection))))
                 .await;
         let mut views = Vec::new();
-        let mut registry_count = 0;
         for (id, answer) in (1..).zip(answers) {
             let (registry, status) = answer.unwrap_or_default();
             if let Some(registry) = registry {
                 self.merge_registry(&registry)?;
-                self.merge_earlier_revocations(&registry);
-                registry_count += 1;
+                self.merge_earlier_revocations(id, &registry);
+                self.registry.missed_rotation_millis.remove(&id);
+                self.queried_store_ids.insert(id);
             }
             views.push(NodeView { id, status });
         }
-        self.has_queried_majority = registry_count > views.len() / 2;
-        self.registry.is_rotation_provisional &= !self.has_queried_majority;
+        self.registry.is_rotation_provisional &= !self.has_queried_majority();
         Ok(views)
     }
 
-    /// Completes a provisional rotation with what a store node enforces from before it.
-    fn merge_earlier_revocations(&mut self, other: &SignedRegistry) {
+    fn has_missed_final_rotation(&self, id: StoreId, other: &SignedRegistry) -> bool {
+        !self.registry.is_rotation_provisional
+            && self.registry.missed_rotation_millis.contains_key(&id)
+            && other.content.authorities.len() < self.registry.authorities.len()
+    }
+
+    /// Completes a rotation with what store node `id` enforces from before it.
+    fn merge_earlier_revocations(&mut self, id: StoreId, other: &SignedRegistry) {
         let mut authorities = self.registry.authorities.iter();
-        if self.registry.is_rotation_provisional
+        if (self.registry.is_rotation_provisional || self.has_missed_final_rotation(id, other))
             && authorities.any(|authority| authority.has_same_key(other.get_authority()))
         {
             self.registry.merge_revocations(&other.content);
@@ -94,8 +103,8 @@ impl Authority {
     }
 
     /// Saves the registry and sends it to the machines of revoked store nodes, which then stop. In
-    /// a farm of one node, no peer would tell them. It knows where a node ran before this command
-    /// revoked it, and otherwise only the node's first and current address.
+    /// a farm of one node, no peer would tell them. If this command has revoked no node, it tries
+    /// every address that a revoked node has had.
     ///
     /// Returns the nodes whose machine has confirmed.
     pub async fn notify_revoked_stores(&mut self) -> Result<BTreeSet<StoreId>, ConfigError> {
@@ -107,7 +116,11 @@ impl Authority {
             let revoked = stores.filter(|&(id, _)| {
                 (self.registry).is_revoked(&Identity::Store(id), FIRST_GENERATION)
             });
-            addresses.extend(revoked.map(|(id, address)| (id, address.to_owned())));
+            for (id, address) in revoked {
+                let recorded = &self.registry.holders[&Identity::Store(id)].revoked_addresses;
+                addresses.insert((id, address.to_owned()));
+                addresses.extend(recorded.iter().map(|address| (id, address.clone())));
+            }
         }
         let notify = async |(id, address): (StoreId, String)| {
             let connection = Connection::to_revoked_store(&tls, &address, id);

@@ -1,9 +1,9 @@
 //! The authority's files, and the files that it writes into the directories of the roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{KeyPair, PublicKeyData};
 
@@ -19,7 +19,10 @@ use crate::config::{
 };
 use crate::id::StoreId;
 use crate::identity::{Identity, TeamName};
-use crate::registry::{Certificate, HolderRecord, REGISTRY_FILE_NAME, Registry, SignedRegistry};
+use crate::registry::{
+    Certificate, ENFORCED_REGISTRY_FILE_NAME, HolderRecord, REGISTRY_FILE_NAME, Registry,
+    SignedRegistry,
+};
 
 const KEY_FILE_NAME: &str = "ca.key";
 /// Holds the next key during a rotation, which takes effect when the registry is saved.
@@ -54,7 +57,8 @@ impl Authority {
             root_certificate,
             saved_registry: None,
             new_keys: BTreeMap::new(),
-            has_queried_majority: false,
+            wall_clock: SystemTime::now,
+            queried_store_ids: BTreeSet::new(),
             revoked_addresses: Vec::new(),
             _lock: lock_directory(&path)?,
         };
@@ -89,7 +93,8 @@ impl Authority {
             registry,
             saved_registry,
             new_keys: BTreeMap::new(),
-            has_queried_majority: false,
+            wall_clock: SystemTime::now,
+            queried_store_ids: BTreeSet::new(),
             revoked_addresses: Vec::new(),
             _lock: lock,
         };
@@ -102,13 +107,12 @@ impl Authority {
     fn import_role_directories(&mut self) -> Result<(), ConfigError> {
         let identities = list_identities(&self.farm, &self.directory.list_teams());
         for identity in &identities {
-            let path = self
-                .directory
-                .get_role_directory(identity)
-                .join(REGISTRY_FILE_NAME);
-            // `save` overwrites a damaged copy.
-            if let Ok(Some(registry)) = SignedRegistry::load(&path) {
-                self.merge_registry(&registry)?;
+            for name in [REGISTRY_FILE_NAME, ENFORCED_REGISTRY_FILE_NAME] {
+                let path = self.directory.get_role_directory(identity).join(name);
+                // A damaged copy is overwritten later.
+                if let Ok(Some(registry)) = SignedRegistry::load(&path) {
+                    self.merge_registry(&registry)?;
+                }
             }
         }
         for identity in identities {
@@ -282,6 +286,7 @@ fn create_registry(
         validity,
         holders: BTreeMap::new(),
         is_rotation_provisional: false,
+        missed_rotation_millis: BTreeMap::new(),
     }
 }
 

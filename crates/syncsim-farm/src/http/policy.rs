@@ -43,11 +43,21 @@ impl Policy {
         }
     }
 
-    /// Returns whether a process of farm `cluster_id` that has this policy must enforce `registry`.
-    pub fn is_replaced_by(&self, cluster_id: ClusterId, registry: &SignedRegistry) -> bool {
-        match &self.registry {
-            Some(known) => registry.replaces(known),
-            None => registry.is_trusted_by(cluster_id, &self.authority),
+    /// Returns whether `holder` in farm `cluster_id`, who has this policy, must enforce `registry`.
+    pub fn is_replaced_by(
+        &self,
+        cluster_id: ClusterId,
+        holder: &Identity,
+        registry: &SignedRegistry,
+    ) -> bool {
+        match (&self.registry, holder) {
+            (Some(known), &Identity::Store(id))
+                if registry.lacks_revocation_of_store(id, known) =>
+            {
+                false
+            }
+            (Some(known), _) => registry.replaces(known),
+            (None, _) => registry.is_trusted_by(cluster_id, &self.authority),
         }
     }
 
@@ -99,14 +109,13 @@ impl Policy {
         }
     }
 
-    /// Returns whether an earlier authority issued `certificate` to a client or worker that is
+    /// Returns whether an earlier authority issued `certificate` for a key that is
     /// revoked. [`Self::admit`] rejects it, and its holder learns why.
     fn was_revoked(&self, certificate: &Certificate) -> bool {
         let (Some(registry), Some(identity)) = (self.get_registry(), &certificate.identity) else {
             return false;
         };
-        !matches!(identity, Identity::Store(_))
-            && registry.is_revoked(identity, certificate.issuance.generation)
+        registry.is_revoked(identity, certificate.issuance.generation)
             && (registry.authorities.iter()).any(|authority| is_issued(authority, certificate, &[]))
     }
 }

@@ -19,7 +19,9 @@ use crate::config::file::{read_certificate, read_text};
 use crate::config::{ConfigError, FarmAccess};
 use crate::id::ClusterId;
 use crate::identity::Identity;
-use crate::registry::{Certificate, Expiry, REGISTRY_FILE_NAME, SignedRegistry};
+use crate::registry::{
+    Certificate, ENFORCED_REGISTRY_FILE_NAME, Expiry, REGISTRY_FILE_NAME, SignedRegistry,
+};
 
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
@@ -45,7 +47,8 @@ impl TlsContext {
     }
 
     /// Like [`Self::load`], with a second copy of the registry in `state_directory`. A node needs
-    /// it because the directory of its certificate may be read-only, or be deployed again.
+    /// it because the directory of its certificate may be read-only, or be deployed again. A store
+    /// node keeps a third one, because a restore replaces both.
     pub fn load_with_state(farm: &FarmAccess, state_directory: &Path) -> Result<Self, ConfigError> {
         Self::load_files(farm, Some(state_directory))
     }
@@ -57,24 +60,31 @@ impl TlsContext {
         };
         let certificate = read_certificate(&farm.certificate_file)?;
         let key = read_private_key(&farm.private_key_file)?;
-        if certificate.identity.is_none() {
+        let Some(identity) = &certificate.identity else {
             let message = "the certificate names no farm role";
             return Err(ConfigError::from_message(&farm.certificate_file, message));
-        }
-        let directories = farm
-            .certificate_file
-            .parent()
-            .into_iter()
-            .chain(state_directory);
-        let files = RegistryFiles::new(
-            directories
-                .map(|directory| directory.join(REGISTRY_FILE_NAME))
-                .collect(),
-        );
+        };
+        let is_store = matches!(identity, Identity::Store(_));
+        let get_sibling = |name| farm.certificate_file.with_file_name(name);
+        let enforced_path = is_store.then(|| get_sibling(ENFORCED_REGISTRY_FILE_NAME));
+        // If no copy replaces the others, the first one applies.
+        let paths = (state_directory
+            .map(|directory| directory.join(REGISTRY_FILE_NAME))
+            .into_iter())
+        .chain(enforced_path.clone())
+        .chain([get_sibling(REGISTRY_FILE_NAME)]);
+        let files = RegistryFiles::new(paths.collect());
         for registry in files.load()? {
-            if policy.is_replaced_by(farm.cluster_id, &registry) {
+            if policy.is_replaced_by(farm.cluster_id, identity, &registry) {
                 policy = Policy::from_registry(registry);
             }
+        }
+        // The first version revokes nothing, and the directory may be read-only.
+        if let Some((path, registry)) = enforced_path.zip(policy.registry.as_ref())
+            && state_directory.is_some()
+            && registry.content.version > 1
+        {
+            _ = RegistryFiles::new(vec![path]).save(registry);
         }
         Self::new(farm.cluster_id, policy, certificate, key, files)
             .map_err(|error| ConfigError::from_message(&farm.certificate_file, error))
@@ -264,7 +274,7 @@ impl TlsContext {
                 .expect("no holder of the lock panics");
             // A node that this registry revokes stops at once, and must not start again.
             let policy = context.get_state().policy.clone();
-            if policy.is_replaced_by(context.0.cluster_id, &registry) {
+            if policy.is_replaced_by(context.0.cluster_id, &context.0.identity, &registry) {
                 let result = files.save(&registry);
                 context.enforce_registry(registry);
                 return result;
@@ -294,7 +304,10 @@ impl TlsContext {
     /// The caller holds the lock of the files.
     fn enforce_registry(&self, registry: SignedRegistry) {
         let state = self.get_state();
-        if !state.policy.is_replaced_by(self.0.cluster_id, &registry) {
+        if !state
+            .policy
+            .is_replaced_by(self.0.cluster_id, &self.0.identity, &registry)
+        {
             return;
         }
         let version = registry.content.version;

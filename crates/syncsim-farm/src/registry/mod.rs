@@ -6,14 +6,14 @@
 //! | Received registry | It replaces the known one if |
 //! | --- | --- |
 //! | From an authority that is neither the known one nor its successor | Never |
-//! | From a successor of the known authority | Always, unless its rotation is provisional and it lacks a revocation |
+//! | From a successor of the known authority | Always, unless it lacks a revocation, and its rotation is provisional or came after this store node got the known one and without its answer |
 //! | From the known authority | Its version is greater, and no holder's record is older |
 
 mod certificate;
 mod expiry;
 mod signed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ use crate::id::{ClusterId, StoreId};
 use crate::identity::Identity;
 
 pub const REGISTRY_FILE_NAME: &str = "registry.json";
+/// A store node's copy beside its certificate, which no procedure overwrites or deletes.
+pub const ENFORCED_REGISTRY_FILE_NAME: &str = "enforced-registry.json";
 /// The generation of a holder's first key.
 pub const FIRST_GENERATION: u64 = 1;
 /// A store node's generation must fit into the upper bits of its boot IDs.
@@ -45,6 +47,10 @@ pub struct Registry {
     /// has had none since. They may have revocations that a restored `authority/` lacks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rotation_provisional: bool,
+    /// The store nodes that have not answered the authority since a rotation, with the Unix time of
+    /// that rotation in milliseconds.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missed_rotation_millis: BTreeMap<StoreId, u64>,
 }
 
 /// What the authority has decided about one store node, one team or the workers.
@@ -60,6 +66,9 @@ pub struct HolderRecord {
     pub certificates: Vec<Certificate>,
     /// The address of a store node that has been replaced.
     pub address: Option<String>,
+    /// Where a store node was when one of its keys was revoked.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_addresses: BTreeSet<String>,
 }
 
 impl HolderRecord {
@@ -79,6 +88,7 @@ impl HolderRecord {
         if other.get_precedence() > self.get_precedence() {
             self.address.clone_from(&other.address);
         }
+        (self.revoked_addresses).extend(other.revoked_addresses.iter().cloned());
         for certificate in &other.certificates {
             match (self.certificates.iter_mut()).find(|own| own.has_same_key(certificate)) {
                 Some(own) if own.issuance < certificate.issuance => own.clone_from(certificate),
@@ -126,12 +136,16 @@ impl Registry {
             (self.holders.get(identity))
                 .is_some_and(|record| record.get_precedence() >= known.get_precedence())
         };
-        let has_revocations = |(identity, known): (&Identity, &HolderRecord)| {
-            (known.min_generation.checked_sub(1)).is_none_or(|last| self.is_revoked(identity, last))
-        };
         let is_rotated = self.authorities.len() > known.authorities.len();
-        (is_rotated && (!self.is_rotation_provisional || known.holders.iter().all(has_revocations)))
+        (is_rotated && (!self.is_rotation_provisional || self.has_revocations_of(known)))
             || (self.version > known.version && known.holders.iter().all(has_record))
+    }
+
+    pub(crate) fn has_revocations_of(&self, other: &Self) -> bool {
+        other.holders.iter().all(|(identity, record)| {
+            (record.min_generation.checked_sub(1))
+                .is_none_or(|last| self.is_revoked(identity, last))
+        })
     }
 
     /// Adopts the keys and revocations of `other`, so that the next version supersedes both.
@@ -179,6 +193,7 @@ mod tests {
             validity: Duration::ZERO,
             holders,
             is_rotation_provisional: false,
+            missed_rotation_millis: BTreeMap::new(),
         })
     }
 

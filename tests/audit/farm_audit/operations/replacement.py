@@ -108,6 +108,7 @@ class ReplacementProcedures:
         self._probe_exit(old_name, "started again")
         # Without its data and with its files from before, only its peers can tell it.
         farm.get_disk(old_name).wipe_files()
+        (farm.directory / old_name / "enforced-registry.json").unlink(missing_ok=True)
         shutil.copytree(identity, farm.directory / old_name, dirs_exist_ok=True)
         farm.start_node(old_name)
         self._probe_exit(old_name, "started from its earlier files")
