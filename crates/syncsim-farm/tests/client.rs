@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use proptest::prelude::*;
+use syncsim_blob::Blob;
 use syncsim_farm::client::*;
 use syncsim_farm::id::{CampaignId, ClusterId, LogId, StoreId};
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
@@ -244,6 +245,69 @@ impl Transport for SlowLink {
             Ok(create_reply(Ok(response)).unwrap())
         })
     }
+}
+
+/// The script returns how long a request takes, and its result.
+struct DelayingTransport<F>(F);
+
+impl<F> Transport for DelayingTransport<F>
+where
+    F: Fn(&Request) -> (Duration, Result<Response, FarmError>) + Send + Sync,
+{
+    fn send_request<'a>(
+        &'a self,
+        _: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>> {
+        let (duration, result) = self.0(request);
+        Box::pin(async move {
+            tokio::time::sleep(duration).await;
+            Ok(create_reply(result).unwrap())
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_that_fails_after_the_retry_timeout_is_retried() {
+    let commit_count = AtomicU64::new(0);
+    let transport = DelayingTransport(move |request: &Request| match request {
+        Request::GetBuild { .. } => (Duration::ZERO, Ok(Response::Build(None))),
+        Request::CommitBuild(_) if commit_count.fetch_add(1, Ordering::Relaxed) == 0 => {
+            let error = FarmError::Unavailable("it is no longer the leader".to_owned());
+            (2 * DEFAULT_RETRY_TIMEOUT, Err(error))
+        }
+        _ => (Duration::ZERO, Ok(Response::Done)),
+    });
+    let client = FarmClient::new(Arc::new(transport), CLUSTER_ID, 1);
+    client.upload_build(b"build").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_of_one_long_blob_keeps_renewing_the_others() {
+    let blobs = [vec![0], vec![1]].map(Blob::from_content);
+    let digest = blobs[1].get_id().digest;
+    let commit_times = Arc::new(Mutex::new(Vec::new()));
+    let recorded_times = commit_times.clone();
+    let start = Instant::now();
+    let upload_duration = Duration::from_secs(250);
+    let transport = DelayingTransport(move |request: &Request| match request {
+        Request::CommitBlobList(_) => {
+            recorded_times
+                .lock()
+                .unwrap()
+                .push(start.elapsed().as_secs());
+            let digests = (start.elapsed() < upload_duration).then_some(digest);
+            (
+                Duration::ZERO,
+                Ok(Response::MissingBlobs(Vec::from_iter(digests))),
+            )
+        }
+        Request::SaveBlob(_) => (upload_duration, Ok(Response::Done)),
+        _ => (Duration::ZERO, Ok(Response::Done)),
+    });
+    let client = FarmClient::new(Arc::new(transport), CLUSTER_ID, 1);
+    client.upload_blobs(&blobs).await.unwrap();
+    assert_eq!(*commit_times.lock().unwrap(), [0, 60, 120, 180, 240, 250]);
 }
 
 #[tokio::test(start_paused = true)]

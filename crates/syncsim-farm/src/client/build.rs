@@ -75,13 +75,23 @@ impl FarmClient {
             previous_missing_count = digests.len();
             let digests = BTreeSet::from_iter(digests);
             let is_missing = |index: &usize| digests.contains(&blobs[*index].get_id().digest);
-            let deadline = Instant::now() + COMMIT_INTERVAL;
             let indexes = Vec::from_iter((0..blobs.len()).filter(is_missing));
-            (stream::iter(indexes).take_while(|_| std::future::ready(Instant::now() < deadline)))
+            let uploads = stream::iter(indexes)
                 .map(|index| self.upload_blob(&blobs[index], Request::SaveBlob))
                 .buffer_unordered(CONCURRENT_BLOB_COUNT)
-                .try_for_each(|_| std::future::ready(Ok(())))
-                .await?;
+                .try_for_each(|_| std::future::ready(Ok(())));
+            let renew_blobs = async {
+                loop {
+                    sleep(COMMIT_INTERVAL).await;
+                    // The uploads report an error that lasts.
+                    _ = self.call_leader(&commit).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = uploads => result?,
+                () = renew_blobs => {}
+            }
         }
         Err(create_incomplete_error())
     }

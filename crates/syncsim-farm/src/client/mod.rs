@@ -37,6 +37,9 @@ const PROBE_DELAY: Duration = Duration::from_millis(750);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How late a reply may be before the request is sent again.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+/// It applies instead for [`SLOW_PERIOD`] after a timeout, because a resent write waits for slow disks again.
+const SLOW_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+const SLOW_PERIOD: Duration = Duration::from_secs(600);
 /// The leader copies the build to a majority before it answers a commit.
 const BUILD_COMMIT_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -92,6 +95,7 @@ struct SharedState {
     presumed_leader: AtomicU64,
     /// The nodes that have not answered as the leader. Each is tried again only after all others.
     failed_stores: Mutex<BTreeSet<StoreId>>,
+    last_timeout_at: Mutex<Option<Instant>>,
     watermark: Watermark,
     upload_window: TransferWindow,
     download_window: TransferWindow,
@@ -139,6 +143,7 @@ impl FarmClient {
             store_count,
             presumed_leader,
             failed_stores: Mutex::default(),
+            last_timeout_at: Mutex::default(),
             watermark,
             upload_window: TransferWindow::default(),
             download_window: TransferWindow::default(),
@@ -187,13 +192,17 @@ impl FarmClient {
 
     /// Sends `request` to the leader, and resends it until it is answered or the retry timeout ends.
     pub async fn call_leader(&self, request: &Request) -> Result<Response, ClientError> {
-        let start = Instant::now();
+        let mut start = Instant::now();
         let mut retry_count = 0;
         loop {
             let error = match self.try_call_leader(request).await {
                 Err(error @ ClientError::Unreachable(_)) => error,
                 result => return result,
             };
+            // The leader may have worked on it for longer than the retry timeout.
+            if retry_count == 0 && is_build_commit(request) {
+                start = Instant::now();
+            }
             if start.elapsed() >= self.get_retry_timeout(start) {
                 return Err(error);
             }
@@ -298,17 +307,23 @@ impl FarmClient {
         if !self.is_store(store) {
             return Err(FarmError::NotFound(format!("store node {store}")).into());
         }
-        let reply_timeout = match request {
-            Request::CommitBuild(_) | Request::SaveBlob(_) | Request::CommitBlobList(_) => {
-                BUILD_COMMIT_TIMEOUT
+        let last_timeout_at = *self.shared.last_timeout_at.lock().unwrap();
+        let answer_timeout = match last_timeout_at {
+            Some(time) if time.elapsed() < SLOW_PERIOD => SLOW_REPLY_TIMEOUT,
+            _ => REPLY_TIMEOUT,
+        };
+        let reply_timeout = match is_build_commit(request) {
+            true => BUILD_COMMIT_TIMEOUT,
+            false => {
+                request.get_wait() + answer_timeout.min(self.get_retry_timeout(Instant::now()))
             }
-            _ => request.get_wait() + REPLY_TIMEOUT.min(self.get_retry_timeout(Instant::now())),
         };
         let reply = timeout(
             reply_timeout,
             self.shared.transport.send_request(store, request),
         )
         .await
+        .inspect_err(|_| *self.shared.last_timeout_at.lock().unwrap() = Some(Instant::now()))
         .map_err(|_| format!("store node {store} did not answer within {reply_timeout:?}"))
         .and_then(|result| result.map_err(|error| error.0))
         .map_err(ClientError::Unreachable)?;
@@ -369,6 +384,13 @@ impl FarmClient {
     fn is_store(&self, id: StoreId) -> bool {
         (1..=self.shared.store_count).contains(&id)
     }
+}
+
+fn is_build_commit(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::CommitBuild(_) | Request::SaveBlob(_) | Request::CommitBlobList(_)
+    )
 }
 
 /// Grows slowly at first, so that a farm that is just starting is found within milliseconds.
