@@ -34,7 +34,9 @@ pub use disk::{Disk, DiskFile};
 pub use error::StoreError;
 pub use node::{Node, NodeOptions, WallClock};
 pub use peer::{PeerChannel, PeerTransport};
-pub use server::{initialize_store, run_store, run_store_with_settings};
+pub use server::{
+    has_complete_data, initialize_store, record_orderly_stop, run_store, run_store_with_settings,
+};
 #[cfg(feature = "defects")]
 pub use settings::Defect;
 pub use settings::Settings;

@@ -1,6 +1,6 @@
 //! What no configuration file sets, such as the sizes and intervals that tests and the simulation scale down.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -15,8 +15,10 @@ pub struct Settings {
     pub snapshot_chunk_bytes: usize,
     /// The state file is rewritten only if that frees at least this much.
     pub min_reclaimed_bytes: u64,
-    /// Whether the node belongs to one `syncsim run`, whose interruption stops all nodes and workers.
-    pub is_local_run: bool,
+    /// Whether the node's previous run was stopped on purpose. Its workers may have been too, so
+    /// its first leadership counts none of them as lost.
+    pub follows_orderly_stop: bool,
+    pub wall_clock: fn() -> SystemTime,
     #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
 }
@@ -31,7 +33,8 @@ impl Default for Settings {
             state_cache_bytes: 256 << 20,
             snapshot_chunk_bytes: 2 << 20,
             min_reclaimed_bytes: 256 << 10,
-            is_local_run: false,
+            follows_orderly_stop: false,
+            wall_clock: SystemTime::now,
             #[cfg(feature = "defects")]
             defect: None,
         }

@@ -333,7 +333,8 @@ fn draw_settings(world: &World) -> Settings {
         state_cache_bytes: 1 << 20,
         snapshot_chunk_bytes: random.choose(&[1024, 1 << 20]),
         min_reclaimed_bytes: 1,
-        is_local_run: false,
+        follows_orderly_stop: false,
+        wall_clock: std::time::SystemTime::now,
         #[cfg(feature = "defects")]
         defect: world.defect.and_then(crate::Defect::to_store_defect),
     }

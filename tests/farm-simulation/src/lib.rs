@@ -20,6 +20,7 @@ mod random;
 mod recorded_costs;
 mod registry;
 mod schedule;
+mod slow_fsync;
 mod task_queue;
 mod verdict_time;
 mod worker;
@@ -179,6 +180,18 @@ fn run_and_report(seed: u64, defect: Option<Defect>, workload: Workload) -> RunR
 pub fn measure_failover(seed: u64, fault: LeaderFault) -> Duration {
     run_in_world(seed, choose_store_count(seed), None, async |world| {
         failover::measure_outage(world, fault).await
+    })
+}
+
+/// Returns how many leases expire during a campaign whose fsyncs take `sync_latency`, or `None` if
+/// the campaign does not end.
+pub fn count_expired_leases(seed: u64, sync_latency: Duration) -> Option<u64> {
+    run_in_world(seed, choose_store_count(seed), None, async |world| {
+        Some(
+            slow_fsync::run_campaign(world, sync_latency)
+                .await?
+                .expired_lease_count,
+        )
     })
 }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use syncsim_farm_simulation::{
-    Defect, FleetCampaign, LeaderFault, Race, measure_failover, measure_verdict_time, run_race,
-    run_seed, run_seed_with_faulty_machine, run_seed_with_task_queues, run_seeds,
+    Defect, FleetCampaign, LeaderFault, Race, count_expired_leases, measure_failover,
+    measure_verdict_time, run_race, run_seed, run_seed_with_faulty_machine,
+    run_seed_with_task_queues, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -90,6 +91,12 @@ fn saving_resumes_within_three_virtual_seconds_of_a_leader_fault() {
         slow_failovers.extend(outages.filter(|&(_, _, outage)| outage > Duration::from_secs(3)));
     }
     assert_eq!(slow_failovers, []);
+}
+
+#[test]
+fn farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker() {
+    let run = |seconds| [0, 1].map(|seed| count_expired_leases(seed, Duration::from_secs(seconds)));
+    assert_eq!([2, 9].map(run), [[Some(0); 2]; 2]);
 }
 
 /// Returns how much later the last verdict is saved if the campaign's failures are shrunk.

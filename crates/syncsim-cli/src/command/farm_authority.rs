@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use syncsim_farm::authority::{Authority, Delivery, NodeView};
-use syncsim_farm::config::FarmDirectory;
+use syncsim_farm::config::{ConfigFile, FarmDirectory, StoreConfig};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::registry::FIRST_GENERATION;
@@ -67,12 +67,18 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
             ..
         } => {
             if !force {
-                check_data_survives(&authority, &nodes, *node)?;
+                check_data_survives(&authority, &farm, &nodes, *node)?;
             }
             replace_node(&mut authority, &farm, *node, address).await?
         }
         AuthorityCommand::RotateAuthority { .. } => {
             authority.rotate()?;
+            for id in authority.get_registry().missed_rotation_millis.keys() {
+                print_warning(format_args!(
+                    "store node {id} may have a revocation that this directory lacks; once it is back, run: syncsim farm publish {}",
+                    quote_path(directory)
+                ));
+            }
             let title = "Rotated the authority. Every certificate but these is now invalid:";
             [
                 vec![title.to_owned()],
@@ -216,15 +222,23 @@ fn revoke_certificates(
 /// Confirmed data is on a majority of the nodes, so only a minority may be empty at once.
 fn check_data_survives(
     authority: &Authority,
+    farm: &FarmDirectory,
     nodes: &[NodeView],
     replaced_id: StoreId,
 ) -> CliResult<()> {
+    // Only a farm on loopback may run from the operator's directory.
+    let has_intact_files = |id| {
+        let config = StoreConfig::load(&farm.get_store_config_path(id));
+        authority.get_farm_access().is_local()
+            && config.is_ok_and(|config| syncsim_store::has_complete_data(&config))
+    };
     let may_be_empty = |node: &&NodeView| {
         let registry = authority.get_registry();
         let has_lost_a_key = registry.is_revoked(&Identity::Store(node.id), FIRST_GENERATION);
-        let lacks_data = (node.status.as_ref()).map_or(has_lost_a_key, |status| {
-            status.may_lack_own_data(has_lost_a_key)
-        });
+        let lacks_data = match &node.status {
+            Some(status) => status.may_lack_own_data(has_lost_a_key),
+            None => has_lost_a_key || !has_intact_files(node.id),
+        };
         node.id != replaced_id && lacks_data
     };
     let empty_ids: Vec<_> = nodes
@@ -237,7 +251,7 @@ fn check_data_survives(
     }
     Err(CliError::InvalidInput(format!(
         "replacing store node {replaced_id} could lose confirmed data, because node {} was \
-         replaced or emptied, and has not caught up or does not answer; start the nodes that still \
+         replaced or emptied and has not caught up, or does not answer; start the nodes that still \
          have their data first, or pass --force to accept the loss",
         empty_ids.join(" and ")
     )))

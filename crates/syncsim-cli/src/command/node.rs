@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anstream::ColorChoice;
 use rustix::process::Signal;
+use syncsim_executor::tolerate_listing;
 use syncsim_farm::config::{ConfigFile, StoreConfig, WorkerConfig};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -28,15 +29,10 @@ pub fn run_store_node(arguments: &StoreArguments) -> CliResult<ExitStatus> {
         .then(|| std::io::stdin().as_fd().try_clone_to_owned())
         .transpose();
     let listener = listener.map_err(CliError::from_io("duplicate", Path::new("standard input")))?;
-    let settings = syncsim_store::Settings {
-        is_local_run: arguments.node.parent_process_id.is_some(),
-        ..Default::default()
-    };
     block_on((count_cores() as usize).clamp(2, 16), async {
         let mut signals = SignalListener::install()?;
         let shutdown = async move { _ = signals.wait_for_signal().await };
-        let listener = listener.map(TcpListener::from);
-        syncsim_store::run_store_with_settings(config, settings, listener, shutdown).await?;
+        syncsim_store::run_store(config, listener.map(TcpListener::from), shutdown).await?;
         Ok(ExitStatus::Success)
     })
 }
@@ -44,6 +40,11 @@ pub fn run_store_node(arguments: &StoreArguments) -> CliResult<ExitStatus> {
 pub fn run_worker_node(arguments: WorkerArguments) -> CliResult<ExitStatus> {
     let _process_id_file = prepare_process(&arguments.node)?;
     let config = WorkerConfig::load(&arguments.node.config)?;
+    if arguments.node.parent_process_id.is_some()
+        && let Some(farm_directory) = arguments.node.config.ancestors().nth(2)
+    {
+        tolerate_listing(farm_directory);
+    }
     let config = WorkerConfig {
         job_count: arguments.jobs.or(config.job_count),
         cache_directory: arguments.cache_directory.unwrap_or(config.cache_directory),

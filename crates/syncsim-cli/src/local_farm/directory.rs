@@ -21,6 +21,8 @@ use crate::terminal::print_warning;
 const INITIALIZED_FILE_NAME: &str = "initialized";
 /// Exists instead while the farm is created or deleted.
 const DISPOSABLE_FILE_NAME: &str = "disposable";
+/// Has the machine's boot ID from the resumption of a run until its orderly end.
+const BOOT_ID_FILE_NAME: &str = "boot-id";
 /// Every data directory of a store node has this file.
 const STORE_IDENTITY_FILE_NAME: &str = "store.json";
 
@@ -46,6 +48,24 @@ pub fn has_resumable_farm(directory: &Path) -> CliResult<bool> {
         print_warning("the local farm has lost its data, so the campaign starts anew");
     }
     Ok(has_majority)
+}
+
+/// Tells the store nodes that no seed has ended the previous run, unless the machine went down during it.
+pub fn record_resumption(directory: &Path, store_count: u64) -> CliResult<()> {
+    let path = directory.join(BOOT_ID_FILE_NAME);
+    let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    if std::fs::read(&path).map_or(true, |previous_id| previous_id == boot_id) {
+        let farm = FarmDirectory::new(directory);
+        let configs =
+            (1..=store_count).map(|id| StoreConfig::load(&farm.get_store_config_path(id)));
+        (configs.flatten()).for_each(|config| syncsim_store::record_orderly_stop(&config));
+    }
+    write_file_atomically(&path, &boot_id)
+}
+
+/// Keeps a later restart of the machine from counting against a seed.
+pub fn record_orderly_end(directory: &Path) {
+    _ = std::fs::remove_file(directory.join(BOOT_ID_FILE_NAME));
 }
 
 /// Replaces what an earlier local farm has left in `directory`.
@@ -149,7 +169,30 @@ fn list_farm_entries(directory: &Path) -> CliResult<Vec<PathBuf>> {
 fn is_farm_entry(name: &str) -> bool {
     let node_name = (name.strip_suffix(".pid").or(name.strip_suffix(".log"))).unwrap_or(name);
     let node_number = (node_name.strip_prefix("store-")).or(node_name.strip_prefix("worker-"));
-    ["authority", "clients", "worker"].contains(&name)
+    ["authority", "clients", "worker", BOOT_ID_FILE_NAME].contains(&name)
         || name.starts_with(TEMPORARY_FILE_PREFIX)
         || node_number.is_some_and(|number| number.parse::<u32>().is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_reboot_during_the_previous_run_makes_its_end_a_crash() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        create_local_farm(path, vec!["127.0.0.1:1".to_owned()]).unwrap();
+        let is_stop_orderly = || {
+            record_resumption(path, 1).unwrap();
+            std::fs::remove_file(path.join("store-1/data/stopped")).is_ok()
+        };
+        let reboot = || std::fs::write(path.join(BOOT_ID_FILE_NAME), "other boot").unwrap();
+        assert!(is_stop_orderly() && is_stop_orderly());
+        reboot();
+        assert!(!is_stop_orderly());
+        reboot();
+        record_orderly_end(path);
+        assert!(is_stop_orderly());
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, delete_abandoned_extractions};
@@ -12,7 +12,9 @@ use syncsim_farm::identity::TeamName;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::directory::{create_local_farm, has_resumable_farm};
+use super::directory::{
+    create_local_farm, has_resumable_farm, record_orderly_end, record_resumption,
+};
 use super::{LocalNode, list_worker_nodes};
 use crate::arguments::WorkerCountArguments;
 use crate::error::{CliError, CliResult};
@@ -25,6 +27,7 @@ const RESTART_DELAY: Duration = Duration::from_millis(100);
 
 pub struct LocalFarm {
     pub client: FarmClient,
+    directory: PathBuf,
     stores: NodeGroup,
     workers: NodeGroup,
 }
@@ -59,6 +62,7 @@ impl LocalFarm {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(saved_count)?;
             farm.set_store_addresses(&store_addresses)?;
+            record_resumption(directory, saved_count)?;
         } else {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(store_count.unwrap_or(1))?;
@@ -72,6 +76,7 @@ impl LocalFarm {
             .map(|node| (node, None));
         let local_farm = Self {
             client: FarmClient::from_config(&ClientConfig::load(&client_config_path)?)?,
+            directory: directory.to_owned(),
             stores: NodeGroup::start(stores),
             workers: NodeGroup::start(workers),
         };
@@ -98,6 +103,7 @@ impl LocalFarm {
 
     pub async fn stop(mut self) {
         tokio::join!(self.workers.stop(), self.stores.stop());
+        record_orderly_end(&self.directory);
         delete_abandoned_extractions();
     }
 }

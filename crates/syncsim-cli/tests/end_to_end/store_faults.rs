@@ -162,6 +162,7 @@ fn dead_node_is_replaced_beside_intact_disks_but_not_beside_an_emptied_one() {
     let workspace = Workspace::new();
     let _guard = FarmGuard(&workspace);
     workspace.run_command("farm init farm", 0);
+    copy_directory(&workspace, "farm/store-1/data", "initial-data");
     workspace.run_command("farm up farm --no-workers", 0);
     workspace.run_command(SUBMIT, 0);
     workspace.run_command(WAIT, 0);
@@ -183,8 +184,13 @@ fn dead_node_is_replaced_beside_intact_disks_but_not_beside_an_emptied_one() {
     );
     let data_directory = workspace.get_path("farm/store-1/data");
     fs::rename(&data_directory, workspace.get_path("data")).unwrap();
-    // A restart does not make the emptied node look intact.
-    for _ in 0..2 {
+    assert_contains(&workspace.run_command(&replacement, 2).stderr, "node 1 was");
+    // Neither a restart nor the files of `farm init` make the emptied node look intact.
+    for has_initial_data in [false, false, true] {
+        if has_initial_data {
+            fs::remove_dir_all(&data_directory).unwrap();
+            copy_directory(&workspace, "initial-data", "farm/store-1/data");
+        }
         let _stores = [1, 3].map(start_store);
         wait_for_answers();
         assert_contains(&workspace.run_command(&replacement, 2).stderr, "node 1 was");
@@ -207,6 +213,22 @@ fn dead_node_is_replaced_beside_intact_disks_but_not_beside_an_emptied_one() {
             .len(),
         1
     );
+}
+
+#[test]
+fn stopped_node_counts_as_intact_only_by_its_files() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    workspace.run_command("farm init farm", 0);
+    copy_directory(&workspace, "farm", "operator");
+    workspace.run_command("farm up farm --no-workers", 0);
+    workspace.run_command(WAIT, 0);
+    workspace.run_command("farm down farm", 0);
+    let address = get_address(&workspace, 2);
+    for (directory, expected_status) in [("operator", 2), ("farm", 0)] {
+        let command = format!("farm replace-node {directory} --node 2 --address {address}");
+        workspace.run_command(&command, expected_status);
+    }
 }
 
 #[test]
@@ -350,10 +372,14 @@ fn start_farm_with_faulty_disks(workspace: &Workspace) -> [Option<BackgroundComm
     let compiler = workspace.with_program("cc".into());
     compiler.run_command("-shared -fPIC -o stall_fsync.so stall_fsync.c", 0);
     workspace.run_command("farm init farm", 0);
+    start_nodes_with_faulty_disks(workspace)
+}
+
+fn start_nodes_with_faulty_disks(workspace: &Workspace) -> [Option<BackgroundCommand>; 3] {
     let program = env!("CARGO_BIN_EXE_syncsim");
     [1, 2, 3].map(|id| {
         Some(workspace.with_program("env".into()).start_command(&format!(
-            "LD_PRELOAD=./stall_fsync.so STALL_FLAG=stall-{id} '{program}' store --config farm/store-{id}/store.toml"
+            "LD_PRELOAD=./stall_fsync.so STALL_FLAG=stall-{id} CREATION_FLAG=stall-{id}-creation '{program}' store --config farm/store-{id}/store.toml"
         )))
     })
 }
@@ -378,4 +404,35 @@ fn leader_with_a_stalled_disk_is_succeeded() {
     workspace.run_command("farm status farm --wait 1s", 4);
     fs::remove_file(workspace.get_path(&format!("stall-{leader}"))).unwrap();
     workspace.run_command(WAIT, 0);
+}
+
+#[test]
+fn idle_leader_that_cannot_create_a_file_is_succeeded() {
+    let workspace = Workspace::new();
+    let _stores = start_farm_with_faulty_disks(&workspace);
+    let leader = workspace.run_json_command(WAIT, 0)["leader"].clone();
+    workspace.write_file(&format!("stall-{leader}-creation"), "");
+    run_client(&workspace, async |client| {
+        client.upload_build(b"build").await.unwrap()
+    });
+}
+
+#[test]
+fn node_syncs_the_files_that_it_finds_at_its_start() {
+    let workspace = Workspace::new();
+    let stores = start_farm_with_faulty_disks(&workspace);
+    let build = run_client(&workspace, async |client| {
+        client.upload_build(b"build").await.unwrap()
+    });
+    workspace.run_command(WAIT, 0);
+    drop(stores);
+    workspace.write_file("synced-files", "");
+    let _stores = start_nodes_with_faulty_disks(&workspace);
+    workspace.run_command(WAIT, 0);
+    for name in ["store.json".to_owned(), format!("build-{build}")] {
+        assert_contains(
+            &workspace.read_text("synced-files"),
+            &format!("store-1/data/{name}\n"),
+        );
+    }
 }

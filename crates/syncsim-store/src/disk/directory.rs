@@ -19,6 +19,9 @@ use crate::error::StoreError;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// With more files, one sync of the whole file system is faster.
+#[cfg(target_os = "linux")]
+const MAX_SYNCED_FILE_COUNT: usize = 256;
 
 /// A directory that this process has locked.
 #[derive(Debug)]
@@ -57,11 +60,32 @@ impl DataDirectory {
         })
     }
 
+    /// Makes the files durable that the operator has just copied into the directory, and its own
+    /// name. A database is synced when it is verified.
+    pub fn sync_files(&self) -> io::Result<()> {
+        let mut names = self.list_files()?;
+        names.retain(|name| !name.ends_with(".redb"));
+        #[cfg(target_os = "linux")]
+        if names.len() > MAX_SYNCED_FILE_COUNT {
+            return Ok(rustix::fs::syncfs(&self.handle)?);
+        }
+        let paths = names.iter().map(|name| self.path.join(name));
+        for path in paths.filter(|path| path.is_file()) {
+            File::open(&path)
+                .and_then(|file| file.sync_data())
+                .map_err(|error| add_path(error, &path))?;
+        }
+        // Without the right to read the parent, its entries cannot be synced.
+        File::open(self.path.join("..")).map_or(Ok(()), |parent| parent.sync_all())
+    }
+
     fn open_with_options(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.path.join(name);
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(create);
-        match retry_until_descriptor_is_free(|| options.open(&path)) {
+        match retry_until_descriptor_is_free(|| {
+            self.operations.run_operation(|| options.open(&path))
+        }) {
             Ok(file) => Ok(Box::new(NamedFile {
                 file,
                 path,
@@ -128,17 +152,21 @@ impl Disk for DataDirectory {
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let old_path = self.path.join(old_name);
-        fs::rename(&old_path, self.path.join(new_name)).map_err(|error| add_path(error, &old_path))
+        let rename = || fs::rename(&old_path, self.path.join(new_name));
+        (self.operations.run_operation(rename)).map_err(|error| add_path(error, &old_path))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        ignore_not_found(fs::remove_file(self.path.join(name))).map(drop)
+        let remove = || fs::remove_file(self.path.join(name));
+        ignore_not_found(self.operations.run_operation(remove)).map(drop)
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        retry_until_descriptor_is_free(|| fs::read_dir(&self.path))?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        retry_until_descriptor_is_free(|| {
+            self.operations.run_operation(|| fs::read_dir(&self.path))
+        })?
+        .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+        .collect()
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -146,7 +174,8 @@ impl Disk for DataDirectory {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        fs4::available_space(&self.path)
+        self.operations
+            .run_operation(|| fs4::available_space(&self.path))
     }
 
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

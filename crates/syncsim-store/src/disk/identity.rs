@@ -1,10 +1,12 @@
 //! `store.json`: the format version of a data directory, and the node that it belongs to.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{ClusterId, StoreId};
 
-use super::Disk;
+use super::{Disk, LOG_FILE_NAME};
 use crate::error::StoreError;
 
 const FILE_NAME: &str = "store.json";
@@ -98,6 +100,14 @@ fn has_database(disk: &dyn Disk) -> Result<bool, StoreError> {
         .list_files()?
         .iter()
         .any(|name| name.ends_with(".redb")))
+}
+
+/// Returns whether the directory at `path` has the log of the node `identity`, and is not being rebuilt.
+pub(crate) fn is_directory_complete(path: &Path, identity: NodeIdentity) -> bool {
+    let text = std::fs::read(path.join(FILE_NAME)).unwrap_or_default();
+    let file = serde_json::from_slice::<IdentityFile>(&text);
+    file.is_ok_and(|file| file.identity == identity && file.get_phase() == DiskPhase::Complete)
+        && (path.join(LOG_FILE_NAME).metadata()).is_ok_and(|metadata| metadata.len() > 0)
 }
 
 /// Marks an unused directory as a node of a new farm.

@@ -20,7 +20,8 @@ pub(crate) use directory::DataDirectory;
 
 use crate::error::{FatalError, StoreError};
 
-/// A disk has stalled while one read, write or fsync takes longer than this.
+pub(crate) const LOG_FILE_NAME: &str = "log.redb";
+/// A disk has stalled while one operation on a file or on the directory takes longer than this.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A directory of files. Every method except the last two may block.

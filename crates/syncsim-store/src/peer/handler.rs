@@ -17,6 +17,7 @@ use crate::raft::state_machine::Raft;
 use crate::raft::state_machine::{Snapshot, SnapshotData};
 use crate::raft::{LogId, SnapshotMeta, Vote};
 use crate::recovery::copy::download_snapshot;
+use crate::recovery::marker::{contradicts_marker, find_marker};
 
 /// Nodes that start together finish recovery at slightly different times. A Raft request waits
 /// this long for that, so that their first election succeeds.
@@ -106,6 +107,10 @@ impl Node {
                 let term = self.find_applied_term(index).await?;
                 PeerResponse::AppliedTerm(term.map(|term| id::LogId { term, index }))
             }
+            PeerRequest::CompareMarker { marker } => PeerResponse::MarkerCompared {
+                own_marker: find_marker(self).await?,
+                is_contradicted: contradicts_marker(self, marker).await?,
+            },
             PeerRequest::ProbeBlob { build } => PeerResponse::BlobProbed {
                 is_running: self.get_raft().is_some(),
                 is_present: self.builds.contains(build),

@@ -75,6 +75,11 @@ pub(crate) enum PeerRequest {
     ProbeBlob {
         build: BuildDigest,
     },
+    /// Asks for a node's history marker, and whether its log contradicts `marker`; see
+    /// [`crate::recovery::marker`]. It needs protocol version 4.
+    CompareMarker {
+        marker: Option<id::LogId>,
+    },
 }
 
 impl PeerRequest {
@@ -124,6 +129,10 @@ pub(crate) enum PeerResponse {
     BlobProbed {
         is_present: bool,
         is_running: bool,
+    },
+    MarkerCompared {
+        own_marker: Option<id::LogId>,
+        is_contradicted: bool,
     },
 }
 

@@ -1,5 +1,6 @@
 //! Requests between store nodes, and the rejection of superseded runs.
 
+mod append_timeouts;
 pub(crate) mod boot;
 pub(crate) mod handler;
 pub(crate) mod message;
@@ -16,8 +17,9 @@ use serde::de::DeserializeOwned;
 use syncsim_farm::client::TransportError;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{ClusterId, StoreId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use self::append_timeouts::AppendTimeouts;
 pub(crate) use self::boot::{BootId, BootVector};
 use self::message::{Envelope, FORMAT_VERSION, PeerRequest, PeerResponse, PeerStatus};
 use self::validation::{InvalidMessage, ValidationResult, Validator};
@@ -25,6 +27,8 @@ use crate::disk::identity::NodeIdentity;
 use crate::error::{FatalError, StoreError};
 use crate::raft::log::Log;
 use crate::raft::log_writer::Change;
+
+const INVALID_MESSAGE_PREFIX: &str = "invalid peer message";
 
 /// Each channel has its own connection, so that bulk data cannot delay a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,7 +66,7 @@ pub(crate) enum PeerError {
     Timeout,
     #[error("the peer answered: {0}")]
     Remote(String),
-    #[error("invalid peer message: {0}")]
+    #[error("{INVALID_MESSAGE_PREFIX}: {0}")]
     InvalidMessage(InvalidMessage),
     #[error("the response does not fit the request")]
     UnexpectedResponse,
@@ -88,6 +92,8 @@ pub(crate) enum PeerError {
          one whose disk is from before the last restore of a backup"
     )]
     DivergentHistory { node_id: StoreId },
+    #[error("the nodes {node_ids:?} have different histories; their logs say what to do")]
+    DivergentPeers { node_ids: [StoreId; 2] },
     #[error("no reachable node has a valid copy of build {0}")]
     BuildUnavailable(syncsim_runner::BuildDigest),
     #[error(transparent)]
@@ -97,6 +103,11 @@ pub(crate) enum PeerError {
 impl PeerError {
     pub fn is_unanswered(&self) -> bool {
         matches!(self, Self::Transport(_) | Self::Timeout)
+    }
+
+    /// Returns whether the peer could not decode the request, because its program is older.
+    pub fn is_unknown_request(&self) -> bool {
+        matches!(self, Self::Remote(reason) if reason.starts_with(INVALID_MESSAGE_PREFIX))
     }
 }
 
@@ -117,6 +128,7 @@ pub(crate) struct Peers {
     log: Log,
     fatal_error: Arc<FatalError>,
     boot: Mutex<BootState>,
+    append_timeouts: AppendTimeouts,
     unreachable_ids: Mutex<BTreeSet<StoreId>>,
     versions: Mutex<BTreeMap<StoreId, ProtocolVersion>>,
 }
@@ -148,6 +160,7 @@ impl Peers {
             transport,
             log,
             fatal_error,
+            append_timeouts: AppendTimeouts::default(),
             unreachable_ids: Mutex::default(),
             versions: Mutex::default(),
             boot: Mutex::new(BootState {
@@ -296,9 +309,17 @@ impl Peers {
         channel: PeerChannel,
         request: PeerRequest,
     ) -> Result<PeerResponse, PeerError> {
-        let duration = request.get_timeout();
+        let is_append =
+            channel == PeerChannel::Replication && matches!(request, PeerRequest::AppendEntries(_));
+        let extension = is_append.then(|| self.append_timeouts.get_extension(target));
+        let duration = request.get_timeout() + extension.unwrap_or_default();
+        let start = Instant::now();
         let call = self.call_without_timeout(target, channel, request);
         let result = (timeout(duration, call).await).unwrap_or(Err(PeerError::Timeout));
+        if is_append && matches!(result, Ok(_) | Err(PeerError::Timeout)) {
+            self.append_timeouts
+                .record_duration(target, start.elapsed());
+        }
         if channel == PeerChannel::Control {
             self.log_reachability(target, result.as_ref().err());
         }

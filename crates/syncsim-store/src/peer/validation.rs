@@ -94,6 +94,7 @@ impl Validator {
             | PeerRequest::CommitBlankEntry
             | PeerRequest::GetAppliedTerm { .. }
             | PeerRequest::ProbeBlob { .. }
+            | PeerRequest::CompareMarker { .. }
             | PeerRequest::OpenSnapshot
             | PeerRequest::ReadSnapshot { .. }
             | PeerRequest::ReadBuildChunk { .. } => Ok(()),
@@ -135,6 +136,7 @@ impl Validator {
             | PeerResponse::BuildChunk { .. }
             | PeerResponse::AppliedTerm(_)
             | PeerResponse::BlobProbed { .. }
+            | PeerResponse::MarkerCompared { .. }
             | PeerResponse::Failed(_) => Ok(()),
         }
     }

@@ -17,11 +17,10 @@ use super::confirmed_end::ConfirmedEnd;
 use super::log_memory::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
 use super::{Entry, LogId, TypeConfig, Vote};
 use crate::disk::database::{decode_value, encode_value, open_database};
-use crate::disk::{Disk, DiskExecutor, DiskFile};
+use crate::disk::{Disk, DiskExecutor, DiskFile, LOG_FILE_NAME};
 use crate::error::StoreError;
 use crate::peer::boot::BootVector;
 
-const FILE_NAME: &str = "log.redb";
 const DATABASE_CACHE_BYTES: usize = 16 << 20;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -197,11 +196,14 @@ pub(super) struct StoredLog {
 
 /// Returns a second handle of the file that [`load_log`] has opened.
 pub(super) fn open_log_file(disk: &dyn Disk) -> Result<Arc<dyn DiskFile>, StoreError> {
-    Ok((disk.open_file(FILE_NAME)?.ok_or(StoreError::LogUnlinked)?).into())
+    Ok((disk
+        .open_file(LOG_FILE_NAME)?
+        .ok_or(StoreError::LogUnlinked)?)
+    .into())
 }
 
 pub(super) fn load_log(disk: &dyn Disk) -> Result<(Database, StoredLog), StoreError> {
-    let database = open_database(disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
+    let database = open_database(disk, LOG_FILE_NAME, DATABASE_CACHE_BYTES)?;
     let transaction = database.begin_read()?;
     let metadata = match transaction.open_table(METADATA) {
         Err(TableError::TableDoesNotExist(_)) => return Ok((database, StoredLog::default())),

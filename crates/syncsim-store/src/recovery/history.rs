@@ -3,11 +3,13 @@
 //! A restored farm continues from an earlier log index, and cannot tell that it was restored. But a
 //! restore stops all nodes. So whenever all have been stopped, they continue with a random term,
 //! and no log ID names two different entries. A node whose disk has the abandoned history then
-//! differs from its peers in the term of an applied entry.
+//! differs from its peers in the term of an applied entry, or contradicts their [`super::marker`].
 
 use futures_util::future::try_join_all;
 use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::LogId;
 
+use super::marker::{contradicts_marker, find_marker};
 use super::target::{RecoveryPath, Target};
 use crate::error::StoreError;
 use crate::node::Node;
@@ -39,12 +41,71 @@ pub(super) async fn check_history(node: &Node, target: &Target) -> Result<(), Pe
         RecoveryPath::AllPeers => (node.peers.get_peer_ids(), node.get_majority_count()),
     };
     let comparisons = peer_ids.iter().map(|&id| has_other_history(node, id));
-    let answers = peer_ids.iter().zip(try_join_all(comparisons).await?);
-    let divergent_ids = Vec::from_iter(answers.filter_map(|(&id, differs)| differs.then_some(id)));
+    let differences = try_join_all(comparisons).await?;
+    // A running majority has settled which log wins.
+    let mut marker_comparisons = vec![MarkerComparison::default(); peer_ids.len()];
+    if target.max_term.is_none() {
+        let marker = find_marker(node).await?;
+        let comparisons = peer_ids.iter().map(|&id| compare_marker(node, id, marker));
+        marker_comparisons = try_join_all(comparisons).await?;
+    }
+    let mut divergent_ids = Vec::new();
+    for ((&id, differs), comparison) in peer_ids.iter().zip(differences).zip(&marker_comparisons) {
+        if differs
+            || comparison.is_contradicted
+            || contradicts_marker(node, comparison.peer_marker).await?
+        {
+            divergent_ids.push(id);
+        }
+    }
     match divergent_ids[..] {
-        [] => Ok(()),
-        _ if divergent_ids.len() >= deciding_count => Err(StoreError::AbandonedHistory.into()),
-        [node_id, ..] => Err(PeerError::DivergentHistory { node_id }),
+        [] => {}
+        _ if divergent_ids.len() >= deciding_count => {
+            return Err(StoreError::AbandonedHistory.into());
+        }
+        [node_id, ..] => return Err(PeerError::DivergentHistory { node_id }),
+    }
+    // A node that has neither history must not give one of them a majority by copying it.
+    for (&node_id, comparison) in peer_ids.iter().zip(&marker_comparisons) {
+        if node_id != target.source
+            && comparison.peer_marker.is_some()
+            && (compare_marker(node, target.source, comparison.peer_marker).await?).is_contradicted
+        {
+            return Err(PeerError::DivergentPeers {
+                node_ids: [node_id, target.source],
+            });
+        }
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Default)]
+struct MarkerComparison {
+    peer_marker: Option<LogId>,
+    /// Whether the peer's log contradicts the marker of the request.
+    is_contradicted: bool,
+}
+
+async fn compare_marker(
+    node: &Node,
+    peer_id: u64,
+    marker: Option<LogId>,
+) -> Result<MarkerComparison, PeerError> {
+    if node.peers.get_version(peer_id) < Some(ProtocolVersion(4)) {
+        return Ok(MarkerComparison::default());
+    }
+    let request = PeerRequest::CompareMarker { marker };
+    match (node.peers.call(peer_id, PeerChannel::Control, request)).await {
+        Ok(PeerResponse::MarkerCompared {
+            own_marker,
+            is_contradicted,
+        }) => Ok(MarkerComparison {
+            peer_marker: own_marker,
+            is_contradicted,
+        }),
+        Ok(_) => Err(PeerError::UnexpectedResponse),
+        Err(error) if error.is_unknown_request() => Ok(MarkerComparison::default()),
+        Err(error) => Err(error),
     }
 }
 

@@ -6,6 +6,7 @@
 
 pub(crate) mod copy;
 mod history;
+pub(crate) mod marker;
 mod target;
 
 use std::sync::Arc;

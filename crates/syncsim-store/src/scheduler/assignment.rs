@@ -149,17 +149,19 @@ impl Scheduler {
         now: Instant,
     ) -> bool {
         self.renew_survey(id, now);
+        let machine = worker.state.machine;
+        let other_machine_timeout = self.find_other_machine_timeout(id, machine);
         let Some(campaign) = self.campaigns.get_mut(&id) else {
             return false;
         };
         let holders = &self.builds[&campaign.build_key];
-        let machine = worker.state.machine;
         let requester = Requester {
             worker: worker.state.id,
             machine,
             holders,
             survey: &campaign.survey.clone(),
             has_discard: !campaign.discarded_machines.is_empty(),
+            other_machine_timeout,
             now,
         };
         let Some((task, run)) = campaign.take_run(&requester, selection) else {

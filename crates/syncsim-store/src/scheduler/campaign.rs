@@ -11,6 +11,7 @@ use syncsim_farm::id::{MachineId, SeedRange};
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
 use syncsim_farm::message::{BuildKey, Task, Timing};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
+use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
@@ -25,6 +26,8 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 /// How long after a leader change workers may still be re-announcing their leases.
 const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
+/// No seed starts while this many leases for each job slot wait for another machine.
+const MAX_DEFERRED_LEASE_COUNT: u64 = 16;
 /// How many failures of each kind are shrunk first.
 const URGENT_SHRINK_COUNT: u64 = 3;
 /// A campaign gets one more early shrink slot for this many job slots.
@@ -149,26 +152,25 @@ impl Campaign {
     ) -> bool {
         let index = self.get_indexes(SeedRange::from_seed(attempt.seed)).start;
         (self.get_table(attempt.task)).add_failed_machine(index, machine, now);
-        if attempt.task != TaskKind::Execute {
-            return true;
+        let cause = attempt.cause;
+        match attempt.task {
+            TaskKind::Execute => self.machines.record_failure(machine),
+            TaskKind::Shrink if cause == AttemptFailureCause::Killed => {}
+            TaskKind::Shrink => return true,
         }
-        self.machines.record_failure(machine);
         // A healthy machine may not have contacted a new leader yet.
         let is_reannouncing = self.is_inherited && self.is_reannouncing(now);
         let Self {
             machines, survey, ..
         } = self;
-        let cause = attempt.cause;
-        self.executions
-            .count_attempt(index, cause, |failed_machines| {
-                is_reannouncing
-                    || machines.has_untried_healthy_machine(
-                        cause,
-                        failed_machines,
-                        survey,
-                        has_build,
-                    )
-            })
+        let table = match attempt.task {
+            TaskKind::Execute => &mut self.executions,
+            TaskKind::Shrink => &mut self.shrinks,
+        };
+        table.count_attempt(index, cause, |failed_machines| {
+            is_reannouncing
+                || machines.has_untried_healthy_machine(cause, failed_machines, survey, has_build)
+        })
     }
 
     fn is_reannouncing(&self, now: Instant) -> bool {
@@ -251,7 +253,8 @@ impl Campaign {
         self.resume_seeds(indexes.clone());
         if !self.executions.has_task_in(indexes.clone()) {
             // A discard has taken the seed's verdict.
-            let state = TaskState::new(progress.missing_result_count);
+            let mut state = TaskState::new(progress.missing_result_count);
+            state.may_have_unknown_lease = self.is_inherited;
             self.executions.insert_tasks(indexes.clone(), state);
         }
         let exclusion = Exclusion {
@@ -267,6 +270,7 @@ impl Campaign {
                 task.missing_count = progress.missing_result_count.max(1);
                 task.class.attempts = progress.attempts;
                 task.has_coverage = progress.has_coverage;
+                task.result_machine = progress.result_machine;
             });
     }
 
@@ -356,6 +360,9 @@ impl Campaign {
         {
             return Some(as_execution(run));
         }
+        if self.executions.count_deferred() > MAX_DEFERRED_LEASE_COUNT * max_count * job_count {
+            return None;
+        }
         let lowest = self.untouched.get_lowest(max_count)?;
         let urgent = self.find_urgent_seed(job_count);
         let indexes = urgent.map_or(lowest, |index| index..index + 1);
@@ -411,7 +418,8 @@ impl Campaign {
     fn create_tasks(&mut self, indexes: Range<u64>) -> bool {
         let ranges = self.remove_untouched(indexes);
         for range in &ranges {
-            let state = TaskState::new(self.definition.spec.execution_count);
+            let mut state = TaskState::new(self.definition.spec.execution_count);
+            state.may_have_unknown_lease = self.is_inherited;
             self.executions.insert_tasks(range.clone(), state);
         }
         !ranges.is_empty()

@@ -7,12 +7,41 @@ use syncsim_farm::id::{CampaignId, MachineId, find_host_name};
 use tokio::time::Instant;
 
 use super::machine_health::FleetSurvey;
-use super::state::Scheduler;
+use super::state::{Scheduler, Worker};
 
 /// A survey visits every worker, so a lease uses one of up to this age.
 const MAX_SURVEY_AGE: Duration = Duration::from_millis(50);
+/// A machine that has started no second execution for this long, plus [`AWAITED_TASK_COUNT`] times
+/// the duration of one, must not stall the campaign.
+const OTHER_MACHINE_TIMEOUT: Duration = Duration::from_secs(60);
+const AWAITED_TASK_COUNT: u32 = 4;
 
 impl Scheduler {
+    /// Returns for how long `machine` leaves its second executions of the campaign `id` to others.
+    pub(super) fn find_other_machine_timeout(
+        &self,
+        id: CampaignId,
+        machine: MachineId,
+    ) -> Option<Duration> {
+        let campaign = &self.campaigns[&id];
+        let is_alternative = |worker: &Worker| {
+            let other = worker.state.machine;
+            other != machine
+                && !campaign.machines.is_failing(other)
+                && self.may_run_campaign(worker, id)
+        };
+        let task_duration = campaign.timing.get_mean().unwrap_or_default();
+        (self.workers.values().any(is_alternative))
+            .then(|| OTHER_MACHINE_TIMEOUT + task_duration * AWAITED_TASK_COUNT)
+    }
+
+    fn may_run_campaign(&self, worker: &Worker, id: CampaignId) -> bool {
+        let campaign = &self.campaigns[&id];
+        let holders = self.builds.get(&campaign.build_key);
+        self.is_eligible(worker, id, campaign)
+            && !holders.is_some_and(|holders| holders.has_rejected(worker.state.machine))
+    }
+
     /// Updates the survey of the campaign `id` if one of its tasks may wait for a machine.
     pub(super) fn renew_survey(&mut self, id: CampaignId, now: Instant) {
         let campaign = &self.campaigns[&id];
@@ -31,13 +60,11 @@ impl Scheduler {
         now: Instant,
     ) {
         let campaign = &self.campaigns[&id];
-        let holders = self.builds.get(&campaign.build_key);
         let mut eligible_machines = BTreeSet::new();
         let mut excluded_machines = campaign.discarded_machines.clone();
         for worker in self.workers.values() {
             let machine = worker.state.machine;
-            let has_rejected = holders.is_some_and(|holders| holders.has_rejected(machine));
-            match self.is_eligible(worker, id, campaign) && !has_rejected {
+            match self.may_run_campaign(worker, id) {
                 true => eligible_machines.insert(machine),
                 false => excluded_machines.insert(machine),
             };

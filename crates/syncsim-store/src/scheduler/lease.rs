@@ -57,7 +57,7 @@ impl ActiveLease {
             Exclusion::from_machine(machine),
             now,
             |task| {
-                task.claim_count += 1;
+                task.add_claim(machine);
                 task.has_first_execution |= lease.task == Task::Execute { is_first: true };
                 task.has_second_execution |= lease.task == Task::Execute { is_first: false };
                 loss_count = loss_count.max(task.class.loss_count);
@@ -177,10 +177,11 @@ impl ActiveLease {
             machine: Some(self.machine),
             hedged_worker,
         };
-        let claim_count = u32::from(self.hedging != Hedging::Hedged);
         let table = campaign.get_table(self.lease.task.get_kind());
         table.update_tasks(indexes, exclusion, now, |task| {
-            task.claim_count = task.claim_count.saturating_sub(claim_count);
+            if self.hedging != Hedging::Hedged {
+                task.remove_claim(self.machine);
+            }
             update(task);
         });
     }

@@ -71,6 +71,11 @@ impl MachineTable {
         self.scores.contains_key(&machine)
     }
 
+    /// Returns whether the latest execution of `machine` has failed.
+    pub fn is_failing(&self, machine: MachineId) -> bool {
+        self.get_score(machine) >= FAILURE_SCORE
+    }
+
     pub fn record_result(&mut self, machine: MachineId) {
         self.set_score(machine, 0);
     }

@@ -83,6 +83,13 @@ impl SchedulerHandle {
         });
     }
 
+    /// Keeps the worker `id` from counting as silent while it waits for a commit.
+    pub fn begin_commit(&self, id: WorkerId) -> PendingCommit<'_> {
+        let counts = &mut self.lock_shell().scheduler.pending_commit_counts;
+        *counts.entry(id).or_default() += 1;
+        PendingCommit { handle: self, id }
+    }
+
     /// Must precede the proposal of a worker's `batches`, whose events queue the reruns. Removes the
     /// failed attempts that must not count against their seeds.
     pub fn observe_batches(&self, batches: &mut [RecordBatch]) {
@@ -192,6 +199,23 @@ impl SchedulerHandle {
             }
         }
         result
+    }
+}
+
+/// A commit that a worker's request waits for.
+pub struct PendingCommit<'a> {
+    handle: &'a SchedulerHandle,
+    id: WorkerId,
+}
+
+impl Drop for PendingCommit<'_> {
+    fn drop(&mut self) {
+        let counts = &mut self.handle.lock_shell().scheduler.pending_commit_counts;
+        if let Some(count @ 2..) = counts.get_mut(&self.id) {
+            *count -= 1;
+        } else {
+            counts.remove(&self.id);
+        }
     }
 }
 

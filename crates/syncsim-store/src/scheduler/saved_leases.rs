@@ -73,7 +73,9 @@ impl Scheduler {
     /// They count whichever machines are left, because no leader survives to remember those it has tried.
     pub(super) fn expire_inherited_leases(&mut self, now: Instant) -> Vec<RecordBatch> {
         let timeout = self.config.lease_timeout;
-        let leases = (self.inherited_leases).extract_if(.., |(_, time)| now >= *time + timeout);
+        let leases = (self.inherited_leases).extract_if(.., |(saved, time)| {
+            now >= *time + timeout && !self.pending_commit_counts.contains_key(&saved.worker)
+        });
         let mut attempts = Vec::new();
         for (saved, _) in Vec::from_iter(leases) {
             self.update_inherited_tasks(&saved, now, |task| {

@@ -39,6 +39,8 @@ pub(super) struct Scheduler {
     pub discarded_hosts: BTreeMap<String, CampaignId>,
     /// The saved leases whose workers this leader has yet to hear from, and since when.
     pub inherited_leases: Vec<(SavedLease, Instant)>,
+    /// The number of commits that each worker waits for.
+    pub pending_commit_counts: BTreeMap<WorkerId, u32>,
     /// Workers whose request is held, longest first, with the request's sequence number.
     pub waiting_workers: VecDeque<(WorkerId, u64)>,
     /// Answers to held requests, for the caller to deliver.
@@ -117,6 +119,7 @@ impl Scheduler {
             discarded_machines: BTreeMap::new(),
             discarded_hosts: BTreeMap::new(),
             inherited_leases: Vec::new(),
+            pending_commit_counts: BTreeMap::new(),
             waiting_workers: VecDeque::new(),
             replies: Vec::new(),
             is_leasing_paused: false,

@@ -63,6 +63,12 @@ pub(super) struct TaskState {
     pub has_first_execution: bool,
     /// Whether an execution without coverage has given a result or still may.
     pub has_second_execution: bool,
+    /// Whether an execution without coverage may be running that this scheduler has not heard of.
+    pub may_have_unknown_lease: bool,
+    /// The machine of the saved result.
+    pub result_machine: Option<MachineId>,
+    /// The XOR of the machine IDs of all claims, which is the machine's ID while there is one claim.
+    claim_machine_bits: u64,
 }
 
 impl TaskState {
@@ -74,6 +80,29 @@ impl TaskState {
             has_coverage: false,
             has_first_execution: false,
             has_second_execution: false,
+            may_have_unknown_lease: false,
+            result_machine: None,
+            claim_machine_bits: 0,
+        }
+    }
+
+    pub fn add_claim(&mut self, machine: MachineId) {
+        self.claim_count += 1;
+        self.claim_machine_bits ^= machine.0;
+    }
+
+    pub fn remove_claim(&mut self, machine: MachineId) {
+        if self.claim_count > 0 {
+            self.claim_count -= 1;
+            self.claim_machine_bits ^= machine.0;
+        }
+    }
+
+    /// Returns the machine that runs or has run the seed's other execution.
+    fn get_other_machine(&self) -> Option<MachineId> {
+        match self.claim_count {
+            1 => Some(MachineId(self.claim_machine_bits)),
+            _ => self.result_machine,
         }
     }
 
@@ -81,16 +110,18 @@ impl TaskState {
     /// it, and only if another result must follow. So no verdict rests on second executions alone.
     fn needs_coverage(&self) -> bool {
         !self.has_coverage
-            && (self.missing_count < 2 || !self.has_first_execution || self.has_second_execution)
+            && (self.missing_count < 2
+                || !self.has_first_execution
+                || self.has_second_execution
+                || self.may_have_unknown_lease)
     }
 
     fn needs_lease(&self) -> bool {
         // One outage must not count as two attempts, so an isolated task has one lease at a time.
-        let max_claim_count = if self.class.is_isolated() {
-            1
-        } else {
-            self.missing_count
-        };
+        // So has one whose executions would both have to report coverage.
+        let is_serial =
+            self.class.is_isolated() || (self.may_have_unknown_lease && !self.has_coverage);
+        let max_claim_count = if is_serial { 1 } else { self.missing_count };
         self.claim_count < max_claim_count.into()
     }
 }
@@ -141,6 +172,9 @@ pub(super) struct Requester<'a> {
     pub survey: &'a FleetSurvey,
     /// Whether a discard applies to the campaign.
     pub has_discard: bool,
+    /// For how long second executions wait while no other machine starts one. It is `None` if no
+    /// other machine can run the campaign.
+    pub other_machine_timeout: Option<Duration>,
     pub now: Instant,
 }
 
@@ -211,12 +245,19 @@ pub(super) struct TaskTable {
     queue: VecDeque<QueueEntry>,
     /// The sum of the entries' lengths.
     queued_count: u64,
+    /// Since when a second execution has waited for another machine, and none has started on one.
+    deferred_since: Option<Instant>,
 }
 
 impl TaskTable {
     /// Returns an upper bound on the number of leases of one task each that could be granted.
     pub fn count_queued(&self) -> u64 {
         self.queued_count
+    }
+
+    /// Returns an upper bound on the number of tasks that wait for another machine.
+    pub fn count_deferred(&self) -> u64 {
+        self.deferred_since.map_or(0, |_| self.queued_count)
     }
 
     pub fn has_reruns(&self) -> bool {
@@ -357,6 +398,9 @@ impl TaskTable {
             true => &mut self.rerun_queue,
             false => &mut self.queue,
         };
+        if requester.other_machine_timeout.is_none() {
+            self.deferred_since = None;
+        }
         let mut position = 0;
         while let Some(entry) = queue.get_mut(position) {
             let mut tasks = self.tasks.range(entry.indexes.clone());
@@ -372,7 +416,17 @@ impl TaskTable {
                 return None;
             }
             let failures = self.failures.get(&start);
-            if !requester.may_take(entry, first.class)
+            let other_machine = first.get_other_machine();
+            let is_repetition = other_machine == Some(requester.machine);
+            let mut is_deferred = |timeout| {
+                requester.now < *self.deferred_since.get_or_insert(requester.now) + timeout
+            };
+            if (is_repetition
+                && !is_rerun_queue
+                && requester
+                    .other_machine_timeout
+                    .is_some_and(&mut is_deferred))
+                || !requester.may_take(entry, first.class)
                 || (is_rerun_queue && !requester.may_rerun(entry, first.class, failures, machines))
             {
                 position += 1;
@@ -386,6 +440,7 @@ impl TaskTable {
             let is_alike = |task: &TaskState| {
                 task.needs_lease()
                     && task.class == first.class
+                    && task.get_other_machine() == other_machine
                     && task.needs_coverage() == first.needs_coverage()
             };
             let further_count = (start + 1..start + max_count)
@@ -399,6 +454,9 @@ impl TaskTable {
                 is_first: first.needs_coverage(),
                 is_hedge: entry.exclusion.hedged_worker.is_some(),
             };
+            if other_machine.is_some() && !is_repetition {
+                self.deferred_since = None;
+            }
             self.queued_count -= end - entry.indexes.start;
             entry.indexes.start = end;
             if entry.indexes.is_empty() {

@@ -33,7 +33,10 @@ impl Scheduler {
             {
                 self.replies.push((id, ExchangeResponse::default()));
                 worker.last_contact_at = now;
-            } else if was_stalled || worker.waiting_until.is_some() {
+            } else if was_stalled
+                || worker.waiting_until.is_some()
+                || self.pending_commit_counts.contains_key(&id)
+            {
                 worker.last_contact_at = now;
             } else if now >= worker.last_contact_at + self.config.lease_timeout {
                 lost_workers.push(id);

@@ -23,11 +23,13 @@ use tokio::time::{Instant, timeout};
 
 use self::transport::HttpPeerTransport;
 use crate::disk::DataDirectory;
-use crate::disk::identity::{NodeIdentity, initialize_disk};
+use crate::disk::identity::{NodeIdentity, initialize_disk, is_directory_complete};
 use crate::error::StoreError;
 use crate::node::{Node, NodeOptions};
 use crate::settings::Settings;
 
+/// Exists in the data directory from an orderly stop until the next start.
+const STOP_MARKER_FILE_NAME: &str = "stopped";
 const PEER_PATH: &str = "/v1/peer";
 const METRICS_PATH: &str = "/metrics";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -56,6 +58,18 @@ pub fn initialize_store(config: &StoreConfig) -> Result<(), StoreError> {
     initialize_disk(&DataDirectory::open(&config.data_directory)?, identity)
 }
 
+/// Returns whether the node's data directory shows that it was neither emptied nor left half rebuilt.
+pub fn has_complete_data(config: &StoreConfig) -> bool {
+    get_node_identity(config)
+        .is_ok_and(|identity| is_directory_complete(&config.data_directory, identity))
+}
+
+/// Tells the node's next run that no seed has caused the end of the previous one. If the file cannot be
+/// written, that end counts like a crash.
+pub fn record_orderly_stop(config: &StoreConfig) {
+    _ = std::fs::write(config.data_directory.join(STOP_MARKER_FILE_NAME), "");
+}
+
 /// Runs a store node until `shutdown` completes or the node must stop.
 ///
 /// Without a `listener`, it binds to `config.listen_address`.
@@ -70,7 +84,7 @@ pub async fn run_store(
 /// Like [`run_store`], with other `settings`.
 pub async fn run_store_with_settings(
     config: StoreConfig,
-    settings: Settings,
+    mut settings: Settings,
     listener: Option<std::net::TcpListener>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StoreError> {
@@ -88,7 +102,12 @@ pub async fn run_store_with_settings(
     if tls.is_revoked() {
         return Err(StoreError::Replaced { node_id });
     }
-    let mut shutdown = std::pin::pin!(shutdown);
+    settings.follows_orderly_stop =
+        std::fs::remove_file(config.data_directory.join(STOP_MARKER_FILE_NAME)).is_ok();
+    let mut shutdown = std::pin::pin!(async {
+        shutdown.await;
+        record_orderly_stop(&config);
+    });
     let mut last_restart = None;
     loop {
         let result = run_node(&config, settings, &tls, listener.as_ref(), &mut shutdown).await;
@@ -146,7 +165,12 @@ async fn run_node(
     let identity = get_node_identity(config)?;
     let node_id = identity.node_id;
     let path = config.data_directory.clone();
-    let directory = tokio::task::spawn_blocking(move || DataDirectory::open(&path)).await;
+    let open_directory = move || {
+        let directory = DataDirectory::open(&path)?;
+        directory.sync_files()?;
+        Ok::<_, StoreError>(directory)
+    };
+    let directory = tokio::task::spawn_blocking(open_directory).await;
     let node = Node::open(NodeOptions {
         identity,
         generation: tls.get_generation(),
@@ -155,7 +179,7 @@ async fn run_node(
         settings,
         disk: Arc::new(directory.map_err(|_| StoreError::Stopped)??),
         transport: Arc::new(HttpPeerTransport::new(&config.farm, tls)),
-        wall_clock: Arc::new(read_wall_clock),
+        wall_clock: Arc::new(move || convert_to_unix_millis((settings.wall_clock)())),
         random_seed: generate_random_u64(),
     });
     let node = node.await?;
@@ -187,8 +211,8 @@ async fn run_node(
     result
 }
 
-fn read_wall_clock() -> u64 {
-    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
+fn convert_to_unix_millis(time: SystemTime) -> u64 {
+    let elapsed = time.duration_since(UNIX_EPOCH);
     elapsed.unwrap_or_default().as_millis() as u64
 }
 

@@ -44,6 +44,7 @@ pub(crate) fn get_leading_vote(node: &Node, raft: &Raft) -> Option<Vote> {
 
 pub(crate) async fn run_leadership(node: &Arc<Node>, raft: &Raft) -> Result<(), StoreError> {
     let mut server_metrics = raft.server_metrics();
+    let mut inherits_leases = !node.config.settings.follows_orderly_stop;
     loop {
         if !server_metrics.borrow_and_update().state.is_leader() {
             if server_metrics.changed().await.is_err() {
@@ -58,13 +59,21 @@ pub(crate) async fn run_leadership(node: &Arc<Node>, raft: &Raft) -> Result<(), 
             .await
             .is_ok();
         match get_leading_vote(node, raft).filter(|_| is_current) {
-            Some(vote) => lead_farm(node, raft, vote).await?,
+            Some(vote) => {
+                lead_farm(node, raft, vote, inherits_leases).await?;
+                inherits_leases = true;
+            }
             None => sleep(Duration::from_millis(5)).await,
         }
     }
 }
 
-async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), StoreError> {
+async fn lead_farm(
+    node: &Arc<Node>,
+    raft: &Raft,
+    vote: Vote,
+    inherits_leases: bool,
+) -> Result<(), StoreError> {
     let scheduler = SchedulerHandle::new(node.config.scheduler, node.draw_random());
     let leadership = Arc::new(Leadership {
         raft: raft.clone(),
@@ -73,6 +82,7 @@ async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), Stor
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
         started_at: Instant::now(),
+        inherits_leases,
         available_bytes: AtomicU64::new(0),
         is_leasing_paused: AtomicBool::new(false),
         backlog_bytes: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),

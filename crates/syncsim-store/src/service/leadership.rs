@@ -33,6 +33,8 @@ pub(crate) struct Leadership {
     pub(super) task_queues: Mutex<TaskQueues>,
     pub(super) shrink_states: Mutex<ShrinkStates>,
     pub(super) started_at: Instant,
+    /// Whether the silent holder of a saved lease counts as lost.
+    pub(super) inherits_leases: bool,
     /// The last measured free space of this node's disk and state file.
     pub available_bytes: AtomicU64,
     pub(super) is_leasing_paused: AtomicBool,
@@ -47,7 +49,10 @@ pub(crate) struct Leadership {
 }
 
 impl Observer for Leadership {
-    fn observe_events(&self, events: Vec<SchedulerEvent>) {
+    fn observe_events(&self, mut events: Vec<SchedulerEvent>) {
+        if !self.inherits_leases {
+            events.retain(|event| !matches!(event, SchedulerEvent::LeaseInherited(_)));
+        }
         for event in &events {
             match event {
                 SchedulerEvent::CampaignRemoved { campaign } => {

@@ -215,6 +215,8 @@ impl RequestContext<'_> {
             mut worker,
         } = request;
         let leadership = self.leadership;
+        let worker_id = worker.id;
+        let pending_commit = leadership.scheduler.begin_commit(worker_id);
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
         if !batches.is_empty() {
             leadership.scheduler.observe_batches(&mut batches);
@@ -224,15 +226,12 @@ impl RequestContext<'_> {
         if !batches.is_empty() {
             self.propose(Operation::SaveRecords(batches)).await?;
         }
+        drop(pending_commit);
         leadership.hide_unknown_queue_leases(&mut worker);
-        let worker_id = worker.id;
         let mut response = leadership.scheduler.answer_exchange(worker).await;
-        // An interrupted local run stops the leader with its workers, and so may the host of a single node.
-        if !self.node.config.settings.is_local_run
-            && self.node.config.identity.node_count > 1
-            && self.node.state.get_enabled_version() >= ProtocolVersion(4)
-        {
+        if self.node.state.get_enabled_version() >= ProtocolVersion(4) {
             for lease in leadership.scheduler.take_unsaved_leases(worker_id) {
+                let _pending_commit = leadership.scheduler.begin_commit(worker_id);
                 self.propose(Operation::SaveLease(lease)).await?;
             }
         }

@@ -21,7 +21,7 @@ impl Node {
             role: NodeRole::Recovering,
             leader: None,
             last_applied: self.state.get_applied_log_id().map(convert_log_id),
-            is_rebuilding: Some(self.config.initial_phase == DiskPhase::Rebuilding),
+            is_rebuilding: Some(self.config.initial_phase != DiskPhase::Complete),
         };
         if let Some(raft) = self.get_raft() {
             status.is_rebuilding = Some(false);

@@ -97,16 +97,13 @@ async fn the_largest_specifications_and_task_inputs_all_reach_a_worker() {
     assert_eq!(worker.leases.len(), 5);
 }
 
-/// A leader that inherited the previous worker's lease would withhold the seed for `lease_timeout`.
-#[tokio::test]
-async fn resumed_local_run_inherits_no_lease() {
-    let mut farm = TestFarm::create(3);
-    farm.settings.is_local_run = true;
-    for config in &mut farm.configs {
-        config.scheduler.lease_timeout *= 100;
-    }
-    for run_index in 0..3 {
-        (1..=3).for_each(|id| farm.start_node(id));
+/// Gives the only seed to a new worker in each of five runs of the farm, whose nodes then stop.
+/// Returns whether the last lease was isolated, as it is after three lost workers.
+async fn lease_seed_in_each_run(mut farm: TestFarm, is_stop_orderly: bool) -> bool {
+    let ids = 1..=farm.client.get_store_count();
+    let mut is_isolated = false;
+    for run_index in 0..5 {
+        ids.clone().for_each(|id| farm.start_node(id));
         let spec = farm.create_spec(0, 1).await;
         farm.client.submit_campaign("key", &spec).await.unwrap();
         let mut worker = create_worker(&format!("machine-{run_index}"), &spec, 1);
@@ -117,12 +114,37 @@ async fn resumed_local_run_inherits_no_lease() {
                 batches: Vec::new(),
                 worker: worker.clone(),
             }));
-            let response = farm.worker.try_call_leader(&request).await;
-            matches!(response, Ok(Response::Exchange(response)) if !response.leases.is_empty())
+            let Ok(Response::Exchange(response)) = farm.worker.try_call_leader(&request).await
+            else {
+                return false;
+            };
+            is_isolated = response.leases.iter().any(|lease| lease.is_isolated);
+            !response.leases.is_empty()
         })
         .await;
-        for id in 1..=3 {
+        for id in ids.clone() {
             farm.stop_node(id).await;
+            if !is_stop_orderly {
+                std::fs::remove_file(farm.get_data_directory(id).join("stopped")).unwrap();
+            }
         }
     }
+    is_isolated
+}
+
+/// A leader that inherited the previous worker's lease would withhold the seed for `lease_timeout`.
+#[tokio::test]
+async fn farm_inherits_no_lease_after_an_orderly_stop() {
+    let mut farm = TestFarm::create(3);
+    for config in &mut farm.configs {
+        config.scheduler.lease_timeout *= 100;
+    }
+    assert!(!lease_seed_in_each_run(farm, true).await);
+}
+
+#[tokio::test]
+async fn only_node_counts_the_workers_that_crash_with_it() {
+    let mut farm = TestFarm::create(1);
+    farm.configs[0].scheduler.lease_timeout /= 2;
+    assert!(lease_seed_in_each_run(farm, false).await);
 }

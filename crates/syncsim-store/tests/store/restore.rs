@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::StoreId;
@@ -27,13 +28,28 @@ async fn create_backup(farm: &mut TestFarm, id: StoreId, idempotency_key: &str) 
     farm.submit_campaign(idempotency_key, 0, 1).await;
     wait_for_checkpoint(farm, id, idempotency_key).await;
     farm.stop_node(id).await;
+    let backup = copy_data(farm, id);
+    farm.start_node(id);
+    wait_for_catch_up(farm, id).await;
+    backup
+}
+
+fn copy_data(farm: &TestFarm, id: StoreId) -> TempDir {
     let backup = tempfile::tempdir().unwrap();
     let mut copy = Command::new("cp");
     copy.arg("-a").arg(farm.get_data_directory(id));
     assert!(copy.arg(backup.path()).status().unwrap().success());
-    farm.start_node(id);
-    wait_for_catch_up(farm, id).await;
     backup
+}
+
+/// Stops three nodes once each has all confirmed data.
+async fn stop_farm(farm: &mut TestFarm) {
+    for id in 1..=3 {
+        wait_for_catch_up(farm, id).await;
+    }
+    for id in 1..=3 {
+        farm.stop_node(id).await;
+    }
 }
 
 async fn wait_for_checkpoint(farm: &TestFarm, id: StoreId, idempotency_key: &str) {
@@ -129,4 +145,34 @@ async fn a_client_reports_its_lost_entry_after_the_restored_log_has_passed_it() 
         }
         unaffected_client.list_campaigns().await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_with_higher_terms_from_before_a_restore_replaces_no_unapplied_log() {
+    let mut farm = TestFarm::create(3);
+    farm.settings.checkpoint_interval = Duration::MAX;
+    (1..=3).for_each(|id| farm.start_node(id));
+    farm.submit_campaign("restored campaign", 0, 1).await;
+    stop_farm(&mut farm).await;
+    let mut backup = Some(copy_data(&farm, 1));
+
+    farm.settings.wall_clock = || SystemTime::now() + Duration::from_secs(86_400);
+    (1..=3).for_each(|id| farm.start_node(id));
+    stop_farm(&mut farm).await;
+    let old_disk = copy_data(&farm, 3);
+
+    farm.settings.wall_clock = SystemTime::now;
+    (1..=3).for_each(|id| replace_data(&farm, id, backup.take()));
+    (1..=3).for_each(|id| farm.start_node(id));
+    farm.client = create_client(&farm.get_team_access("first"));
+    let campaign = farm.submit_campaign("later campaign", 0, 1).await;
+    stop_farm(&mut farm).await;
+
+    replace_data(&farm, 3, Some(old_disk));
+    (1..=3).for_each(|id| farm.start_node(id));
+    assert_eq!(farm.wait_for_error(3).await, StoreError::AbandonedHistory);
+    replace_data(&farm, 3, None);
+    farm.start_node(3);
+    let campaigns = farm.client.list_campaigns().await.unwrap();
+    assert_eq!((campaigns.len(), campaigns[1].id), (2, campaign));
 }

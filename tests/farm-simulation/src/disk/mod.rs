@@ -34,6 +34,10 @@ pub struct DiskState {
     pub scheduled_fault: Option<(DiskFault, u64)>,
     pub slow_until: Option<Instant>,
     pub ignores_sync: bool,
+    /// What each sync adds to the duration of its task.
+    pub sync_latency: Duration,
+    /// The syncs of the latest task.
+    pub sync_count: u32,
 }
 
 /// One process's access to a disk. It fails once the process has ended.
@@ -126,7 +130,9 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.lock_for_write()?.image.sync_directory();
+        let mut state = self.lock_for_write()?;
+        state.sync_count += 1;
+        state.image.sync_directory();
         Ok(())
     }
 
@@ -137,13 +143,22 @@ impl Disk for MemoryDisk {
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         let latency = self.draw_latency();
         let process = self.process.clone();
+        let state = self.state.clone();
         // As on a thread, the task runs even if its caller is canceled.
         let thread = tokio::spawn(async move {
             if !latency.is_zero() {
                 sleep(latency).await;
             }
             process.wait_while_paused().await;
+            state.lock().unwrap().sync_count = 0;
             task();
+            let sync_duration = {
+                let state = state.lock().unwrap();
+                state.sync_latency * state.sync_count
+            };
+            if !sync_duration.is_zero() {
+                sleep(sync_duration).await;
+            }
         });
         thread.map(drop).boxed()
     }
@@ -176,6 +191,7 @@ impl DiskFile for FileHandle {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.lock_for_write()?;
+        state.sync_count += 1;
         if !state.ignores_sync {
             state.image.files[self.number].sync();
         }

@@ -379,8 +379,6 @@ proptest! {
             WorkerState { job_count: 2, prefetch_count: 1, wait_millis: 2000, ..create_worker(number) }
         };
         let mut workers = [0, 1, 2].map(start_worker);
-        // A new leader does not know the second execution of a worker that stays silent.
-        let knows_all_leases = !operations.iter().any(|(_, operation)| matches!(operation, Operation::ChangeLeader));
         for (number, (index, operation)) in (3..).zip(operations) {
             let worker = &mut workers[index];
             match operation {
@@ -396,7 +394,7 @@ proptest! {
             fixture.run_round(&mut workers[..1]);
         }
         prop_assert_eq!(fixture.count_pending_seeds(), 0);
-        prop_assert!(!knows_all_leases || fixture.coverage_counts.len() == 47, "each seed has coverage");
+        prop_assert_eq!(fixture.coverage_counts.len(), 47, "each seed has coverage");
         let fleet = fixture.scheduler.get_fleet_status();
         prop_assert_eq!((fleet.worker_count, fleet.job_count, fleet.lease_count), (1, 2, 0));
         prop_assert!(fixture.scheduler.campaigns.values().all(|campaign| campaign.lease_count == 0));

@@ -49,8 +49,11 @@ pub fn create_worker(number: u64) -> WorkerState {
 impl Fixture {
     pub fn new() -> Self {
         let now = Instant::now();
+        let mut scheduler = Scheduler::new(SchedulerConfig::default(), 1, now);
+        // A campaign from before the first tick would count as that of an earlier leader.
+        scheduler.advance_time(now);
         Self {
-            scheduler: Scheduler::new(SchedulerConfig::default(), 1, now),
+            scheduler,
             now,
             definitions: BTreeMap::new(),
             results: BTreeMap::new(),

@@ -223,6 +223,7 @@ fn worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not() {
     for is_worker_lost in [false, true] {
         let mut fixture = Fixture::new();
         fixture.add_seeds(1);
+        fixture.change_leader();
         let mut worker = create_worker(0);
         for (number, attempt_count) in (1..).zip([0, 0, 0, 1, 2, 3]) {
             fixture.take_leases(&mut worker);
@@ -242,4 +243,89 @@ fn worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not() {
             assert_eq!(fixture.attempts.len(), expected);
         }
     }
+}
+
+#[test]
+fn seed_gets_its_coverage_beside_a_second_execution_that_the_new_leader_does_not_know() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    let mut workers = [1, 2, 3].map(create_worker);
+    fixture.take_leases(&mut workers[0]);
+    fixture.take_leases(&mut workers[1]);
+    fixture.change_leader();
+    for _ in 0..4 {
+        fixture.take_leases(&mut workers[0]);
+        fixture.take_leases(&mut workers[2]);
+        fixture.advance_time(Duration::from_secs(1));
+    }
+    fixture.save_results(&mut workers[1], 1);
+    fixture.save_results(&mut workers[2], 1);
+    for _ in 0..400 {
+        fixture.run_round(&mut workers[2..]);
+    }
+    assert_eq!(fixture.count_pending_seeds(), 0);
+    assert_eq!(Vec::from_iter(fixture.coverage_counts.into_values()), [1]);
+}
+
+#[test]
+fn second_executions_wait_for_a_slower_machine() {
+    let mut fixture = Fixture::new();
+    fixture.execution_duration = Duration::from_secs(1);
+    fixture.add_seeds(20);
+    let mut slow_worker = create_worker(1);
+    let mut fast_worker = WorkerState {
+        job_count: 8,
+        ..create_worker(2)
+    };
+    for second in 0..1000 {
+        if second % 40 == 39 {
+            fixture.save_results(&mut slow_worker, 1);
+        }
+        fixture.take_leases(&mut slow_worker);
+        fixture.take_leases(&mut fast_worker);
+        fixture.save_results(&mut fast_worker, 1);
+        fixture.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(fixture.count_pending_seeds(), 0);
+    for machines in fixture.results.values() {
+        assert_ne!(machines[0], machines[1]);
+    }
+}
+
+#[test]
+fn execution_of_a_lost_worker_avoids_the_machine_of_the_other_execution() {
+    for has_result in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.add_seeds(1);
+        let mut workers = [1, 2, 3].map(create_worker);
+        fixture.take_leases(&mut workers[0]);
+        fixture.take_leases(&mut workers[1]);
+        workers[0].job_count = 2;
+        fixture.save_results(&mut workers[0], has_result.into());
+        let mut lease_counts = [0, 0];
+        for _ in 0..10 {
+            for (count, index) in lease_counts.iter_mut().zip([0, 2]) {
+                *count += fixture.take_leases(&mut workers[index]).len();
+            }
+            fixture.advance_time(Duration::from_secs(1));
+        }
+        assert_eq!(lease_counts, [0, 1]);
+    }
+}
+
+#[test]
+fn machine_starts_a_bounded_number_of_seeds_that_wait_for_another() {
+    let mut fixture = Fixture::new();
+    fixture.execution_duration = Duration::from_secs(1);
+    fixture.add_campaign("notes", "build", MANY_SEEDS);
+    let mut slow_worker = create_worker(1);
+    let mut fast_worker = WorkerState {
+        job_count: 100,
+        ..create_worker(2)
+    };
+    for _ in 0..50 {
+        fixture.take_leases(&mut slow_worker);
+        fixture.run_round(std::slice::from_mut(&mut fast_worker));
+    }
+    assert!(fixture.results.len() < 2000, "{}", fixture.results.len());
 }

@@ -57,7 +57,7 @@ fn preference_for_another_machine_expires() {
         key,
         state: BuildState::Preparing,
     });
-    for _ in 0..5 {
+    for _ in 0..61 {
         fixture.send_request(&mut other);
         assert_eq!(fixture.take_leases(&mut worker), []);
         fixture.advance_time(Duration::from_secs(1));

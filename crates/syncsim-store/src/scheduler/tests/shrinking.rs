@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::id::{CampaignId, ExecutionId, SeedRange};
 use syncsim_farm::message::{Lease, Task, WorkerState};
-use syncsim_farm::record::TaskKind;
+use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
+use syncsim_runner::AttemptFailureCause;
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
-use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent};
+use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent, SeedProgress};
 
 const EARLY_SHRINK: Task = Task::Shrink { is_early: true };
 
@@ -159,6 +160,16 @@ fn seed_of_a_lost_worker_takes_the_slot_of_a_shrink() {
 fn straggler_is_hedged_on_a_worker_that_shrinks() {
     let mut fixture = Fixture::new();
     let [_straggler, mut worker] = start_last_execution(&mut fixture);
+    // The machine of the seed's first result would leave the hedge to others.
+    fixture.apply_event(SchedulerEvent::SeedProgressed {
+        campaign: CampaignId(0),
+        seed: Seed(0),
+        progress: SeedProgress {
+            missing_result_count: 1,
+            result_machine: Some(create_worker(3).machine),
+            ..SeedProgress::default()
+        },
+    });
     fixture.advance_time(Duration::from_secs(1));
     assert_eq!(fixture.take_leases(&mut worker)[0].seeds.first, Seed(0));
     assert_eq!(fixture.scheduler.get_fleet_status().hedged_lease_count, 1);
@@ -200,4 +211,29 @@ fn hangs_share_the_early_slots() {
     fixture.take_leases(&mut worker);
     assert_eq!(count_shrink_leases(&worker), 1);
     assert!(fixture.send_request(&mut worker).is_empty());
+}
+
+#[test]
+fn last_killed_shrink_counts_only_if_no_healthy_machine_is_left() {
+    for (has_healthy_machine, expected_count) in [(true, 2), (false, 3)] {
+        let mut fixture = Fixture::new();
+        let campaign = fixture.add_seeds(1);
+        let mut faulty_worker = create_worker(1);
+        fixture.run_round(std::slice::from_mut(&mut faulty_worker));
+        add_failure(&mut fixture, campaign, 0, "kind");
+        if has_healthy_machine {
+            fixture.send_request(&mut create_worker(2));
+        }
+        let mut batch = RecordBatch::new(campaign, faulty_worker.machine);
+        batch.attempts.extend((0..3).map(|index| AttemptRecord {
+            seed: Seed(0),
+            execution_id: ExecutionId(index),
+            task: TaskKind::Shrink,
+            cause: AttemptFailureCause::Killed,
+            message: String::new(),
+            location: None,
+        }));
+        fixture.scheduler.observe_batch(&mut batch, fixture.now);
+        assert_eq!(batch.attempts.len(), expected_count);
+    }
 }
