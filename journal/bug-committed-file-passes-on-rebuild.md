@@ -4,4 +4,4 @@
 
 **Cause.** Inferred: a new release changes the timing of the execution, and the shrunk plan no longer hits the defect.
 
-**Not fixed.** It has no test yet.
+**Not fixed.** [replay_committed_file_passes_on_rebuild](../tests/known-issues/bugs/replay_committed_file_passes_on_rebuild) replays that file.

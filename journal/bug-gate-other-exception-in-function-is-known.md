@@ -24,3 +24,5 @@ values of both builds. Until there is one, up to 32 variants of two plans run on
 
 **Tests.** `crash_is_known_only_if_its_message_differs_in_tokens_that_vary`, `file_without_a_baseline_covers_only_its_own_message` and
 `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`.
+
+**Not fixed** for that limit: [gate_further_error_code_is_known](../tests/known-issues/bugs/gate_further_error_code_is_known).

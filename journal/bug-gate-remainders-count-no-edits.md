@@ -9,3 +9,5 @@
 **Test.** `known_bug_of_every_seed_is_accepted_by_the_edits_of_its_remainders` in crates/syncsim-cli/tests/end_to_end/saved_results.rs. The first fix had been tested only with summaries that a test had filled in.
 
 **Left.** Workers and summaries of 0.2.0 have no such counts, so a gated campaign of theirs without a passing seed still has exit status 3.
+
+**Not fixed** for those: [gate_old_summary_checked_nothing](../tests/known-issues/bugs/gate_old_summary_checked_nothing).

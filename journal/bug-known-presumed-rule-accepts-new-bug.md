@@ -7,3 +7,6 @@ All three rules are gone; [The gate fails closed](gate-fails-closed.md) has the 
 
 Tests: `without_a_baseline_a_file_of_another_build_covers_only_its_own_seed_or_plan`, `without_a_baseline_another_build_knows_only_the_seeds_of_the_files`,
 `symptom_without_a_file_is_new_although_its_plan_contains_a_known_failure` and `presumptions_of_an_earlier_release_are_not_accepted`.
+
+**Not fixed** if one commit moves the known bug's timing and adds a bug with its symptom. The moved trigger is then taken as evidence for
+the new bug's seeds too: [gate_timing_change_hides_new_bug](../tests/known-issues/bugs/gate_timing_change_hides_new_bug).

@@ -14,3 +14,5 @@ lease at its front. A farm of one node saves none, because an interrupted local 
 and seven interruptions of one long seed must not exhaust it. [Nor does a local run with several nodes](bug-run-interruptions-exhaust-seed.md).
 
 **Test.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not`.
+
+**Not fixed** for one node: in [store_seed_kills_only_node_no_verdict](../tests/known-issues/bugs/store_seed_kills_only_node_no_verdict), the seed is pending after 10 losses.

@@ -12,3 +12,5 @@
 
 **Not fixed for linked Rust engines.** The same subtraction in `Context::get_monotonic_time` was tried, and failed 22 tests of four suites. Their engines take that call for the simulator's time, to compare
 it between nodes and across restarts, and the released manual calls it exact. It would need a second call for that purpose, and would break such engines. `Instant` is global too, but cannot be stored.
+
+[sdk_linked_monotonic_clock_survives_reboot](../tests/known-issues/bugs/sdk_linked_monotonic_clock_survives_reboot) shows it.

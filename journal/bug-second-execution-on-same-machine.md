@@ -4,4 +4,4 @@
 
 **Cause.** The scheduler waits only 5 s for another machine.
 
-**Not fixed.** It has no test yet.
+**Not fixed.** [store_second_execution_on_same_machine](../tests/known-issues/bugs/store_second_execution_on_same_machine) keeps the other machine busy.

@@ -6,3 +6,6 @@ Builds are now compared without that directory. We did not remove it from the ki
 have the name. That equated `client/src/lib.rs` and `server/src/lib.rs`, so [a later fix](bug-gate-packages-with-one-file-name-match.md) limits it to kinds with one qualified function name.
 
 Test: `directory_above_src_may_differ_only_within_one_crate`.
+
+**Not fixed** for the ID, and for a kind without a function: [problem_id_contains_checkout_name](../tests/known-issues/bugs/problem_id_contains_checkout_name) and
+[gate_checkout_name_makes_regression](../tests/known-issues/bugs/gate_checkout_name_makes_regression).

@@ -9,9 +9,9 @@ from support.files import accept_problems, insert_line_after, write_file
 SCENARIO = """client_count = 2
 edit_count = 6
 duration = "1m"
-workload.edit_weights = { insert_row = 12, update_row = 1 }
+workload.edit_weights = { insert_row = 12, update_row = 5 }
 """
-OPTIONS = "--engine engine --scenario engine/scenario.toml --seed-count 8"
+OPTIONS = "--engine engine --scenario engine/scenario.toml --seed-count 4"
 DEFECT = 'if (edit.kind === "update_row") edit.metadata.author.trim();'
 
 
