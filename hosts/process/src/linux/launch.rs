@@ -104,6 +104,7 @@ impl Kernel {
             },
         )?;
         let mut process = Process::new(loaded.memory, process_id, PROJECT_DIRECTORY.into());
+        process.start_time = self.now;
         process.executable_path = loaded.executable_path;
         let ids = [
             (Object::Device(Device::Null), libc::O_RDONLY),

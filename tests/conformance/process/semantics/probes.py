@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import select
 import signal
 import socket
@@ -12,9 +13,11 @@ import stat
 import struct
 import tempfile
 import termios
+import threading
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 NO_RESULT = "no result"
 PROBE_TIMEOUT_SECONDS = 120
@@ -494,3 +497,65 @@ def probe_write_from_beyond_a_mapped_file() -> object:
         for view in views
         for offset in [mmap.PAGESIZE - 1, mmap.PAGESIZE]
     ]
+
+
+def probe_death_of_parent_thread() -> object:
+    set_death_signal = 1
+    ready_reader, ready_writer = os.pipe()
+    waits: list[Callable[[], str]] = []
+
+    def wait_for_signal() -> object:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+        libc.prctl(set_death_signal, signal.SIGUSR1)
+        os.write(ready_writer, b"x")
+        return signal.sigwait([signal.SIGUSR1])
+
+    def start_and_exit() -> None:
+        waits.append(start_child(wait_for_signal))
+        os.read(ready_reader, 1)
+
+    thread = threading.Thread(target=start_and_exit)
+    thread.start()
+    thread.join()
+    return waits[0]()
+
+
+def probe_descriptor_limit() -> object:
+    listener = socket.create_server(("127.0.0.1", 0))
+    client = socket.create_connection(listener.getsockname())
+    last_number = create_file("last")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (last_number + 1, last_number + 1))
+    while capture_outcome(partial(os.dup, last_number)) != "EMFILE":
+        pass
+    operations: list[Operation] = [
+        partial(create_file, "new"),
+        partial(os.path.exists, "new"),
+        listener.accept,
+        partial(os.dup2, 1, last_number + 1),
+        partial(os.close, last_number),
+        os.pipe,
+        lambda: listener.accept()[1] == client.getsockname(),
+    ]
+    return [capture_outcome(operation) for operation in operations]
+
+
+def probe_status_of_zombie_and_start_times() -> object:
+    start_time = time.time()
+    child_id = os.fork()
+    if child_id == 0:
+        os._exit(0)
+    os.waitid(os.P_PID, child_id, os.WEXITED | os.WNOWAIT)
+    fields = Path(f"/proc/{child_id}/stat").read_text().rpartition(")")[2].split()
+    boot_time = int(Path("/proc/stat").read_text().partition("btime")[2].split()[0])
+    # Both files round down, `btime` to seconds.
+    has_start_time = start_time - 2 < boot_time + int(fields[19]) / 100 < time.time() + 1
+    exists_before_wait = os.path.exists(f"/proc/{child_id}")
+    os.waitpid(child_id, 0)
+    is_child = int(fields[1]) == os.getpid()
+    return (
+        fields[0],
+        is_child,
+        has_start_time,
+        exists_before_wait,
+        os.path.exists(f"/proc/{child_id}"),
+    )

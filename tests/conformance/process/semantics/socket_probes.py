@@ -1,5 +1,6 @@
 """Behavior of Linux's sockets that engines rely on. main.py runs these like those of probes.py."""
 
+import fcntl
 import os
 import select
 import socket
@@ -10,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from probes import Operation, capture_outcome, start_child
+from probes import Operation, capture_outcome, create_file, start_child
 
 LOOPBACK = ("127.0.0.1", 0)
 
@@ -200,3 +201,60 @@ def probe_bind_after_reset() -> object:
 
     cases = ["send", "unread", "linger", "close", "close send", "send close"]
     return [capture_outcome(partial(bind_after_connections, endings)) for endings in cases]
+
+
+def probe_close_during_flock() -> object:
+    holder, waiter = create_file("lock"), create_file("lock")
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    outcome = start_blocked_call(partial(fcntl.flock, waiter, fcntl.LOCK_EX))
+    os.close(waiter)
+    os.close(holder)
+    lock_again = partial(fcntl.flock, create_file("lock"), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    return outcome.result(), capture_outcome(lock_again)
+
+
+def probe_time_wait_after_shutdown() -> object:
+    client, server = create_connection()
+    address = server.getsockname()
+    server.shutdown(socket.SHUT_WR)
+    client.recv(1)
+    client.close()
+    server.recv(1)
+    server.close()
+    return capture_outcome(partial(socket.socket().bind, address))
+
+
+def probe_listener_after_shutdown() -> object:
+    # Linux keeps only a port that `bind` has named, so another socket chooses it.
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(LOOPBACK)
+    address = reservation.getsockname()
+    listener = socket.create_server(address)
+    listener.shutdown(socket.SHUT_RDWR)
+    rebind_outcome = capture_outcome(lambda: socket.create_server(address).close())
+    listener.listen()
+    return rebind_outcome, socket.create_connection(address).getsockname() == listener.accept()[1]
+
+
+def probe_peer_name_after_reset() -> object:
+    client, server = create_connection()
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    server.close()
+    return capture_outcome(partial(client.recv, 1)), capture_outcome(client.getpeername)
+
+
+def probe_full_unix_backlog() -> object:
+    listener = create_unix_listener("socket")
+    listener.listen(0)
+    clients = [
+        socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) for _ in "ab"
+    ]
+    error_numbers = [client.connect_ex("socket") for client in clients]
+    admitted = start_blocked_call(partial(socket.socket(socket.AF_UNIX).connect, "socket"))
+    was_blocked = not admitted.done()
+    listener.accept()
+    admitted.result()
+    refused = start_blocked_call(partial(socket.socket(socket.AF_UNIX).connect, "socket"))
+    listener.close()
+    return error_numbers, was_blocked, admitted.result(), refused.result()

@@ -8,7 +8,7 @@ use syncsim_core::engine::Context;
 use crate::linux::kernel::clock::{Clock, Deadline};
 use crate::linux::kernel::description::{Description, DescriptionId, Object};
 use crate::linux::kernel::error::{CallError, CallResult, require};
-use crate::linux::kernel::process::{Descriptor, MAX_DESCRIPTOR_COUNT, Process};
+use crate::linux::kernel::process::{Descriptor, Process};
 use crate::linux::kernel::signal::UNBLOCKABLE_SIGNALS;
 use crate::linux::kernel::state::{Kernel, TimerOwner};
 use crate::linux::kernel::thread::{PendingCall, Thread, WaitKey};
@@ -93,6 +93,12 @@ impl<'a, 'b> Call<'a, 'b> {
         Ok(self.kernel.get_description(id))
     }
 
+    /// Call it before a call that opens `count` descriptors has any effect.
+    pub fn require_free_descriptors(&mut self, count: usize) -> CallResult<()> {
+        let mut numbers = self.get_process().list_free_descriptors(0);
+        require(numbers.nth(count - 1).is_some(), EMFILE)
+    }
+
     /// Returns the lowest free descriptor from `min_number` on, which now refers to `description`.
     pub fn add_descriptor(
         &mut self,
@@ -101,8 +107,7 @@ impl<'a, 'b> Call<'a, 'b> {
         closes_on_exec: bool,
     ) -> CallResult {
         let process = self.get_process();
-        let mut numbers = min_number..MAX_DESCRIPTOR_COUNT;
-        let number = numbers.find(|&number| process.find_descriptor(number as i32).is_none());
+        let number = process.list_free_descriptors(min_number).next();
         let number = number.ok_or(CallError::Errno(EMFILE))?;
         let descriptor = Descriptor {
             description,
@@ -115,6 +120,7 @@ impl<'a, 'b> Call<'a, 'b> {
 
     /// Returns a descriptor of a new description. `flags` are status flags and `O_CLOEXEC`.
     pub fn open_object(&mut self, object: Object, flags: i32) -> CallResult {
+        self.require_free_descriptors(1)?;
         let id = self
             .kernel
             .add_description(object, flags & !libc::O_CLOEXEC);
@@ -213,14 +219,19 @@ impl<'a, 'b> Call<'a, 'b> {
         self.get_thread().is_blocked = true;
         self.kernel.set_wait_keys(thread_id, keys);
         for index in 0..self.get_thread().wait_keys.len() {
-            let thread = self.get_thread();
-            if let WaitKey::Description(id) = thread.wait_keys[index]
-                && let Err(held_index) = thread.held_descriptions.binary_search(&id)
-            {
-                thread.held_descriptions.insert(held_index, id);
-                self.kernel.add_references(&[id]);
+            if let WaitKey::Description(id) = self.get_thread().wait_keys[index] {
+                self.hold_description(id);
             }
         }
         CallError::Blocked
+    }
+
+    /// Keeps the description open until the call ends.
+    pub fn hold_description(&mut self, id: DescriptionId) {
+        let held_descriptions = &mut self.get_thread().held_descriptions;
+        if let Err(index) = held_descriptions.binary_search(&id) {
+            held_descriptions.insert(index, id);
+            self.kernel.add_references(&[id]);
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::linux::kernel::description::{Channel, Object, Peer};
 use crate::linux::kernel::error::{
     CallError, CallResult, check_flags, fail_with, reject_value, require,
 };
-use crate::linux::kernel::process::{Descriptor, MAX_DESCRIPTOR_COUNT};
+use crate::linux::kernel::process::Descriptor;
 
 const SETTABLE_FLAGS: i32 =
     libc::O_APPEND | libc::O_ASYNC | O_NONBLOCK | libc::O_DIRECT | libc::O_NOATIME;
@@ -51,14 +51,20 @@ impl Call<'_, '_> {
         closes_on_exec: bool,
     ) -> CallResult {
         let id = self.find_description_id(number)?;
-        require(min_number < MAX_DESCRIPTOR_COUNT, EINVAL)?;
+        require(
+            min_number < self.get_process().get_descriptor_limit(),
+            EINVAL,
+        )?;
         self.add_descriptor(id, min_number, closes_on_exec)
     }
 
     /// `dup3`.
     pub fn replace_descriptor(&mut self, number: i32, target: i32, flags: i32) -> CallResult {
         require(flags & !O_CLOEXEC == 0 && number != target, EINVAL)?;
-        require((target as u64) < MAX_DESCRIPTOR_COUNT, EBADF)?;
+        require(
+            (target as u64) < self.get_process().get_descriptor_limit(),
+            EBADF,
+        )?;
         let descriptor = Descriptor {
             description: self.find_description_id(number)?,
             closes_on_exec: flags != 0,
@@ -164,6 +170,7 @@ impl Call<'_, '_> {
 
     /// Connects two channels, each with its access mode, and writes their descriptors to `output`.
     pub fn open_pair(&mut self, ends: [(Object, i32); 2], flags: i32, output: u64) -> CallResult {
+        self.require_free_descriptors(2)?;
         self.memory.write_value(output, [-1; 2])?;
         let ids = ends.map(|(object, access)| {
             self.kernel

@@ -94,6 +94,8 @@ impl Call<'_, '_> {
             self.wake_futex(address, 1, u32::MAX)?;
         }
         self.kernel.remove_thread(self.thread_id);
+        self.kernel
+            .reparent_children(self.process_id, self.thread_id);
         Err(CallError::NoReturn)
     }
 
@@ -204,9 +206,13 @@ impl Call<'_, '_> {
             false => Rc::new(self.memory.fork()),
         };
         let parent_id = self.process_id;
+        let parent_thread_id = self.thread_id;
+        let start_time = self.kernel.now;
         let parent = self.get_process();
         let child = Process {
             parent_id,
+            parent_thread_id,
+            start_time,
             executable_path: parent.executable_path.clone(),
             descriptors: parent.descriptors.clone(),
             umask: parent.umask,

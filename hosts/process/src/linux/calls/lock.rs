@@ -113,7 +113,12 @@ impl Call<'_, '_> {
             // A conversion releases the old lock first.
             self.set_lock(handle, range.clone(), None, false)?;
         }
-        self.set_lock(handle, range, mode, operation & libc::LOCK_NB == 0)
+        let result = self.set_lock(handle, range, mode, operation & libc::LOCK_NB == 0);
+        if result == Err(CallError::Blocked) {
+            self.pin_descriptor(id);
+            self.hold_description(id);
+        }
+        result
     }
 
     fn wait_for_record_lock(&mut self, requested_lock: RecordLock) -> CallResult {

@@ -205,7 +205,7 @@ impl Call<'_, '_> {
             S::socket => self.create_socket(int[0], int[1], int[2]),
             S::socketpair => self.create_socket_pair(int[0], int[1], word[3]),
             S::bind => self.bind_socket(int[0], word[1], int[2] as u32),
-            S::listen => self.listen_on_socket(int[0]),
+            S::listen => self.listen_on_socket(int[0], int[1] as u32),
             S::accept => self.accept_connection(int[0], word[1], word[2], 0),
             S::accept4 => self.accept_connection(int[0], word[1], word[2], int[3]),
             S::connect => self.connect_socket(int[0], word[1], int[2] as u32),

@@ -100,6 +100,7 @@ impl Call<'_, '_> {
     pub fn open_path(&mut self, directory: i32, address: u64, flags: i32, mode: u32) -> CallResult {
         require(flags & libc::O_TMPFILE != libc::O_TMPFILE, libc::EOPNOTSUPP)?;
         check_flags(flags, OPEN_FLAGS)?;
+        self.require_free_descriptors(1)?;
         let is_creation = flags & O_CREAT != 0;
         let is_exclusive = is_creation && flags & libc::O_EXCL != 0;
         let follows_link = !is_exclusive && flags & libc::O_NOFOLLOW == 0;

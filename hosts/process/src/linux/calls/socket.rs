@@ -9,17 +9,22 @@ use libc::{
 use syncsim_core::engine::FileId;
 use syncsim_core::engine::stream::StreamError;
 
-use super::call::Call;
+use super::call::{Call, map_timeout};
 use super::path::GuestPath;
 use crate::linux::kernel::address::{SocketAddress, get_service_address};
-use crate::linux::kernel::description::{DescriptionId, Object, Peer, Socket, SocketState};
+use crate::linux::kernel::description::{
+    Channel, DescriptionId, Object, Peer, Socket, SocketState,
+};
 use crate::linux::kernel::error::{
     CallError, CallResult, check_flags, fail_with, reject_value, require,
 };
 use crate::linux::kernel::file_tree::Entry;
 use crate::linux::kernel::readiness::ALL_EVENTS;
+use crate::linux::kernel::thread::WaitKey;
 
 const CREATION_FLAGS: i32 = O_CLOEXEC | O_NONBLOCK;
+/// The value of `net.core.somaxconn`.
+const MAX_BACKLOG_LIMIT: u32 = 4096;
 /// The size of `sockaddr_storage`.
 const MAX_ADDRESS_BYTES: u32 = 128;
 
@@ -84,7 +89,7 @@ impl Call<'_, '_> {
         self.bind_address(id, address)
     }
 
-    pub fn listen_on_socket(&mut self, number: i32) -> CallResult {
+    pub fn listen_on_socket(&mut self, number: i32, backlog_limit: u32) -> CallResult {
         let id = self.find_socket(number)?;
         let socket = self.kernel.get_socket(id);
         require(socket.kind == SOCK_STREAM, libc::EOPNOTSUPP)?;
@@ -100,8 +105,14 @@ impl Call<'_, '_> {
             let address = SocketAddress::create_unspecified(socket.family);
             self.bind_address(id, address)?;
         }
-        self.kernel.get_socket(id).state = SocketState::Listening;
-        self.kernel.get_socket(id).peer_process_id = self.process_id;
+        let socket = self.kernel.get_socket(id);
+        socket.state = SocketState::Listening;
+        socket.peer_process_id = self.process_id;
+        socket.backlog_limit = backlog_limit.min(MAX_BACKLOG_LIMIT);
+        if socket.family != AF_UNIX {
+            // A TCP listener that was shut down may listen again.
+            socket.channel = Channel::default();
+        }
         if let Some(SocketAddress::Internet(address)) = self.kernel.get_socket(id).local_address {
             let public_address = self.kernel.get_public_address(address.port());
             if self.kernel.get_socket(id).is_bound_to(&public_address) {
@@ -125,12 +136,14 @@ impl Call<'_, '_> {
     ) -> CallResult {
         check_flags(flags, CREATION_FLAGS)?;
         let listener = self.find_socket(number)?;
+        self.require_free_descriptors(1)?;
         let socket = self.kernel.get_socket(listener);
         require(socket.is_accepting(), EINVAL)?;
         let Some(id) = socket.backlog.pop_front() else {
             self.apply_socket_timeout(listener, libc::SO_RCVTIMEO);
             return self.block_on_description(listener, true);
         };
+        self.kernel.wake_waiters(WaitKey::Backlog, None);
         self.kernel.get_description(id).status_flags |= flags & O_NONBLOCK;
         if output != 0 {
             let address = self.kernel.get_socket(id).peer_address.clone();
@@ -187,6 +200,7 @@ impl Call<'_, '_> {
             EINVAL,
         )?;
         let channel = self.kernel.get_channel(id);
+        let is_first_to_end = !channel.has_input_ended && direction != libc::SHUT_RD;
         let has_ended =
             channel.has_input_ended && channel.has_output_ended && !self.is_peer_open(id);
         let socket = self.kernel.get_socket(id);
@@ -195,6 +209,7 @@ impl Call<'_, '_> {
             SocketState::Connected | SocketState::Listening
         ) && !has_ended;
         require(is_open || socket.family == AF_UNIX, ENOTCONN)?;
+        socket.has_shut_down_first |= is_first_to_end;
         if direction != libc::SHUT_WR {
             socket.channel.has_input_ended = true;
             if let (AF_UNIX, Peer::Local(peer)) = (socket.family, socket.channel.peer) {
@@ -208,6 +223,7 @@ impl Call<'_, '_> {
         if direction != libc::SHUT_RD {
             self.kernel.shut_down_channel(self.context, id);
         }
+        self.kernel.wake_waiters(WaitKey::Backlog, None);
         self.kernel.notify_watchers(id, ALL_EVENTS);
         Ok(0)
     }
@@ -222,7 +238,9 @@ impl Call<'_, '_> {
     ) -> CallResult {
         let id = self.find_socket(number)?;
         let socket = self.kernel.get_socket(id);
-        let has_peer = socket.peer_address.is_some() && socket.state != SocketState::Connecting;
+        let has_peer = socket.peer_address.is_some()
+            && socket.state != SocketState::Connecting
+            && (socket.family == AF_UNIX || !socket.channel.has_failed);
         require(has_peer || !is_peer, ENOTCONN)?;
         let address = if is_peer {
             &socket.peer_address
@@ -329,7 +347,7 @@ impl Call<'_, '_> {
                     .all(|socket| socket.is_enabled(libc::SOL_SOCKET, name))
             };
             let is_shared = have_both(libc::SO_REUSEPORT)
-                || have_both(libc::SO_REUSEADDR) && other.state != SocketState::Listening;
+                || have_both(libc::SO_REUSEADDR) && !other.is_accepting();
             let is_overlap = other.is_bound_to(address)
                 || other
                     .local_address
@@ -354,10 +372,13 @@ impl Call<'_, '_> {
                         is_match.then(|| Some((listener, socket.local_address.clone()?)))?
                     });
                 let (listener, address) = listener.ok_or(CallError::Errno(ECONNREFUSED))?;
-                self.connect_to_listener(id, listener, address);
-                return Ok(());
+                return self.connect_to_unix_listener(id, listener, address);
             }
-            target => return require(self.connect_locally(id, target), ECONNREFUSED),
+            target => {
+                let listener = self.kernel.choose_listener(&target);
+                let listener = listener.ok_or(CallError::Errno(ECONNREFUSED))?;
+                return self.connect_to_unix_listener(id, listener, target);
+            }
         };
         if target.ip().is_unspecified() {
             target.set_ip(Ipv4Addr::LOCALHOST.into());
@@ -394,6 +415,27 @@ impl Call<'_, '_> {
             None if self.connect_locally(id, SocketAddress::Internet(target)) => {}
             None => self.kernel.fail_connection(id, ECONNREFUSED),
         }
+        Ok(())
+    }
+
+    fn connect_to_unix_listener(
+        &mut self,
+        id: DescriptionId,
+        listener: DescriptionId,
+        target: SocketAddress,
+    ) -> CallResult<()> {
+        let socket = self.kernel.get_socket(listener);
+        // Linux admits one connection more than the limit.
+        if socket.backlog.len() > socket.backlog_limit as usize {
+            require(
+                !self.kernel.get_description(id).is_nonblocking(),
+                libc::EAGAIN,
+            )?;
+            self.apply_socket_timeout(id, libc::SO_SNDTIMEO);
+            let error = self.block([WaitKey::Backlog], true);
+            return map_timeout(error, fail_with(libc::EAGAIN)).map(drop);
+        }
+        self.connect_to_listener(id, listener, target);
         Ok(())
     }
 

@@ -130,8 +130,8 @@ impl Call<'_, '_> {
         flags: i32,
     ) -> CallResult<()> {
         let [.., control, capacity] = self.memory.read_value::<[u64; 6]>(header)?;
-        let count = ids
-            .len()
+        let free_numbers = self.get_process().list_free_descriptors(0);
+        let count = (free_numbers.take(ids.len()).count())
             .min(capacity.saturating_sub(CONTROL_HEADER_BYTES) as usize / 4);
         let mut length = 0;
         if count > 0 {

@@ -118,7 +118,7 @@ impl Call<'_, '_> {
         require(is_kept, libc::EPERM).map(|()| 0)
     }
 
-    /// `prlimit64`. A limit is reported as it was set, but not enforced.
+    /// `prlimit64`. A limit is reported as it was set, but only `RLIMIT_NOFILE` is enforced.
     pub fn exchange_limit(&mut self, resource: u32, input: u64, output: u64) -> CallResult {
         require(resource < RESOURCE_COUNT, EINVAL)?;
         let default = match resource {

@@ -119,6 +119,8 @@ pub struct Channel {
     pub is_full: bool,
     /// The pending error, or 0.
     pub errno: i32,
+    /// Whether it has ended with an error, which may have been reported.
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,6 +149,10 @@ pub struct Socket {
     pub channel: Channel,
     /// The connections that wait for `accept`.
     pub backlog: VecDeque<DescriptionId>,
+    /// The argument of `listen`. Only a Unix socket enforces it.
+    pub backlog_limit: u32,
+    /// Whether `shutdown` has ended its output before the peer ended its own.
+    pub has_shut_down_first: bool,
     /// The values that were set, by level and name, as two 64-bit or 32-bit fields.
     pub options: BTreeMap<(i32, i32), [i64; 2]>,
 }
@@ -229,6 +235,7 @@ impl Channel {
         self.has_input_ended = true;
         self.has_output_ended = true;
         self.errno = errno;
+        self.has_failed |= errno != 0;
     }
 }
 
@@ -246,6 +253,8 @@ impl Socket {
             peer_process_id: 0,
             channel: Channel::default(),
             backlog: VecDeque::new(),
+            backlog_limit: 0,
+            has_shut_down_first: false,
             options: BTreeMap::new(),
         })
     }

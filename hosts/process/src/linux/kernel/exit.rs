@@ -73,22 +73,46 @@ impl Kernel {
             .retain(|_, zombie| zombie.parent_id != process_id);
         let children = (self.processes.iter()).filter(|(_, child)| child.parent_id == process_id);
         for child_id in Vec::from_iter(children.map(|(&id, _)| id)) {
-            let child = self.get_process(child_id);
-            child.parent_id = 0;
-            if let number @ 1.. = child.parent_death_signal {
-                let signal = Signal::from_process(number, libc::SI_USER, process_id);
-                self.signal_process(child_id, signal);
-            }
+            self.get_process(child_id).parent_id = 0;
+            self.send_parent_death_signal(child_id, process_id);
         }
         let parent_id = process.parent_id;
         if let Some(parent) = self.processes.get(&parent_id) {
             let [handler, flags, ..] = parent.get_signal_action(libc::SIGCHLD);
             if handler != IGNORING_HANDLER && flags & libc::SA_NOCLDWAIT as u64 == 0 {
-                self.zombies
-                    .insert(process_id, Zombie { parent_id, status });
+                self.zombies.insert(
+                    process_id,
+                    Zombie {
+                        parent_id,
+                        start_time: process.start_time,
+                        status,
+                    },
+                );
             }
             self.wake_waiters(WaitKey::Child(parent_id), None);
             self.signal_process(parent_id, create_child_signal(process_id, status));
+        }
+    }
+
+    /// Gives the children of a thread that has exited to another thread of its process, which counts as their parent's death.
+    pub fn reparent_children(&mut self, process_id: u32, thread_id: u32) {
+        let survivor = (self.threads.iter()).find(|(_, thread)| thread.process_id == process_id);
+        let survivor_id = survivor.map_or(0, |(&id, _)| id);
+        let children = (self.processes.iter()).filter(|(_, child)| {
+            (child.parent_id, child.parent_thread_id) == (process_id, thread_id)
+        });
+        for child_id in Vec::from_iter(children.map(|(&id, _)| id)) {
+            self.get_process(child_id).parent_thread_id = survivor_id;
+            self.send_parent_death_signal(child_id, process_id);
+        }
+    }
+
+    fn send_parent_death_signal(&mut self, child_id: u32, parent_id: u32) {
+        if let number @ 1.. = self.get_process(child_id).parent_death_signal {
+            self.signal_process(
+                child_id,
+                Signal::from_process(number, libc::SI_USER, parent_id),
+            );
         }
     }
 

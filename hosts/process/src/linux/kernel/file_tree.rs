@@ -166,8 +166,9 @@ impl Kernel {
         }
         let process_name = path.strip_prefix("/proc/");
         match path {
-            _ if process_name
-                .is_some_and(|name| self.find_process_id(process_id, name).is_some()) =>
+            _ if process_name.is_some_and(|name| {
+                self.find_process_id(process_id, name).is_some() || self.find_zombie(name).is_some()
+            }) =>
             {
                 Ok(Entry::Directory { is_fixed: true })
             }

@@ -146,7 +146,8 @@ impl Kernel {
     pub fn begin_time_wait(&mut self, socket: &Socket) {
         if let Some(SocketAddress::Internet(address)) = socket.local_address
             && socket.is_accepted
-            && !socket.channel.has_input_ended
+            && (!socket.channel.has_input_ended || socket.has_shut_down_first)
+            && !socket.channel.has_failed
             && !socket.is_reset_by_close()
         {
             let deadline = self.create_deadline(Clock::Monotonic, TIME_WAIT_NANOS, false);

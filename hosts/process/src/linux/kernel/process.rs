@@ -41,6 +41,10 @@ pub struct SignalTimer {
 pub struct Process {
     /// 0 for the main process and for orphans.
     pub parent_id: u32,
+    /// The thread of the parent whose end sends `parent_death_signal`.
+    pub parent_thread_id: u32,
+    /// The boot clock at its start, in nanoseconds.
+    pub start_time: u64,
     /// The argument of `PR_SET_PDEATHSIG`, or 0.
     pub parent_death_signal: i32,
     pub group_id: u32,
@@ -64,6 +68,7 @@ pub struct Process {
 #[derive(Clone, Copy)]
 pub struct Zombie {
     pub parent_id: u32,
+    pub start_time: u64,
     /// As `wait4` reports it.
     pub status: i32,
 }
@@ -72,6 +77,8 @@ impl Process {
     pub fn new(memory: Rc<AddressSpace>, group_id: u32, working_directory: String) -> Self {
         Self {
             parent_id: 0,
+            parent_thread_id: 0,
+            start_time: 0,
             parent_death_signal: 0,
             group_id,
             executable_path: String::new(),
@@ -90,6 +97,18 @@ impl Process {
     #[inline]
     pub fn find_descriptor(&self, number: i32) -> Option<Descriptor> {
         *self.descriptors.get(number as usize)?
+    }
+
+    /// Returns the soft `RLIMIT_NOFILE`, which every new descriptor is below.
+    pub fn get_descriptor_limit(&self) -> u64 {
+        (self.resource_limits.get(&libc::RLIMIT_NOFILE))
+            .map_or(MAX_DESCRIPTOR_COUNT, |limit| limit[0])
+    }
+
+    /// Returns the descriptors from `min_number` on that the process may still open.
+    pub fn list_free_descriptors(&self, min_number: u64) -> impl Iterator<Item = u64> {
+        (min_number..self.get_descriptor_limit())
+            .filter(|&number| self.find_descriptor(number as i32).is_none())
     }
 
     /// Sets the descriptor `number`, and returns what it replaces.

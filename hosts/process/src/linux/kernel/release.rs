@@ -104,6 +104,7 @@ impl Kernel {
                     self.release_description(context, connection);
                 }
                 self.close_unused_port(context, socket.local_address);
+                self.wake_waiters(WaitKey::Backlog, None);
             }
             mut object => {
                 if let Object::Socket(socket) = &object {

@@ -3,8 +3,10 @@
 use std::fmt::Write;
 
 use super::address::get_service_address;
-use super::process::USER_ID;
+use super::clock::Clock;
+use super::process::{USER_ID, Zombie};
 use super::state::{Kernel, MEMORY_BYTES, PROCESSOR_COUNT};
+use super::timer::NANOS_PER_SECOND;
 use crate::linux::machine::address_space::STACK_AREA;
 use crate::linux::machine::platform::PAGE_BYTES;
 use crate::linux::machine::region::Backing;
@@ -14,6 +16,16 @@ pub const BACKEND_HOST_NAME: &str = "backend";
 pub const HOME_DIRECTORY: &str = "/home/user";
 /// The resident size that every process reports.
 pub const RESIDENT_BYTES: u64 = 32 << 20;
+
+/// Returns `/proc/PID/stat`. `start_time` is in nanoseconds.
+fn format_process_stat(process_id: u32, state: char, parent_id: u32, start_time: u64) -> String {
+    let [before, after] = [17, 28].map(|count| " 0".repeat(count));
+    let start_ticks = start_time / (NANOS_PER_SECOND / 100);
+    let page_count = RESIDENT_BYTES / PAGE_BYTES;
+    format!(
+        "{process_id} (guest) {state} {parent_id}{before} {start_ticks} {RESIDENT_BYTES} {page_count}{after}\n"
+    )
+}
 
 impl Kernel {
     /// Returns the content of `path` for the process `process_id`, if it is such a file.
@@ -25,6 +37,15 @@ impl Kernel {
             && let Some(owner_id) = self.find_process_id(process_id, owner)
         {
             return self.generate_process_file(owner_id, name);
+        } else if let Some((owner, "stat")) = own_path
+            && let Some((id, zombie)) = self.find_zombie(owner)
+        {
+            return Some(format_process_stat(
+                id,
+                'Z',
+                zombie.parent_id,
+                zombie.start_time,
+            ));
         }
         let memory_kibibytes = MEMORY_BYTES >> 10;
         let list_processors =
@@ -44,7 +65,9 @@ impl Kernel {
             }),
             "/proc/stat" => {
                 let lines = list_processors(|index| format!("cpu{index} 0 0 0 0 0 0 0 0 0 0\n"));
-                format!("cpu  0 0 0 0 0 0 0 0 0 0\n{lines}btime 0\n")
+                let boot_time = self.read_clock(Clock::Realtime).saturating_sub(self.now);
+                let boot_seconds = boot_time / NANOS_PER_SECOND;
+                format!("cpu  0 0 0 0 0 0 0 0 0 0\n{lines}btime {boot_seconds}\n")
             }
             "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {process_id}\n"),
             "/proc/sys/kernel/random/boot_id" => {
@@ -70,14 +93,20 @@ impl Kernel {
         self.processes.contains_key(&id).then_some(id)
     }
 
+    /// Returns the process with that directory in `/proc` if it has ended, and its parent has not waited for it.
+    pub fn find_zombie(&self, name: &str) -> Option<(u32, &Zombie)> {
+        let id = name.parse().ok()?;
+        Some((id, self.zombies.get(&id)?))
+    }
+
     fn generate_process_file(&self, process_id: u32, name: &str) -> Option<String> {
         let page_count = RESIDENT_BYTES / PAGE_BYTES;
         Some(match name {
             "maps" => self.generate_maps(process_id),
             "statm" => format!("{page_count} {page_count} 0 0 0 0 0\n"),
             "stat" => {
-                let [before, after] = [19, 28].map(|count| " 0".repeat(count));
-                format!("{process_id} (guest) R{before} {RESIDENT_BYTES} {page_count}{after}\n")
+                let process = &self.processes[&process_id];
+                format_process_stat(process_id, 'R', process.parent_id, process.start_time)
             }
             "status" => format!("Pid:\t{process_id}\nVmRSS:\t{} kB\n", RESIDENT_BYTES >> 10),
             _ => return None,

@@ -14,6 +14,8 @@ use crate::linux::machine::cpu::ThreadState;
 /// What a blocked thread waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum WaitKey {
+    /// Room in the backlog of any listener, or its end.
+    Backlog,
     Description(DescriptionId),
     Futex(FutexKey),
     Sync(SyncId),
