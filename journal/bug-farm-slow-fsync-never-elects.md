@@ -11,5 +11,12 @@ has 30 s. The case then took 27 s.
 
 **Test:** `nodes_with_slow_disks_elect_a_leader` in `syncsim-cli/tests/end_to_end/store_faults.rs`.
 
-**Remains:** A small append still times out after 3 s. With an fsync of 3.5 s or 5 s on all three nodes, one `campaign cancel` was still confirmed. With 8 s
-it exits with 4, which is not fixed: [store_slow_fsync_stops_farm](../tests/known-issues/bugs/store_slow_fsync_stops_farm).
+**Slower fsyncs** still stopped the farm, and made workers count as lost. In the simulation, one campaign had 25 to 207 expired leases with fsyncs of 2 to 6 s, and
+did not end with 9 s. Three timeouts changed:
+
+- An append's timeout now grows with the peer's last latency, by up to 20 s.
+- A worker that waits for a commit is not silent.
+- After a timeout, a client waits 60 s for a reply instead of 15 s. With only the first two changes, 6 s still stopped a farm of five nodes.
+
+With 9 s, an election then took 144 s, and no lease expired. Above 10 s a disk counts as stalled. Test:
+`farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker`.

@@ -1,8 +1,9 @@
-# A faulty machine exhausts a shrink's attempts
+# A faulty machine used all attempts of a shrink
 
-**Found by** reading the scheduler. A machine that starts to kill its executions after a seed's verdict uses all three attempts of its shrink while the healthy machine is busy.
-The failure stays unshrunk. A machine that was faulty from the start, beside an idle healthy one, did not prevent any of 12 shrinks.
+**Found by** an independent check of the known issues. A machine killed each shrink while the healthy one was busy, and the failure stayed whole.
 
-**Cause.** `observe_attempt` leaves a last attempt to a healthy machine only for executions.
+**Cause.** The rule that leaves a last attempt to a healthy machine applied only to executions.
 
-**Not fixed.** [store_faulty_machine_exhausts_shrink](../tests/known-issues/bugs/store_faulty_machine_exhausts_shrink) shows it.
+**Fix.** It applies to killed shrinks too. Timeouts of a shrink still count, because each takes minutes.
+
+**Test.** `last_killed_shrink_counts_only_if_no_healthy_machine_is_left`.

@@ -14,4 +14,10 @@ that reaches a majority adopts those revocations, but no keys, and makes it fina
 **Tried:** Two designs were rejected. If a rotation needed a majority, the old key could block it by revoking the nodes. If nodes kept all
 earlier revocations, the old key could still revoke through a node that had missed the rotation.
 
-**Remains:** A revocation is lost if only a minority has it, and that minority is down during the rotation from a restored directory.
+**A revocation that only a stopped minority had** was still lost. Such a node's registry looks the same whether the operator revoked before the rotation or a
+thief after it, so only a clock can tell them apart. The registry now lists each node that has missed a rotation, with the rotation's time. That node keeps a
+registry with further revocations if it got it earlier, and the next command adopts them. Test, seen to fail before:
+`node_that_missed_a_rotation_keeps_only_the_revocations_from_before_it`.
+
+**Limits:** The other nodes enforce that revocation only after the next command. It is lost if the node's clock is ahead of the operator's by more than
+the time between the two commands. Exiting with 4 for a revocation without a majority needs no clock, but breaks the documented statuses.

@@ -10,9 +10,7 @@ each lease of that seed, with its count of losses, before the worker hears of it
 holder, and counts the loss as its own. The first loss is not saved, so the verdict takes seven.
 
 Saving every lease was rejected: it would add a commit to each exchange. This costs a resumed campaign about one log entry for each
-lease at its front. A farm of one node saves none, because an interrupted local run stops the node and the workers together,
-and seven interruptions of one long seed must not exhaust it. [Nor does a local run with several nodes](bug-run-interruptions-exhaust-seed.md).
+lease at its front. A farm of one node and a local run save them too, since
+[an orderly stop is told from a crash](bug-run-interruptions-exhaust-seed.md).
 
-**Test.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not`.
-
-**Not fixed** for one node: in [store_seed_kills_only_node_no_verdict](../tests/known-issues/bugs/store_seed_kills_only_node_no_verdict), the seed is pending after 10 losses.
+**Tests.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not` and `only_node_counts_the_workers_that_crash_with_it`.

@@ -14,4 +14,6 @@ enforce that unchanged.
 
 **Tried:** Letting `add-team` publish. A key from a stray copy of the directory was then listed, and outlasted a rotation.
 
-**Remains:** An unreported key from a machine whose clock was ahead stays valid until a later `revoke`.
+**A clock that was ahead** still gave a key a generation above the revocation. The time is now only the lower 42 bits, and each revocation raises the upper
+ones. `--old-keys` certifies the newest key again at that generation. Test, seen to fail before:
+`revocation_covers_an_unreported_key_from_a_clock_that_was_ahead`. Only a copy's own unreported revocations are still ordered by the clock, to the hour.

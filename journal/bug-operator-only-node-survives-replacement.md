@@ -13,5 +13,6 @@ stops, and stays connected to confirm. Without any confirmation the status is 4.
 
 **Test:** `only_node_stops_when_it_is_replaced_or_revoked` in `syncsim-cli/tests/end_to_end/store_faults.rs`; the audit of operations.
 
-**Remains:** `farm publish` knows only a node's first and current address, so it cannot reach a machine in between that was down at its
-replacement.
+**A machine that was down at its replacement** was not reached by `farm publish` after a further move or a rotation. The registry now keeps each address at which
+a node was revoked, and a revoked key of an earlier authority is recognized as such. Test, seen to fail before:
+`publication_stops_a_replaced_node_at_any_earlier_address`.

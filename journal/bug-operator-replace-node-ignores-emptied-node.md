@@ -13,5 +13,7 @@ shows such a node, and warns before it offers a replacement.
 **Test:** `dead_node_is_replaced_beside_intact_disks_but_not_beside_an_emptied_one` in `syncsim-cli/tests/end_to_end/store_faults.rs`; the
 audit of operations.
 
-**Remains:** A node that was emptied, was never replaced and does not answer counts as intact. Counting it would refuse every replacement on
-a stopped farm.
+**Two further cases.** A node that does not answer counted as intact. It now counts as empty, unless it runs on loopback from the operator's directory and its
+files there are complete; so a replacement beside stopped remote nodes needs `--force`. An independent test of the store also set a machine up again with the
+files of `farm init`, which reported no rebuilding. It does now. The test above has both cases, and `stopped_node_counts_as_intact_only_by_its_files` the exception.
+The first case was seen to fail in both tests, and the second in the finder's script.

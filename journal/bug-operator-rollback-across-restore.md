@@ -17,5 +17,7 @@ term that no majority has reached.
 **Tried:** A random identity beside each term was rejected: Raft's log matching would not see it. The node stops instead of emptying itself,
 because its disk may be the last copy of what a mistaken restore removed.
 
-**Remains:** If a clock went back across the restore, and all nodes restart with one such disk before any has a checkpoint of the new
-history, the old history can win.
+**If a clock went back across the restore,** the old disk had the higher terms, and won a restart of all nodes before any checkpoint. A leader proposes no command
+before the first entry of its term is committed, so one command in a log proves that every later log must have that entry. Recovering nodes now compare these
+markers, which needs no clock and no new stored data. Counting the disks that have an entry was rejected: an entry on a majority may be uncommitted. It costs up to
+one more request for each peer. Test, seen to fail before: `a_disk_with_higher_terms_from_before_a_restore_replaces_no_unapplied_log`.
