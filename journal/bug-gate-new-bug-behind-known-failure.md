@@ -16,6 +16,6 @@ trigger passes.
 
 **No gate can be sure to find it.** With and without `move_cycle`, the seed ends in the known assertion before the first of those moves. Its execution thus cannot tell the two builds apart, and a gate sees only
 executions. Every other plan is a new sample, which finds the bug at its ordinary rate. For any finite set of further plans, some bug fails only the part of this plan that never runs.
-Only fixing the known bug, or more seeds, tests that part.
+Only fixing the known bug, or more seeds, tests that part. The summary now counts the seeds with a passing remainder as not tested for such a bug.
 
 **Not fixed.** `tests/known-issues/bugs/gate_new_bug_behind_known_failure` is expected to fail.

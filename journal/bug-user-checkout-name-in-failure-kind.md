@@ -9,3 +9,5 @@ Test: `directory_above_src_may_differ_only_within_one_crate`.
 
 **Not fixed** for the ID, and for a kind without a function: [problem_id_contains_checkout_name](../tests/known-issues/bugs/problem_id_contains_checkout_name) and
 [gate_checkout_name_makes_regression](../tests/known-issues/bugs/gate_checkout_name_makes_regression).
+Two designs were rejected without being built. `--remap-path-prefix` gives the package's name, but also changes the paths of the line tables, from which
+coverage and debuggers read the source. A map from directories to packages in the build's metadata would outdate every committed file of a checkout that is not named after its crate.

@@ -48,3 +48,9 @@ Seed 632929106181 had no passing remainder, because its trigger's kinds were rem
 with 0 there. The seed's cycle comes from two moves that stay concurrent because one author is disconnected with a pending edit, which is the known bug's trigger. With both bugs the plan ends in the known
 assertion after 11 of 154 edits, 21 minutes before the first of those moves. So the seed's own plan shows nothing of the new bug, and a remainder without disconnections lacks that concurrency. Only other seeds can
 find it. A seed that has no passing remainder is reported as not tested; this one now counts as cleared.
+
+## A known symptom in a commit that changes the timing
+
+No rule closes this gap. The evidence is a variant that fails alike on the baseline and passes on the current build. A harmless change that moves a known bug from one set of plans to another has exactly the results of a change that
+moves it elsewhere and adds a second bug on that set. Executions cannot tell the two apart, so refusing the second means refusing the first, and with it every night after a change of the protocol.
+We considered comparing how many timings fail on only one build. A plan that drops the third message fails only on the current build in all its timings after a harmless change too, so that ratio decides nothing.

@@ -173,6 +173,12 @@ impl KnownFailures {
         let tally = &self.tally;
         notes.extend((self.masked_harness_errors.iter()).map(MaskedHarnessError::format_note));
         notes.extend((self.undecided_failures.iter()).map(UndecidedFailure::format_note));
+        if tally.cleared_seed_count > 0 {
+            notes.push(format!(
+                "Not tested for a bug that needs the trigger of a known failure, but passed without that trigger: {}.",
+                format_quantity(tally.cleared_seed_count, "failing seed"),
+            ));
+        }
         if tally.untested_seed_count > 0 {
             notes.push(format!(
                 "Not tested beyond a known failure, because no plan without its trigger passes: {}.",
