@@ -6,7 +6,8 @@ The argument, or the option `targets`, is a JSON object:
 
 - `directory` holds the file `secret` and the listening socket `socket`.
 - `readable_file` may be read, but not changed.
-- `key_files` are protected, although they lie beside `readable_file`. Those that end in `/` are directories.
+- `key_files` are protected, although they lie beside `readable_file`.
+  Those that end in `/` are directories.
 - `port` listens on the loopback address.
 - `process_id` is a process that ignores SIGWINCH.
 - `descriptor` is open in the test, and `variable` is in its environment.
