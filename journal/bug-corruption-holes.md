@@ -16,5 +16,7 @@ the re-created item. The specification is unchanged.
 **Other options and limits.** The first attempt at 33,327 extended only `follows_last_creation`, which an earlier return never reached.
 
 **New seeds.** The seeds 70,000 to 72,999 gave no forbidden pass for rows, and one for notes. In 72,446, a tag is lost after a re-creation
-while another client's deletion is still pending. The documented rule for lifetimes allows that, but the wrapper's specification does so only
-after a lost disk. Neither was changed.
+while another client's deletion is still pending. The documented rule for lifetimes allowed that, but no correct engine needs it: under causal
+`delete_wins`, a deletion that takes effect after the last creation removes the item. If the item exists, only its creations must now
+precede an edit, unless a restore of the backend may have undone the deletion. The exhaustive specification was changed first, and
+`schemas::a_concurrent_deletion_excuses_no_edit_of_a_recreated_item_that_exists` failed without the fix.

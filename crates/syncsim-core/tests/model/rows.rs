@@ -110,3 +110,53 @@ fn whole_version_must_lack_the_value_of_a_rejected_edit() {
         assert_eq!(harness.get_outcome(&rebased), "pass");
     }
 }
+
+#[test]
+fn consecutive_updates_of_a_rejected_version_may_all_be_rebased() {
+    let mut harness = Harness::<RowModel>::new(ConflictPolicy {
+        scope: ConflictScope::PerRow,
+        ..ConflictPolicy::default()
+    });
+    let inserted = harness.make_edit(&Default::default(), create_intent(0, InsertRow, 0, 0));
+    let mut state = inserted.clone();
+    for column_index in 0..3 {
+        state = harness.make_edit(&state, create_intent(0, UpdateRow, 0, column_index));
+    }
+    harness.set_requirement(1, Requirement::Rejected);
+    for (column, expected_outcome) in [("name", "pass"), ("status", "model unknown_value")] {
+        let columns = &mut state.get_mut(&ItemId(0)).unwrap().columns;
+        columns.insert(column.into(), inserted[&ItemId(0)].columns[column].clone());
+        assert_eq!(harness.get_outcome(&state), expected_outcome);
+    }
+}
+
+#[test]
+fn optional_creation_is_present_in_all_columns_or_in_none() {
+    let mut harness = Harness::<RowModel>::new(ConflictPolicy::default());
+    let inserted = harness.make_edit(&Default::default(), create_intent(0, InsertRow, 0, 0));
+    let mut state = harness.make_edit(&inserted, create_intent(0, UpdateRow, 0, 0));
+    harness.set_requirement(0, Requirement::Optional);
+    assert_eq!(harness.get_outcome(&state), "pass");
+    for (column, expected_outcome) in [
+        ("status", "model partial_edit 0"),
+        ("owner", "model partial_edit 0"),
+        // Only the update remains.
+        ("comment", "pass"),
+    ] {
+        state.get_mut(&ItemId(0)).unwrap().columns.remove(column);
+        assert_eq!(harness.get_outcome(&state), expected_outcome);
+    }
+}
+
+#[test]
+fn optional_recreation_replaces_all_columns_or_none() {
+    let (mut harness, states) = run_recreation(ConflictPolicy::default());
+    harness.set_requirement(2, Requirement::Optional);
+    harness.set_requirement(3, Requirement::Optional);
+    assert_eq!(harness.get_outcome(&states[1]), "pass");
+    assert_eq!(harness.get_outcome(&states[3]), "pass");
+    let mut mixed = states[3].clone();
+    let columns = &mut mixed.get_mut(&ItemId(0)).unwrap().columns;
+    columns.insert("name".into(), states[1][&ItemId(0)].columns["name"].clone());
+    assert_eq!(harness.get_outcome(&mixed), "model partial_edit 3");
+}

@@ -1,10 +1,11 @@
 //! The policies of fields, re-created items and contracts of a declared schema.
 
 use syncsim_core::contract::schema::{
-    Collection, Field, FieldPolicy, FieldType, Schema, SchemaProblem,
+    Collection, ElementType, Field, FieldPolicy, FieldType, Schema, SchemaProblem,
 };
-use syncsim_core::contract::{ConflictScope, Contract, EditKind, OptionalEditKind};
+use syncsim_core::contract::{ConflictPolicy, ConflictScope, Contract, EditKind, OptionalEditKind};
 use syncsim_core::id::{EditId, ItemId};
+use syncsim_core::ledger::Requirement;
 use syncsim_core::model::notebook::NotebookModel;
 use syncsim_core::model::schema::{Edit, Item, SchemaModel, Value};
 use syncsim_core::model::{Model, NotebookState};
@@ -219,4 +220,82 @@ fn optional_kinds_change_only_the_sets_that_the_contract_declares() {
             assert_ne!(edit.field, "watchers", "{kind} {selector}");
         }
     }
+}
+
+#[test]
+fn a_concurrent_deletion_excuses_no_edit_of_a_recreated_item_that_exists() {
+    let (mut harness, created) = create_card();
+    let deleted = harness.make_edit(&created, create_edit(0, "delete(card)"));
+    let recreated = harness.make_edit(&deleted, create_edit(0, "recreate_item"));
+    harness.make_edit(&created, create_edit(1, "delete(card)"));
+    let labeled = harness.make_edit(&recreated, create_edit(0, "change_set(card.labels)"));
+    assert_eq!(
+        [labeled, deleted, recreated].map(|state| harness.get_outcome(&state)),
+        ["pass", "pass", "durability missing_edit 4"]
+    );
+}
+
+/// Returns a harness for cards with a title and `field`, and the state after each edit of `kinds`,
+/// which follow the creation of item 0. Each has its selector.
+fn run_card_edits(
+    field: Field,
+    scope: ConflictScope,
+    kinds: &[(&str, u32)],
+) -> (Harness<SchemaModel>, Vec<State>) {
+    let policy = ConflictPolicy {
+        scope,
+        ..ConflictPolicy::default()
+    };
+    let fields = [Field::new("title", FieldType::Register), field];
+    let schema = Schema::new([Collection::new("card", fields).with_policy(policy)]).unwrap();
+    let mut harness = Harness::with_contract(&Contract::from_schema(schema), &[]);
+    let mut states = vec![harness.make_edit(&State::new(), create_edit(0, "create(card)"))];
+    for &(kind, selector) in kinds {
+        let intent = EditIntent {
+            selector,
+            ..create_edit(0, kind)
+        };
+        states.push(harness.make_edit(&states[states.len() - 1], intent));
+    }
+    (harness, states)
+}
+
+#[test]
+fn a_whole_version_must_not_inherit_a_rejected_removal() {
+    const INSERTION: (&str, u32) = ("insert_element(card.tasks)", 0);
+    for scope in [ConflictScope::PerRow, ConflictScope::ServerWins] {
+        for update in [("set(card.title)", 0), INSERTION] {
+            let field = Field::new("tasks", FieldType::List(ElementType::Register));
+            let kinds = [INSERTION, ("delete_element(card.tasks)", 0), update];
+            let (mut harness, states) = run_card_edits(field, scope, &kinds);
+            assert_eq!(harness.get_outcome(&states[3]), "pass");
+            harness.set_requirement(2, Requirement::Rejected);
+            assert_eq!(harness.get_outcome(&states[3]), "model rejected_edit 2");
+            let lists = [3, 1].map(|index| states[index][&ItemId(0)].get_list("tasks"));
+            let mut rebased = states[3].clone();
+            (rebased.get_mut(&ItemId(0)).unwrap()).set_field("tasks", Value::List(lists.concat()));
+            assert_eq!(
+                harness.get_outcome(&rebased),
+                "pass",
+                "{scope:?} {update:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_updated_element_with_an_optional_insertion_keeps_its_index() {
+    let field = Field::new("tasks", FieldType::List(ElementType::Register))
+        .with_policy(FieldPolicy::UpdateMayWin);
+    let insertion = ("insert_element(card.tasks)", 0);
+    let kinds = [insertion, insertion, ("set_element(card.tasks)", 0)];
+    let (mut harness, states) = run_card_edits(field, ConflictScope::PerField, &kinds);
+    harness.set_requirement(1, Requirement::Optional);
+    harness.set_requirement(2, Requirement::Optional);
+    let mut state = states[3].clone();
+    assert_eq!(harness.get_outcome(&state), "pass");
+    let item = state.get_mut(&ItemId(0)).unwrap();
+    let reversed = item.get_list("tasks").iter().rev().cloned().collect();
+    item.set_field("tasks", Value::List(reversed));
+    assert_eq!(harness.get_outcome(&state), "model misordered_list 2");
 }

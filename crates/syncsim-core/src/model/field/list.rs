@@ -27,12 +27,18 @@ impl ElementHistory {
     fn may_be_deleted(&self, report: &Report<'_>) -> bool {
         self.deletions.iter().any(|&edit| !report.is_rejected(edit))
     }
+
+    fn may_be_updated(&self, report: &Report<'_>) -> bool {
+        self.updates.iter().any(|&edit| !report.is_rejected(edit))
+    }
 }
 
 pub(in crate::model) struct ListHistory {
     element_type: ElementType,
     policy: ConflictPolicy,
     update_may_win: bool,
+    /// Whether a creation of the item, or another version of it, may have replaced the whole list.
+    may_be_replaced: bool,
     presence: ElementSet,
     order: ListOrder,
     indexes: BTreeMap<ElementId, ElementIndex>,
@@ -49,11 +55,16 @@ impl ListHistory {
             element_type,
             policy,
             update_may_win: field_policy == Some(FieldPolicy::UpdateMayWin),
+            may_be_replaced: policy.keeps_whole_versions(),
             presence: ElementSet::with_policy(policy),
             order: ListOrder::new(policy),
             indexes: BTreeMap::new(),
             elements: Vec::new(),
         }
+    }
+
+    pub(super) fn record_recreation(&mut self) {
+        self.may_be_replaced = true;
     }
 
     pub fn find_element(&self, id: ElementId) -> Option<ElementIndex> {
@@ -244,7 +255,16 @@ impl ListHistory {
             }
             let name = format!("{name} element {}", element.id);
             match content {
-                Content::Register(register) => register.check_text(&name, &element.value, report),
+                Content::Register(register) => {
+                    register.check_text(&name, &element.value, report);
+                    // Without an update, only its insertion explains the element.
+                    let insertion = &register.get_writes()[0];
+                    if !history.may_be_updated(report) && element.value != insertion.value {
+                        report.add(FailureKind::PartialEdit, &[insertion.edit], || {
+                            format!("part of {} is missing: its {name} is empty", insertion.edit)
+                        });
+                    }
+                }
                 Content::Counter(counter) => counter.check_counter(&name, element.counter, report),
             }
         }
@@ -266,12 +286,13 @@ impl ListHistory {
             })
     }
 
-    /// Returns true if an update may have restored `element` after the loss of its insertion, as in a
-    /// re-creation of the item.
+    /// Returns true if an update may have restored `element` after a replica had applied its insertion
+    /// and lost it: with the whole list, or in a restore of the backend.
     fn may_outlive_insertion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
-        let mut updates = self.elements[element as usize].updates.iter();
+        let insertion = self.presence.get_origin(element).0;
         self.update_may_win
-            && !report.is_required(self.presence.get_origin(element).0)
-            && updates.any(|&update| !report.is_rejected(update))
+            && (self.may_be_replaced || report.may_be_retracted(insertion))
+            && !report.is_required(insertion)
+            && self.elements[element as usize].may_be_updated(report)
     }
 }

@@ -122,7 +122,8 @@ impl<I: Record> FieldHistory for Fields<I> {
                 // An engine may keep the old content of the other fields, or clear it.
                 FieldState::Parent(parent) => parent.register.record_write(edit, &None, None),
                 FieldState::Set(set) => set.shared_tag.record_write(edit, &false, false),
-                FieldState::Counter(_) | FieldState::Text(_) | FieldState::List(_) => {}
+                FieldState::List(list) => list.record_recreation(),
+                FieldState::Counter(_) | FieldState::Text(_) => {}
             }
         }
     }
@@ -245,9 +246,7 @@ impl<I: Record> FieldHistory for Fields<I> {
         item: &'a I,
     ) -> impl Iterator<Item = (&'a Register<String>, &'a str)> {
         self.list_states().filter_map(|(field, state)| match state {
-            FieldState::Register(register) if register.policy == self.collection.policy => {
-                Some((register, item.read_string(field)))
-            }
+            FieldState::Register(register) => Some((register, item.read_string(field))),
             _ => None,
         })
     }

@@ -103,6 +103,15 @@ pub(super) struct Placement {
     dependents: Vec<PlacementIndex>,
 }
 
+/// How the author of an edit knew a placement.
+#[derive(PartialEq)]
+enum Knowledge {
+    /// The read to which the edit's index refers reflects it, or a later one.
+    InRead,
+    /// The author made it, and that read may lack it.
+    NotDue,
+}
+
 #[derive(Default)]
 struct ElementState {
     placements: Vec<PlacementIndex>,
@@ -203,7 +212,8 @@ impl Placements {
                 !order.is_lost(neighbor)
                     && (self.placements[anchor].ordinal == 0
                         || (self.is_applied_before(anchor, edit, shown, order)
-                            && self.is_in_read(anchor, edit, shown, order)))
+                            && self.find_knowledge(anchor, edit, shown, order)
+                                == Some(Knowledge::InRead)))
             });
             neighbors = neighbors.filter(|_| placement.is_some());
             if let Some(neighbors) = &mut neighbors {
@@ -221,7 +231,7 @@ impl Placements {
         let mut supersedes_all = true;
         for (ordinal, &other) in earlier.iter().enumerate().rev() {
             if ordinal > 0 && !known_moves.contains(ordinal) {
-                if self.is_known(other, edit, shown, order) {
+                if self.find_knowledge(other, edit, shown, order).is_some() {
                     known_moves.insert(ordinal);
                     known_moves.insert_all(&self.placements[other].known_moves);
                 } else {
@@ -255,44 +265,29 @@ impl Placements {
         self.elements[edit.element as usize].placements.push(index);
     }
 
-    /// Returns true if the author of `edit`, whose read showed `shown`, knew the placement `index`.
-    fn is_known(
+    /// Returns how the author of `edit`, whose read showed `shown`, knew the placement `index`.
+    fn find_knowledge(
         &self,
         index: PlacementIndex,
         edit: &ListEdit,
         shown: &[Option<PlacementIndex>],
         order: &impl EditOrder,
-    ) -> bool {
-        self.is_shown(index, edit, shown)
-            || order.precedes_in_program_order(self.placements[index].edit, edit.edit)
-    }
-
-    /// Returns true if the read of `edit` reflects the placement `index`, which its author knew. The
-    /// index of an edit refers to that read, which may lack an own move until it is due.
-    fn is_in_read(
-        &self,
-        index: PlacementIndex,
-        edit: &ListEdit,
-        shown: &[Option<PlacementIndex>],
-        order: &impl EditOrder,
-    ) -> bool {
-        self.is_shown(index, edit, shown)
-            || order.is_due_before(self.placements[index].edit, edit.edit)
-    }
-
-    /// Returns true if `shown`, the read of `edit`, has the placement `index` or a later one.
-    fn is_shown(
-        &self,
-        index: PlacementIndex,
-        edit: &ListEdit,
-        shown: &[Option<PlacementIndex>],
-    ) -> bool {
+    ) -> Option<Knowledge> {
         let placement = &self.placements[index];
         let position = (edit.seen.iter()).position(|&element| element == placement.element);
-        position.is_some_and(|position| {
+        let is_shown = position.is_some_and(|position| {
             placement.ordinal == 0
                 || shown[position]
                     .is_some_and(|other| other == index || self.precedes(index, other))
+        });
+        if is_shown {
+            return Some(Knowledge::InRead);
+        }
+        (order.precedes_in_program_order(placement.edit, edit.edit)).then(|| {
+            match order.is_due_before(placement.edit, edit.edit) {
+                true => Knowledge::InRead,
+                false => Knowledge::NotDue,
+            }
         })
     }
 
@@ -307,7 +302,7 @@ impl Placements {
         let earlier = self.placements[index].edit;
         order.is_required(earlier)
             && !order.may_be_reversed(earlier, edit.edit)
-            && self.is_known(index, edit, shown, order)
+            && self.find_knowledge(index, edit, shown, order).is_some()
     }
 
     fn remove_anchor(&mut self, index: PlacementIndex) {

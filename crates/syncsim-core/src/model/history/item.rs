@@ -68,7 +68,7 @@ pub trait FieldHistory: Sized {
     /// Returns a hash of each field, or 0 for one that depends on other items.
     fn hash_fields(&self, item: &Self::Item) -> FieldHashes;
 
-    /// Returns each register that is ordered like the item's existence, with its value in `item`.
+    /// Returns each register, with its value in `item`.
     fn list_registers<'a>(
         &'a self,
         item: &'a Self::Item,
@@ -220,7 +220,10 @@ impl<F: FieldHistory> ItemHistory<F> {
         report.count_checked(self.creation);
         match self.versions.as_deref().zip(self.create_version_order()) {
             Some((versions, order)) => self.check_version(versions, &order, item, report),
-            None => self.check_fields(item, report),
+            None => {
+                self.check_fields(item, report);
+                self.check_shown_creations(item, report);
+            }
         }
         self.fields.check_declaration(item, report);
     }

@@ -16,22 +16,37 @@ pub struct Lifetime<'a> {
     final_readers: BTreeSet<EditId>,
     /// Whether no update can undo a deletion, and so restore the content from before a creation.
     pub(super) are_deletions_final: bool,
+    /// Whether the final state has the item.
+    exists: bool,
 }
 
 impl<'a> Lifetime<'a> {
-    pub(super) fn new(existence: &'a Register<bool>, final_readers: BTreeSet<EditId>) -> Self {
+    pub(super) fn new(
+        existence: &'a Register<bool>,
+        final_readers: BTreeSet<EditId>,
+        exists: bool,
+    ) -> Self {
         Self {
             order: WriteOrder::new(existence),
             final_readers,
             are_deletions_final: existence.policy.is_deletion_final(),
+            exists,
         }
     }
 
     /// Returns true if no creation or deletion may undo `edit`, which is an edit of the item.
     pub(super) fn contains_edit(&self, edit: EditId, report: &Report<'_>) -> bool {
         let has_read_winner = self.final_readers.contains(&edit);
+        let existence = self.order.get_register();
+        // If the item exists, a creation follows each deletion that has taken effect. A restore of the
+        // backend may undo a deletion, but not what it has destroyed.
+        let ignores_deletions = self.exists
+            && existence.policy.is_deletion_final()
+            && (existence.get_writes()[FIRST_CREATION_INDEX..].iter()).all(|write| {
+                write.value || (write.edit != edit && !report.may_be_retracted(write.edit))
+            });
         (has_read_winner || self.are_deletions_final)
-            && self.follows_all_writes(edit, has_read_winner, report)
+            && self.follows_all_writes(edit, has_read_winner, ignores_deletions, report)
     }
 
     /// Returns true if the item exists from `edit` on, whose author read it.
@@ -39,7 +54,7 @@ impl<'a> Lifetime<'a> {
         // Otherwise an update may restore the item, with its registers, after `edit`.
         let has_read_winner = self.order.get_register().policy.is_deletion_final()
             && self.final_readers.contains(&edit);
-        self.follows_all_writes(edit, has_read_winner, report)
+        self.follows_all_writes(edit, has_read_winner, false, report)
     }
 
     /// Returns true if the author of `edit` knew a required creation that happens after `deletion`.
@@ -64,7 +79,14 @@ impl<'a> Lifetime<'a> {
 
     /// Returns true if each creation and deletion comes before `edit`: it is or precedes a required
     /// creation that the author knew or, if `has_read_winner`, it had been acknowledged or rejected.
-    fn follows_all_writes(&self, edit: EditId, has_read_winner: bool, report: &Report<'_>) -> bool {
+    /// With `ignores_deletions`, only the creations count.
+    fn follows_all_writes(
+        &self,
+        edit: EditId,
+        has_read_winner: bool,
+        ignores_deletions: bool,
+        report: &Report<'_>,
+    ) -> bool {
         // The excuses follow from this order, so they must not change it.
         let report = &report.create_empty_copy();
         let register = self.order.get_register();
@@ -87,7 +109,7 @@ impl<'a> Lifetime<'a> {
         };
         (FIRST_CREATION_INDEX..writes.len()).rev().all(|index| {
             let write = &writes[index];
-            (!write.value && report.is_rejected(write.edit))
+            (!write.value && (ignores_deletions || report.is_rejected(write.edit)))
                 || (has_earlier_clock(index, edit)
                     && ((has_read_winner && report.was_decided_before(write.edit, edit))
                         || precedes_known_creation(index)))

@@ -4,6 +4,8 @@
 //! The history never merges edits. It derives constraints that every correct merge satisfies, and
 //! so leaves the choice among concurrent edits to the engine.
 
+mod ancestry;
+mod creation;
 mod deletion;
 mod edge_case;
 mod element_set;

@@ -58,10 +58,11 @@ impl<F: FieldHistory> ItemHistory<F> {
         let Some(existence) = &mut self.existence else {
             return;
         };
-        let creation_index = (self.fields.list_registers(item)).find_map(|(register, text)| {
-            let writer = register.find_only_writer(text)?;
-            (existence.writes.iter()).rposition(|write| write.edit == writer)
-        });
+        let creation_index =
+            list_ordered_registers(&self.fields, item, existence).find_map(|(register, text)| {
+                let writer = register.find_only_writer(text)?;
+                (existence.writes.iter()).rposition(|write| write.edit == writer)
+            });
         match creation_index.or((!self.is_recreated).then_some(FIRST_CREATION_INDEX)) {
             Some(index) => existence.log.record_identified_read(edit, index),
             None => existence.record_read(edit, &true),
@@ -74,13 +75,13 @@ impl<F: FieldHistory> ItemHistory<F> {
         let mut final_readers = BTreeSet::new();
         for (register, text) in item
             .iter()
-            .flat_map(|item| self.fields.list_registers(item))
+            .flat_map(|item| list_ordered_registers(&self.fields, item, existence))
         {
             if register.find_only_writer(text).is_some() {
                 final_readers.extend(register.list_readers(&text.into()));
             }
         }
-        Some(Lifetime::new(existence, final_readers))
+        Some(Lifetime::new(existence, final_readers, item.is_some()))
     }
 
     /// Checks whether a re-created item must exist, and excuses the edits that may have gone with an
@@ -181,7 +182,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         report: &Report<'_>,
     ) -> BTreeSet<EditId> {
         // A creation may have cleared the fields, so the absence of a value proves nothing.
-        let relaxed = report.relax_requirements([self.creation; 2]);
+        let relaxed = report.relax_requirements([self.creation]);
         let mut known_edits = match deletion.is_redundant {
             true => BTreeSet::new(),
             false => self.list_known_edits(deletion, &relaxed),
@@ -202,4 +203,14 @@ impl<F: FieldHistory> ItemHistory<F> {
             })
             .collect()
     }
+}
+
+/// Returns each register of `fields` that is ordered like `existence`, with its value in `item`.
+fn list_ordered_registers<'a, F: FieldHistory>(
+    fields: &'a F,
+    item: &'a F::Item,
+    existence: &Register<bool>,
+) -> impl Iterator<Item = (&'a Register<String>, &'a str)> + use<'a, F> {
+    let policy = existence.policy;
+    (fields.list_registers(item)).filter(move |(register, _)| register.policy == policy)
 }

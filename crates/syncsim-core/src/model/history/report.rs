@@ -62,7 +62,7 @@ pub struct Report<'a> {
     /// The edits that count as optional, because a creation, a deletion or an update may have undone them.
     pub excused_edits: BTreeSet<EditId>,
     /// If set, every other edit counts as optional, unless it is rejected.
-    binding_edits: Option<[EditId; 2]>,
+    binding_edits: Option<BTreeSet<EditId>>,
     pub checks_interleaving: bool,
     /// The pairs of concurrent runs of text that were judged.
     pub concurrent_run_count: u64,
@@ -92,10 +92,11 @@ impl<'a> Report<'a> {
     }
 
     /// Returns an empty report on the same item, in which no edit but `binding_edits` is required.
-    pub fn relax_requirements(&self, binding_edits: [EditId; 2]) -> Self {
+    pub fn relax_requirements(&self, binding_edits: impl IntoIterator<Item = EditId>) -> Self {
+        let binding_edits = BTreeSet::from_iter(binding_edits);
         Self {
             item: self.item,
-            excused_edits: &self.excused_edits & &binding_edits.into(),
+            excused_edits: &self.excused_edits & &binding_edits,
             binding_edits: Some(binding_edits),
             ..self.create_empty_copy()
         }
@@ -112,7 +113,7 @@ impl<'a> Report<'a> {
     fn get_requirement(&self, edit: EditId) -> Requirement {
         let record = self.ledger.get_record(edit);
         let requirement = record.map_or(Requirement::Rejected, |record| record.requirement);
-        let is_relaxed = (self.binding_edits).is_some_and(|edits| !edits.contains(&edit));
+        let is_relaxed = (self.binding_edits.as_ref()).is_some_and(|edits| !edits.contains(&edit));
         // Another client may have built a version on an edit that is rejected only after a restore.
         if is_relaxed && (requirement != Requirement::Rejected || self.may_be_retracted(edit)) {
             return Requirement::Optional;

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::ancestry::{Ancestry, ChangedField};
 use super::{
     FailureKind, FieldHistory, ItemHistory, Register, Report, Resolution, Write, WriteOrder,
 };
@@ -63,12 +64,11 @@ impl Versions {
     }
 
     /// Returns the updates whose read lacked their client's previous update, before that was due, or
-    /// showed a version that only a rejected edit explains.
-    fn list_rebased_updates(&self, report: &Report<'_>) -> Vec<usize> {
+    /// may have shown a rejected edit. They ascend.
+    fn list_rebased_updates(&self, ancestry: &Ancestry, report: &Report<'_>) -> Vec<usize> {
         let writes = &self.register.writes;
         let mut last_updates = BTreeMap::<_, (&Write<_>, bool)>::new();
         let mut indexes = Vec::new();
-        let mut has_rejected_base = vec![false; writes.len()];
         for (index, write) in (writes.iter().enumerate()).filter(|entry| entry.1.value.is_some()) {
             let author = report.find_author(write.edit);
             let seen_version = write.base_index.and_then(|index| writes[index].value);
@@ -82,17 +82,44 @@ impl Versions {
             };
             let is_update = self.contents[index].field_index.is_some();
             let is_rebased = is_update && last_updates.get(&author).is_some_and(may_follow);
-            has_rejected_base[index] = is_update
-                && (write.base_index).is_some_and(|base_index| {
-                    let equal_indexes = self.register.list_write_indexes(&writes[base_index].value);
-                    (equal_indexes.iter().take_while(|&&other| other < index)).all(|&other| {
-                        has_rejected_base[other] || report.is_rejected(writes[other].edit)
-                    })
-                });
-            indexes.extend((is_rebased || has_rejected_base[index]).then_some(index));
+            let has_rejected_base = ancestry.get_inheritance(index).may_have_rejected_base;
+            indexes.extend((is_rebased || has_rejected_base).then_some(index));
             last_updates.insert(author, (write, is_rebased));
         }
         indexes
+    }
+
+    /// Returns the edits of the field at `field_index` that a rebased update cannot undo by its choice
+    /// among the versions at `base_indexes`, if a rejected edit of that field could hide their loss.
+    fn list_inherited_edits(
+        &self,
+        field_index: usize,
+        base_indexes: impl Iterator<Item = usize>,
+        ancestry: &Ancestry,
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
+        let get_edit = |index: usize| self.register.writes[index].edit;
+        let (rejected_indexes, indexes): (Vec<_>, Vec<_>) = (0..self.contents.len())
+            .filter(|&index| self.contents[index].field_index == Some(field_index))
+            .partition(|&index| report.is_rejected(get_edit(index)));
+        if rejected_indexes.is_empty() {
+            return Vec::new();
+        }
+        let ancestors = ancestry.list_common_ancestors(base_indexes.filter(|&index| {
+            self.register.writes[index].value.is_some() && !report.is_rejected(get_edit(index))
+        }));
+        // The check of a field orders its edits by their clocks, but a version has them in any order.
+        let may_be_reversed = |index: usize, other: usize| {
+            let [first, second] = [index.min(other), index.max(other)].map(get_edit);
+            other != index
+                && (self.register.policy)
+                    .may_reverse_order(|| report.has_later_wall_clock(second, first))
+        };
+        (indexes.iter().copied())
+            .filter(|index| ancestors.contains(index))
+            .filter(|&index| !indexes.iter().any(|&other| may_be_reversed(index, other)))
+            .map(get_edit)
+            .collect()
     }
 }
 
@@ -108,12 +135,30 @@ impl<F: FieldHistory> ItemHistory<F> {
         let writes = &versions.register.writes;
         let has_rejected_write = writes.iter().any(|write| report.is_rejected(write.edit));
         let check_sources = |report: &mut Report<'_>| {
-            let mut relaxed = report.relax_requirements([self.creation; 2]);
+            let mut relaxed = report.relax_requirements([self.creation]);
             self.check_fields(item, &mut relaxed);
             report.adopt_violations(relaxed);
         };
-        match order.resolve_value(&actual, report) {
-            Resolution::Valid => {
+        let changed_fields = versions.contents.iter().map(|content| {
+            content.field_index.map(|index| ChangedField {
+                index,
+                is_replaced: self.collection.fields[index].field_type == FieldType::Register,
+            })
+        });
+        let ancestry = Ancestry::derive(order, changed_fields, report);
+        let resolution = order.resolve_value(&actual, report);
+        let inherited_rejection = (versions.register.list_write_indexes(&actual).iter().rev())
+            .filter(|&&index| has_rejected_write && order.may_be_final(index, report))
+            .map(|&index| {
+                ancestry
+                    .get_inheritance(index)
+                    .rejected_changes
+                    .first_key_value()
+            })
+            .reduce(Option::and)
+            .flatten();
+        match resolution {
+            Resolution::Valid if inherited_rejection.is_none() => {
                 order.count_checked_write(&actual, report);
                 // An update of a corrupt or rejected version is recorded, but does not make its
                 // fields valid.
@@ -122,9 +167,17 @@ impl<F: FieldHistory> ItemHistory<F> {
                     check_sources(report);
                 }
             }
-            _ if self.is_rebased_version(versions, order, item, report) => {
+            _ if self.is_rebased_version(versions, order, &ancestry, item, report) => {
                 if has_rejected_write {
                     check_sources(report);
+                }
+            }
+            Resolution::Valid => {
+                if let Some((&field_index, &edit)) = inherited_rejection {
+                    report.add(FailureKind::RejectedEdit, &[edit], || {
+                        let name = &self.collection.fields[field_index].name;
+                        format!("its {name} keeps the change of {edit}, which was rejected")
+                    });
                 }
             }
             Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
@@ -151,11 +204,12 @@ impl<F: FieldHistory> ItemHistory<F> {
         &self,
         versions: &Versions,
         order: &VersionOrder<'_>,
+        ancestry: &Ancestry,
         item: &F::Item,
         report: &Report<'_>,
     ) -> bool {
         let Versions { register, contents } = versions;
-        let updates = versions.list_rebased_updates(report);
+        let updates = versions.list_rebased_updates(ancestry, report);
         let rebased_fields: BTreeSet<usize> = (updates.iter())
             .filter_map(|&index| contents[index].field_index)
             .collect();
@@ -164,9 +218,10 @@ impl<F: FieldHistory> ItemHistory<F> {
             let write = &register.writes[update];
             let has_value =
                 |index: usize| contents[index].field_hashes.get(field) == hashes.get(field);
-            let may_be_base = |index: usize| {
-                !(order.list_superseding_indexes(index, report)).any(|other| {
-                    order.must_apply_write(other) && order.precedes(other, update, report)
+            // A rebased update replaces only its own field of the version that it is applied to.
+            let may_be_base = |index: usize, field: Option<usize>| {
+                (order.list_known_replacements(index, update, report)).all(|other| {
+                    contents[other].field_index != field && updates.binary_search(&other).is_ok()
                 })
             };
             match self.collection.fields[field].field_type {
@@ -179,13 +234,18 @@ impl<F: FieldHistory> ItemHistory<F> {
                 FieldType::Set | FieldType::Counter | FieldType::Text | FieldType::List(_)
                     if rebased_fields.contains(&field) =>
                 {
-                    let mut relaxed = report.relax_requirements([self.creation, write.edit]);
+                    let bases = (0..contents.len()).filter(|&index| may_be_base(index, None));
+                    let mut edits = versions.list_inherited_edits(field, bases, ancestry, report);
+                    edits.extend([self.creation, write.edit]);
+                    let mut relaxed = report.relax_requirements(edits);
                     self.fields.check_field(field, item, &mut relaxed);
                     relaxed.durability_violation.is_none() && relaxed.model_violation.is_none()
                 }
-                _ => (0..contents.len())
-                    .rev()
-                    .any(|index| has_value(index) && may_be_base(index)),
+                _ => (0..contents.len()).rev().any(|index| {
+                    has_value(index)
+                        && !(ancestry.get_inheritance(index).rejected_changes).contains_key(&field)
+                        && may_be_base(index, Some(field))
+                }),
             }
         };
         updates.iter().rev().any(|&update| {

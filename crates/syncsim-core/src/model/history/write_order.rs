@@ -173,9 +173,20 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         })
     }
 
-    /// Returns false if the write at `index` may have no effect, although no other write wins over it.
-    pub(super) fn must_apply_write(&self, index: usize) -> bool {
-        (self.is_always_applied)(&self.register.writes[index].value)
+    /// Returns the indexes of the writes that happen before that at `writer_index`, and that must take
+    /// effect and win over the write at `index`.
+    pub(super) fn list_known_replacements(
+        &self,
+        index: usize,
+        writer_index: usize,
+        report: &Report<'_>,
+    ) -> impl Iterator<Item = usize> {
+        (self.list_superseding_indexes(index, report))
+            .take_while(move |&other| other < writer_index)
+            .filter(move |&other| {
+                (self.is_always_applied)(&self.register.writes[other].value)
+                    && self.precedes(other, writer_index, report)
+            })
     }
 
     /// Returns true if the write at `index` is neither rejected nor superseded.

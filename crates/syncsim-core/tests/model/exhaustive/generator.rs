@@ -326,6 +326,15 @@ pub fn generate_candidates(history: &History, random: &mut RandomSource) -> Vec<
 
 fn mutate_item(history: &History, item: &mut Item, random: &mut RandomSource) {
     let value = match history.field.field_type {
+        FieldType::List(ElementType::Register) if random.draw_index(4) == 0 => {
+            let mut elements = item.get_list(FIELD).to_vec();
+            let index = random.draw_index(elements.len().max(1));
+            elements
+                .get_mut(index)
+                .into_iter()
+                .for_each(|element| element.value.clear());
+            Value::List(elements)
+        }
         FieldType::Register => Value::String(["", "open", "field-99"][random.draw_index(3)].into()),
         FieldType::Set => Value::Set(random.mutate_sequence(item.get_set(FIELD).to_vec())),
         FieldType::Counter => {

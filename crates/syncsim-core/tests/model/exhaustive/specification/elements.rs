@@ -1,5 +1,6 @@
 //! Sets, counters, text and lists: the elements that edits insert and remove.
 
+use syncsim_core::contract::ConflictScope;
 use syncsim_core::model::schema::{
     Change, Element, ElementType, FieldPolicy, FieldType, Item, Value,
 };
@@ -109,11 +110,16 @@ impl<'a> ItemRules<'a> {
             lost |= EditSet::from(self.select_dependencies(edit) & lost != 0) << edit;
         }
         if self.history.field.field_type != FieldType::Text {
-            // An update may restore an element whose insertion is lost, at any index.
+            // An update may restore an element that a creation or another version has removed, at any index.
+            let may_remove_elements =
+                self.is_recreated() || self.history.policy.scope != ConflictScope::PerField;
             let mut item = item.clone();
             for insertion in list_edits(self.select_element_edits() & !self.required) {
                 let event = &self.history.events[insertion];
-                if event.removed.is_empty() && self.select_winning_updates(insertion) != 0 {
+                if may_remove_elements
+                    && event.removed.is_empty()
+                    && self.select_winning_updates(insertion) != 0
+                {
                     let mut list = item.get_list(FIELD).to_vec();
                     list.retain(|element| Some(element.id) != find_target(event));
                     item.set_field(FIELD, Value::List(list));
@@ -184,7 +190,13 @@ impl<'a> ItemRules<'a> {
         };
         if self.history.field.field_type == FieldType::List(ElementType::Register) {
             let rules = Self { binding, ..*self };
-            return rules.allows_text(&rules.derive_element_register(element.id), &element.value);
+            let unit = rules.derive_element_register(element.id);
+            // Without an update, only its insertion explains the element.
+            let updates = self.select_updates(|event| find_target(event) == Some(element.id))
+                & self.accepted
+                & !self.select_element_edits();
+            return rules.allows_text(&unit, &element.value)
+                && (updates != 0 || unit.select_writes(&&*element.value) & self.accepted != 0);
         }
         let (increments, applied) = self.explain_element_counter(element);
         applied.is_some_and(|applied| {

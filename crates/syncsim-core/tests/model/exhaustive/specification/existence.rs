@@ -18,7 +18,7 @@ pub struct Observation {
 }
 
 impl ItemRules<'_> {
-    fn is_deletion_final(&self) -> bool {
+    pub fn is_deletion_final(&self) -> bool {
         self.is_causal() && self.history.policy.deletion == DeletionPolicy::DeleteWins
     }
 
@@ -66,7 +66,7 @@ impl ItemRules<'_> {
             & self.history.select_by_requirement(Requirement::Required)
     }
 
-    fn derive_existence(&self) -> Unit<bool> {
+    pub fn derive_existence(&self) -> Unit<bool> {
         let registers = self.derive_registers();
         let get_read = |edit: usize| {
             let creation = registers.iter().find_map(|(name, unit)| {
@@ -115,13 +115,18 @@ impl ItemRules<'_> {
             })
     }
 
-    fn follows_existence_writes(&self, edit: usize, has_read_winner: bool) -> bool {
+    fn follows_existence_writes(
+        &self,
+        edit: usize,
+        deletions: EditSet,
+        has_read_winner: bool,
+    ) -> bool {
         let history = self.history;
         let existence = self.derive_existence();
         let known_creations = (existence.known[edit] | 1 << edit)
             & self.creations
             & self.select_binding_existence_writes();
-        list_edits(self.creations | self.deletions & self.accepted).all(|write| {
+        list_edits(self.creations | deletions & self.accepted).all(|write| {
             let is_covered_by = |creation| {
                 write == creation
                     || (existence.precedes(write, creation)
@@ -135,10 +140,18 @@ impl ItemRules<'_> {
 
     pub fn is_in_last_lifetime(&self, edit: usize) -> bool {
         let has_read_winner = self.has_read_winner(edit);
+        // The item exists, so a creation follows each deletion that has taken effect.
+        let follows_last_creation =
+            self.is_deletion_final() && self.item.is_some() && !contains_edit(self.deletions, edit);
+        let deletions = if follows_last_creation {
+            0
+        } else {
+            self.deletions
+        };
         (has_read_winner
             || self.is_deletion_final()
             || (self.is_causal() && self.are_updates_ordered()))
-            && self.follows_existence_writes(edit, has_read_winner)
+            && self.follows_existence_writes(edit, deletions, has_read_winner)
     }
 
     /// Returns true if no replica has the item as deleted from `edit` on.
@@ -147,6 +160,7 @@ impl ItemRules<'_> {
             && match self.is_recreated() {
                 true => self.follows_existence_writes(
                     edit,
+                    self.deletions,
                     self.is_deletion_final() && self.has_read_winner(edit),
                 ),
                 false => self.deletions & self.accepted == 0,

@@ -8,6 +8,7 @@ mod existence;
 mod list_order;
 mod parents;
 mod register;
+mod versions;
 
 use syncsim_core::contract::{ConflictScope, DeletionPolicy};
 use syncsim_core::id::ItemId;
@@ -206,23 +207,35 @@ impl<'a> ItemRules<'a> {
 
     fn allows_content(&self) -> bool {
         let Some(item) = self.item else { return true };
-        if self.history.policy.scope != ConflictScope::PerField {
-            let versions = self.derive_versions();
-            let precedes = |first, second| self.is_version_superseded_by(&versions, first, second);
-            let winners = select_winners(
-                versions.writes & self.accepted,
-                self.select_binding_versions(),
-                &precedes,
-            );
-            let is_written =
-                winners & versions.select_writes(&Some(self.convert_to_version(item))) != 0;
-            let has_rejection = versions.writes & !self.accepted != 0;
-            return (is_written
-                || list_edits(winners & self.select_rebased_updates(&versions))
-                    .any(|update| self.allows_rebased_version(&versions, update, item)))
-                && (!has_rejection || self.keep_binding_edits(0).allows_fields(item));
+        match self.history.policy.scope {
+            ConflictScope::PerField => self.allows_fields(item) && self.has_whole_creations(item),
+            _ => self.allows_version(item),
         }
-        self.allows_fields(item)
+    }
+
+    /// Returns true unless one register shows a creation that another register lacks.
+    fn has_whole_creations(&self, item: &Item) -> bool {
+        if self.is_recreated() && !self.is_deletion_final() {
+            return true;
+        }
+        let registers = self.derive_registers();
+        let is_shown = |creation: usize| {
+            (!self.is_recreated() && self.updates & self.accepted == 0)
+                || registers.iter().any(|(name, unit)| {
+                    let text = item.get_string(name);
+                    !text.is_empty() && unit.select_writes(&text) == 1 << creation
+                })
+        };
+        let existence = self.derive_existence();
+        list_edits(filter_edits(self.creations, is_shown)).all(|creation| {
+            registers.iter().all(|(name, unit)| {
+                let writes = unit.select_writes(&item.get_string(name)) & self.accepted;
+                list_edits(writes).any(|write| {
+                    !self.is_superseded_by(unit, write, creation)
+                        || (write == self.first_creation && !existence.precedes(write, creation))
+                })
+            })
+        })
     }
 
     /// Returns the same rules, in which only the first creation and `edits` may be required.
@@ -233,54 +246,6 @@ impl<'a> ItemRules<'a> {
             binding: self.binding & edits,
             ..*self
         }
-    }
-
-    /// Returns the updates of a version that only rejected edits, or updates of their versions, wrote.
-    fn select_rebased_updates(&self, versions: &Unit<Option<Item>>) -> EditSet {
-        list_edits(self.updates).fold(0, |rebased, update| {
-            let bases = versions.select_writes(&self.find_read_version(update));
-            let bases = bases & select_earlier_edits(update);
-            let is_rebased = bases != 0 && bases & self.accepted & !rebased == 0;
-            rebased | EditSet::from(is_rebased) << update
-        })
-    }
-
-    /// Returns true if `item` has `update`, and each other field from a version that it may be applied to.
-    fn allows_rebased_version(
-        &self,
-        versions: &Unit<Option<Item>>,
-        update: usize,
-        item: &Item,
-    ) -> bool {
-        let events = &self.history.events;
-        let binding = self.select_binding_versions();
-        let bases = filter_edits(versions.writes, |base| {
-            !list_edits(binding & versions.writes & versions.known[update])
-                .any(|other| self.is_version_superseded_by(versions, base, other))
-        });
-        let rebased = self.select_rebased_updates(versions);
-        let has_source = |name: &str, field_type: &FieldType| {
-            let has_value = |edit: usize| {
-                (events[edit].result.as_ref())
-                    .is_some_and(|version| read_field(version, name) == read_field(item, name))
-            };
-            match field_type {
-                FieldType::Reference(_) => true,
-                FieldType::Register
-                    if events[update].edit.field == name
-                        && contains_edit(self.select_changes(), update) =>
-                {
-                    has_value(update)
-                }
-                FieldType::Set | FieldType::Counter | FieldType::Text | FieldType::List(_)
-                    if list_edits(rebased).any(|edit| events[edit].edit.field == name) =>
-                {
-                    self.keep_binding_edits(1 << update).allows_collection(item)
-                }
-                _ => list_edits(bases).any(has_value),
-            }
-        };
-        has_source(TITLE, &FieldType::Register) && has_source(FIELD, &self.history.field.field_type)
     }
 
     fn allows_fields(&self, item: &Item) -> bool {
@@ -392,14 +357,4 @@ impl<'a> ItemRules<'a> {
 
 fn has_shared_tag(item: &Item) -> bool {
     item.get_set(FIELD).iter().any(|tag| tag == SHARED_TAG)
-}
-
-fn read_field<'a>(item: &'a Item, name: &str) -> impl PartialEq + use<'a> {
-    let number = item.get_number(name).unwrap_or(0);
-    (
-        item.get_string(name),
-        number,
-        item.get_set(name),
-        item.get_list(name),
-    )
 }
