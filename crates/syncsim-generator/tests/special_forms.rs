@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
+use syncsim_core::contract::{Contract, EditKind, FaultKind, OptionalEditKind};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, NetworkCondition, Plan, action};
 use syncsim_core::time::VirtualDuration;
@@ -109,4 +109,36 @@ fn some_plans_have_edit_ids_that_ascend_only_within_each_client() {
         !edits.is_sorted_by_key(|(id, _)| id)
     });
     assert!((50..=100).contains(&plan_count), "{plan_count} plans");
+}
+
+#[test]
+fn plans_reach_the_stated_counts_of_large_insertions_and_access_changes() {
+    let mut contract = Contract::default();
+    (contract.survived_faults).extend([FaultKind::Grant, FaultKind::ReadOnlyMember]);
+    type Predicate = fn(&Action) -> bool;
+    let cases: [(&str, Predicate); 3] = [
+        (
+            "workload = { large_insert_count = 5, large_insert_bytes = 9000 }",
+            |action| {
+                action
+                    .get_edit()
+                    .is_some_and(|edit| edit.size_bytes == 9_000)
+            },
+        ),
+        ("access.grant_count = 5", |action| {
+            matches!(action, Action::Grant(_))
+        }),
+        ("access.read_only_count = 5", |action| {
+            matches!(action, Action::ReadOnlyMember(_))
+        }),
+    ];
+    for (keys, is_counted) in cases {
+        let scenario =
+            Scenario::parse(&format!("client_count = 6\nedit_count = 60\n{keys}")).unwrap();
+        for seed in 0..20 {
+            let plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
+            let steps = plan.steps.iter().filter(|step| is_counted(&step.action));
+            assert_eq!(steps.count(), 5, "{keys}, seed {seed}");
+        }
+    }
 }

@@ -252,7 +252,19 @@ fn list_scenario_keys(scenario: &Scenario, engine: &EngineDescription) -> Entrie
         .into_iter())
     .map(|index| (format!("phases.{index}"), "reached by no plan"));
     let keys = engine.unknown_members.list_ignored_scenario_keys(scenario);
-    phases
+    // The category of edit kinds has those that the model knows.
+    let model_kinds = list_model_kinds(engine);
+    let weights = (list_disabled_features(scenario, &engine.contract)
+        .edit_kinds
+        .into_iter())
+    .filter(|kind| matches!(kind, EditKind::Custom(_)) && !model_kinds.contains(kind))
+    .map(|kind| {
+        (
+            format!("workload.custom_edit_weights.{kind}"),
+            "no edit kind of the engine",
+        )
+    });
+    (phases.chain(weights))
         .chain(keys.into_iter().map(|key| (key, OLDER_BUILD)))
         .collect()
 }
@@ -295,6 +307,17 @@ mod tests {
             containment_level: ContainmentLevel::Full,
         };
         assert_eq!(list_untested_features(&scenario, &engine, &coverage), []);
+
+        let mut misspelled_scenario = scenario.clone();
+        let weight = syncsim_core::distribution::Distribution::Constant(1);
+        (misspelled_scenario.workload.custom_edit_weights).insert("recreate_itme".into(), weight);
+        let features = list_untested_features(&misspelled_scenario, &engine, &coverage);
+        assert_eq!(
+            describe_untested_features(&features),
+            [
+                "Untested scenario key (no edit kind of the engine): workload.custom_edit_weights.recreate_itme"
+            ]
+        );
 
         let contract = &mut engine.contract;
         contract.disabled_checks.insert(Check::ReadRegressed);

@@ -1,5 +1,7 @@
 //! The edits of a plan: bursts by one author, some of which conflict with the previous burst.
 
+use std::collections::BTreeSet;
+
 use syncsim_core::contract::schema::SchemaEditKind;
 use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::contract::{ItemEffect, SizeMeaning, get_item_effect};
@@ -87,18 +89,22 @@ fn enlarge_insertions(
     key: RandomKey,
 ) {
     let content_kind = find_content_kind(contract);
+    let is_candidate = |step: &Step| {
+        (step.action.get_edit())
+            .is_some_and(|edit| is_sized_insertion(content_kind.as_ref(), &edit.kind))
+    };
+    let mut candidates = None;
     for index in 0..workload.large_insert_count.sample(key).min(MAX_ENTRY_COUNT) {
         let key = key.derive(index.into());
         let start = key.draw_below(steps.len() as u64) as usize;
-        let insertion = steps[start..]
-            .iter_mut()
-            .find_map(|step| match &mut step.action {
-                Action::Edit(edit) if is_sized_insertion(content_kind.as_ref(), &edit.kind) => {
-                    Some(edit)
-                }
-                _ => None,
-            });
-        if let Some(edit) = insertion {
+        let candidates = candidates.get_or_insert_with(|| {
+            BTreeSet::from_iter((0..steps.len()).filter(|&index| is_candidate(&steps[index])))
+        });
+        let Some(&step_index) = candidates.range(start..).next().or(candidates.first()) else {
+            return;
+        };
+        candidates.remove(&step_index);
+        if let Action::Edit(edit) = &mut steps[step_index].action {
             edit.size_bytes = workload
                 .large_insert_bytes
                 .sample(key.derive(0))

@@ -13,9 +13,9 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
-use crate::generator::Generator;
 use crate::generator::aiming::targeting::EditTarget;
 use crate::generator::reads::LOAD_TIME;
+use crate::generator::{Generator, choose_value};
 
 pub(super) const GRANT: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.access.grant_count.is_zero(),
@@ -38,9 +38,10 @@ pub(super) const READ_ONLY_MEMBER: FaultGenerator = FaultGenerator {
 /// The most edits that are drawn to find one whose author is no owner.
 const MAX_EDIT_DRAW_COUNT: u64 = 4;
 
+type Member = (ClientId, NotebookId);
 type Owners = BTreeMap<NotebookId, ClientId>;
 /// The periods in which a client knows that it is no member of a notebook.
-type Exclusions = BTreeMap<(ClientId, NotebookId), Vec<RangeInclusive<VirtualTime>>>;
+type Exclusions = BTreeMap<Member, Vec<RangeInclusive<VirtualTime>>>;
 
 /// The time from a revocation until its client probably knows of it.
 struct UnawarePeriod {
@@ -56,15 +57,12 @@ impl Generator<'_> {
         let mut exclusions = Exclusions::new();
         for key in self.draw_fault_keys("grants", FaultKind::Grant, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
-            let Some(edit) = self.draw_member_edit(owners, key) else {
+            let edit = self.draw_member_edit(owners, key);
+            let member = (edit.client, edit.notebook);
+            let Some((client, notebook)) = self.select_member(member, owners, &exclusions, key)
+            else {
                 continue;
             };
-            let EditTarget {
-                client, notebook, ..
-            } = edit;
-            if exclusions.contains_key(&(client, notebook)) {
-                continue;
-            }
             let at = self.draw_change_time(edit, key);
             self.add_step(at, action::Grant { client, notebook }.into());
             self.targeting.record_return(at, client);
@@ -83,14 +81,17 @@ impl Generator<'_> {
             let owners = owners.get_or_insert_with(|| self.find_owners());
             // Every member is as likely as an active author, whose conflicts other faults need.
             let notebook = self.targeting.draw_edit(key).notebook;
-            let owner = owners[&notebook];
-            let client = self.targeting.draw_peer(owner, notebook, key);
+            let member = (
+                self.targeting.draw_peer(owners[&notebook], notebook, key),
+                notebook,
+            );
+            let Some((client, notebook)) = self.select_member(member, owners, &exclusions, key)
+            else {
+                continue;
+            };
             let start = VirtualTime::default();
-            if client != owner
-                && (exclusions.insert((client, notebook), vec![start..=self.end])).is_none()
-            {
-                self.add_step(start, action::ReadOnlyMember { client, notebook }.into());
-            }
+            exclusions.insert((client, notebook), vec![start..=self.end]);
+            self.add_step(start, action::ReadOnlyMember { client, notebook }.into());
         }
         if let Some(owners) = owners {
             self.reassign_edits(&owners, &exclusions);
@@ -103,8 +104,18 @@ impl Generator<'_> {
         let mut exclusions = Exclusions::new();
         for key in self.draw_fault_keys("revocations", FaultKind::Revoke, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
-            let Some(edit) = self.draw_member_edit(owners, key) else {
+            let edit = self.draw_member_edit(owners, key);
+            let member = (edit.client, edit.notebook);
+            // One member may be revoked several times.
+            let Some((client, notebook)) =
+                self.select_member(member, owners, &Exclusions::new(), key)
+            else {
                 continue;
+            };
+            let edit = EditTarget {
+                client,
+                notebook,
+                ..edit
             };
             let period = self.add_unaware_period(edit, key);
             let at = period.start;
@@ -211,8 +222,8 @@ impl Generator<'_> {
     }
 
     /// Returns an edit, preferably not of an owner, because only an author has a request in flight.
-    /// Otherwise another member takes the owner's place.
-    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> Option<EditTarget> {
+    /// Otherwise another member takes the owner's place, if there is one.
+    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> EditTarget {
         let mut edit = self.targeting.draw_edit(key);
         for index in 1..MAX_EDIT_DRAW_COUNT {
             if edit.client == owners[&edit.notebook] {
@@ -226,7 +237,34 @@ impl Generator<'_> {
             true => self.targeting.draw_peer(owner, edit.notebook, key),
             false => edit.client,
         };
-        (client != owner).then_some(EditTarget { client, ..edit })
+        EditTarget { client, ..edit }
+    }
+
+    /// Returns `member` unless it is an owner or has an exclusion, and otherwise another that is neither.
+    /// A swarm seed takes no other.
+    fn select_member(
+        &self,
+        member: Member,
+        owners: &Owners,
+        exclusions: &Exclusions,
+        key: RandomKey,
+    ) -> Option<Member> {
+        let is_available =
+            |member: &Member| member.0 != owners[&member.1] && !exclusions.contains_key(member);
+        if is_available(&member) {
+            return Some(member);
+        }
+        // If every member were affected, the owner would make all edits of a small plan.
+        if self.features.is_swarm() {
+            return None;
+        }
+        let mut notebooks = owners.range(member.1..).chain(owners.range(..member.1));
+        notebooks.find_map(|(&notebook, &owner)| {
+            let mut clients = self.targeting.list_peers(owner, notebook);
+            clients.retain(|&client| is_available(&(client, notebook)));
+            let key = key.derive_named("other member");
+            (!clients.is_empty()).then(|| (choose_value(key, &clients), notebook))
+        })
     }
 
     fn find_owners(&self) -> Owners {
