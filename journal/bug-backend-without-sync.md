@@ -14,5 +14,12 @@ write after the last edit; the second engine now fails 14 of 1,000 seeds.
 **Test.** `environment::answer_without_sync_fails_without_faults_*`, with 2, 9 and 40 clients, and
 `environment::recovery_without_sync_fails_*` in tests/verdicts.
 
-**Other options and limits.** Wiping all clients of a large plan would make each download its notebooks at once. A single seed still mostly
-passes: the stage runs in 1 seed of 8, and cuts the writeback short only if every edit was answered and the backend was never restored.
+**Other options and limits.** Wiping all clients of a large plan would make each download its notebooks at once.
+
+**Small campaigns.** That stage ran in 1 seed of 8. It matters only if the power loss destroys a write, which the simulated disk knows. So it
+now also runs in 7 of 8 such seeds, with a member of the last acknowledged edit's notebook among the wiped clients. A backend that syncs all its
+writes pays nothing; for any other, the wiped clients do not restart on their own disks in those seeds. The first test now demands 48
+failures in 64 seeds instead of 4. The second engine fails 33 of 1,000 seeds instead of 14.
+
+**Not fixed.** A missing sync of recovered data still needs a process crash at the last write, and an answer to every edit. A campaign of
+20 seeds thus misses it in about half of the cases.

@@ -18,3 +18,7 @@ probed.
 
 **Not fixed** for timers: [oracles_timer_leak_for_each_edit_passes](../tests/known-issues/bugs/oracles_timer_leak_for_each_edit_passes). Storage that grows a little with each edit is no bug of syncsim. Every
 log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.
+
+**Custom kinds.** An independent test of the oracles showed a false alarm of this fix. Every custom kind counted as an update, so the probe
+created 144 documents, each with its own connection. It now repeats only the update of a declared field. The same test has that case. A
+custom model's leak for each edit thus passes, as it did before.

@@ -1,11 +1,19 @@
-# A read that waits after its snapshot can blame a correct engine
+# A read that waits after its snapshot blamed a correct engine
 
 **Found.** An independent test of the known issues. A read takes a snapshot and waits for a periodic timer, whose every eighth tick shows
-received edits. 2 of 12 seeds fail `misordered_text`.
+received edits. 2 of 12 seeds failed `misordered_text`.
 
 **Cause.** `finish_attempt` accepts two equal results of disturbed attempts. The tick that completes the second one may change the state, and
 the edit then has stale offsets.
 
-**Not fixed.** These options were weighed by argument only. Every attempt of such a read ends with a tick, so no number of equal results proves
-the last one current. Abandoning the read would skip every edit of the engine. Requiring equal results for some seconds would only move the
-limit, and would spend the 60 s that a read may take.
+**Fix.** No number of equal results proves the last one current, but a tick changes nothing once the client shows all that it has. Its
+messages are held anyway. So an edit whose read was disturbed waits until the client has had no input for 10 s and its own latest edit is
+due, which are the times that the `view` oracle assumes. It reads again every 2 s.
+
+**Cost.** Such an edit is up to 12 s late. Engines whose second attempt is undisturbed are not affected.
+
+**Test.** The design `FrameRead` in crates/syncsim-reference/tests/waiting_operations.rs, which also has a defective variant. It was not
+run without the fix; the case above was run with both.
+
+**Not fixed.** An engine with such reads that shows received edits more than 10 s late can still be blamed. No bound on that delay is in the
+contract. Making only edits without offsets would hide every misplaced insertion of such an engine.

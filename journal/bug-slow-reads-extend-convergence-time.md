@@ -1,7 +1,16 @@
-# A late client with slow reads passes
+# A late client with slow reads passed
 
-**Found by** a review of the journal and the history. An engine that exceeds `max_convergence_time` can pass.
+**Found.** A review of the journal and the history. An engine that exceeded `max_convergence_time` could pass.
 
-**Cause.** Settled clients are read one after another, so the last one gets the sum of all waits.
+**Cause.** Settled clients were read one after another, so the last one got the sum of all waits.
 
-**Not fixed.** It has no test yet. See [Reads and edits that wait](waiting-operations.md).
+**Fix.** All reads begin at the same time, and a process gets no message until it has returned its last notebook. Only a process that is
+stopped or busy at that time is read afterwards.
+
+**Cost.** Engines whose reads wait get other trace hashes.
+
+**Test.** `settlement::slow_read_of_one_client_gives_another_no_time_to_converge` in the simulator tests of the core. It was not run without
+the fix.
+
+**Other options and limits.** Suspending the clients that wait for their turn would be a fault that the contract may lack. A client's own
+timers still run during its own reads.

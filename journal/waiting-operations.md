@@ -87,4 +87,5 @@ The test itself is one instruction. The rest seems to have been register pressur
 
 - A read that is disturbed in every attempt, and whose state changes just after the last one has looked, gives a stale
   edit. So does a read whose own timers change the state after it has looked.
-- The settled clients are read one after another, so the last one has the sum of all waits as additional time to converge.
+- [Settled clients](bug-slow-reads-extend-convergence-time.md), [busy tabs](bug-busy-tab-skips-edits.md) and
+  [periodic timers](bug-known-waiting-read-blames-correct-engine.md) got further rules later.

@@ -2,14 +2,15 @@
 //! timer meanwhile.
 
 use std::any::Any;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde_json::json;
 use syncsim::model::NotebookState;
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::*;
-use syncsim_core::result::{Oracle, Outcome};
+use syncsim_core::contract::Check;
+use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
@@ -20,6 +21,8 @@ const SEED_COUNT: u64 = 100;
 const WAIT_TIME: Duration = Duration::from_millis(300);
 /// Messages are applied in batches, so that a batch is often due during a read.
 const BATCH_DELAY: Duration = Duration::from_millis(2_000);
+const LONG_WAIT_TIME: Duration = Duration::from_secs(12);
+const FRAME_COUNT: u32 = 8;
 const LEASE_INTERVAL: Duration = Duration::from_millis(200);
 const LEASE_RENEWAL_COUNT: u64 = 150;
 
@@ -35,6 +38,11 @@ enum Design {
     EmptyWhileOffline,
     /// Like `SlowRead`, and a tab that opens later renews a lease in storage during each read of another tab.
     Lease,
+    /// Like `Lease`, but a read takes longer than the other tab can be frozen.
+    LeaseDuringLongRead,
+    /// While a batch is pending, a read looks at the state and returns it after the next frame. The last
+    /// frame applies the batch first.
+    FrameRead,
 }
 
 struct WaitingEngine(ReferenceEngine, Design);
@@ -64,6 +72,9 @@ impl Engine for WaitingEngine {
         if self.1 == Design::SlowEdit {
             contract.survived_faults.remove(&syncsim::FaultKind::Tab);
         }
+        if self.1 == Design::LeaseDuringLongRead {
+            contract.disabled_checks.insert(Check::EndlessActivity);
+        }
         contract
     }
 
@@ -72,8 +83,13 @@ impl Engine for WaitingEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<WaitingClient> {
-        if self.1 == Design::Lease && context.get_process_plan().starts_closed {
-            context.set_timer("lease", LEASE_RENEWAL_COUNT, LEASE_INTERVAL);
+        let renewal_count = match self.1 {
+            Design::Lease => LEASE_RENEWAL_COUNT,
+            Design::LeaseDuringLongRead => 100 * LEASE_RENEWAL_COUNT,
+            _ => 0,
+        };
+        if renewal_count > 0 && context.get_process_plan().starts_closed {
+            context.set_timer("lease", renewal_count, LEASE_INTERVAL);
         }
         Ok(WaitingClient {
             inner: self.0.start_client(context, config)?,
@@ -126,7 +142,7 @@ impl WaitingClient {
         {
             return Ok(*result.downcast().unwrap());
         }
-        if self.design == Design::Lock && self.batch.is_empty() {
+        if matches!(self.design, Design::Lock | Design::FrameRead) && self.batch.is_empty() {
             return read(&mut self.inner, context);
         }
         context.defer_operation(&call);
@@ -139,7 +155,13 @@ impl WaitingClient {
                 read(&mut self.inner, context)?
             };
             self.deferred_read = Some((call, Box::new(result)));
-            context.set_timer("slow_read", 0, WAIT_TIME);
+            match self.design {
+                Design::FrameRead => self.is_waiting_for_batch = true,
+                Design::LeaseDuringLongRead => {
+                    _ = context.set_timer("slow_read", 0, LONG_WAIT_TIME)
+                }
+                _ => _ = context.set_timer("slow_read", 0, WAIT_TIME),
+            }
         }
         Ok(T::default())
     }
@@ -180,7 +202,9 @@ impl Node for WaitingClient {
                 peer,
                 payload,
             } => {
-                if self.batch.is_empty() {
+                if self.batch.is_empty() && self.design == Design::FrameRead {
+                    context.set_timer("frame", 1, BATCH_DELAY / FRAME_COUNT);
+                } else if self.batch.is_empty() {
                     context.set_timer("message_batch", 0, BATCH_DELAY);
                 }
                 self.batch.push_back((connection, peer, payload.into()));
@@ -193,7 +217,17 @@ impl Node for WaitingClient {
                 context.set_timer(name, 0, WAIT_TIME);
             }
             Event::Timer {
-                name: "message_batch",
+                name: "frame",
+                token,
+                ..
+            } if token < FRAME_COUNT.into() => {
+                context.set_timer("frame", token + 1, BATCH_DELAY / FRAME_COUNT);
+                if std::mem::take(&mut self.is_waiting_for_batch) {
+                    context.complete_operation();
+                }
+            }
+            Event::Timer {
+                name: "message_batch" | "frame",
                 ..
             } => self.apply_batch(context)?,
             Event::Timer {
@@ -291,7 +325,12 @@ fn execute_seeds(design: Design, bug: Option<Bug>) -> impl Iterator<Item = Outco
 
 #[test]
 fn correct_engine_that_waits_passes() {
-    for design in [Design::SlowRead, Design::Lock, Design::SlowEdit] {
+    for design in [
+        Design::SlowRead,
+        Design::Lock,
+        Design::SlowEdit,
+        Design::FrameRead,
+    ] {
         for (seed, outcome) in execute_seeds(design, None).enumerate() {
             assert_eq!(outcome, Outcome::Pass, "{design:?}, seed {seed}");
         }
@@ -312,6 +351,7 @@ fn defects_of_an_engine_that_waits_fail() {
             Some(Bug::ArrivalOrderTiebreak),
             Oracle::Convergence,
         ),
+        (Design::FrameRead, Some(Bug::Utf16Index), Oracle::Durability),
         (Design::EmptyWhileOffline, None, Oracle::View),
     ] {
         let is_expected =
@@ -323,48 +363,73 @@ fn defects_of_an_engine_that_waits_fail() {
     }
 }
 
-#[test]
-fn read_that_another_tab_keeps_disturbing_is_counted_as_not_judged() {
+/// Executes a plan in which tab-2 renews a lease from 5 s on, and inserts text at `insertion_millis`.
+/// Later, tab-1 gets `extra_edit_count` further insertions.
+fn execute_with_lease(
+    design: Design,
+    insertion_millis: u64,
+    extra_edit_count: u64,
+) -> ExecutionResult {
     let engine = WaitingEngine(
         ReferenceEngine::configure(&Default::default()).unwrap(),
-        Design::Lease,
+        design,
     );
     let create_edit = |kind: &str, selector: u64| {
         json!({"edit": {"client": 0, "notebook": 0, "kind": kind, "target": null,
             "selector": selector, "size_bytes": 40, "non_ascii": false}})
     };
-    let mut abandoned_counts = BTreeSet::new();
-    // One of these insertions falls into the last attempt to prepare edit 4, and invalidates its offsets.
-    for insertion_millis in (14_000..17_000).step_by(50) {
-        let plan = json!({
-            "version": 2, "seed": "1", "clients": [{"id": 0, "notebooks": [0]}], "barrier": "60s",
-            "settlement": {"timeout": "0s", "quiescence_period": "2m"}, "event_limit": 1_000_000,
-            "topology": {
-                "devices": [{"node": "backend"}, {"node": {"client": 0}}],
-                "processes": [{"device": 0}, {"device": 1, "name": "tab-1"},
-                    {"device": 1, "name": "tab-2", "starts_closed": true}]
-            },
-            "steps": [
-                {"id": 1, "at": "1s", "action": create_edit("create_note", 0)},
-                {"id": 2, "at": "3s", "action": create_edit("insert_text", 0)},
-                {"id": 3, "at": "5s", "action": {"tab": {"client": 0, "change": "open"}}, "process": 2},
-                {"id": 4, "at": "6s", "action": create_edit("insert_text", insertion_millis)},
-                {"id": 5, "at": "7s", "action": {"read": {"client": 0, "message_count": 0}}},
-                {"id": 6, "at": format!("{insertion_millis}ms"), "process": 2,
-                    "action": create_edit("insert_text", insertion_millis + 1)}
-            ]
-        });
-        let plan = serde_json::from_value(plan).unwrap();
-        let result = execute_plan(&engine, &plan, Box::new(NullObserver));
+    let mut plan = json!({
+        "version": 2, "seed": "1", "clients": [{"id": 0, "notebooks": [0]}], "barrier": "60s",
+        "settlement": {"timeout": "0s", "quiescence_period": "2m"}, "event_limit": 1_000_000,
+        "topology": {
+            "devices": [{"node": "backend"}, {"node": {"client": 0}}],
+            "processes": [{"device": 0}, {"device": 1, "name": "tab-1"},
+                {"device": 1, "name": "tab-2", "starts_closed": true}]
+        },
+        "steps": [
+            {"id": 1, "at": "1s", "action": create_edit("create_note", 0)},
+            {"id": 2, "at": "3s", "action": create_edit("insert_text", 0)},
+            {"id": 3, "at": "5s", "action": {"tab": {"client": 0, "change": "open"}}, "process": 2},
+            {"id": 4, "at": "6s", "action": create_edit("insert_text", insertion_millis)},
+            {"id": 5, "at": "7s", "action": {"read": {"client": 0, "message_count": 0}}},
+            {"id": 6, "at": format!("{insertion_millis}ms"), "process": 2,
+                "action": create_edit("insert_text", insertion_millis + 1)}
+        ]
+    });
+    let extra_steps = (0..extra_edit_count).map(
+        |index| json!({"id": 7 + index, "at": "50s", "action": create_edit("insert_text", index)}),
+    );
+    plan["steps"].as_array_mut().unwrap().extend(extra_steps);
+    let plan = serde_json::from_value(plan).unwrap();
+    execute_plan(&engine, &plan, Box::new(NullObserver))
+}
+
+#[test]
+fn read_that_another_tab_keeps_disturbing_is_judged() {
+    // These insertions fall into each attempt to prepare edit 4, and invalidate its offsets.
+    for insertion_millis in (7_000..17_000).step_by(50) {
+        let result = execute_with_lease(Design::Lease, insertion_millis, 0);
         assert_eq!(result.outcome, Outcome::Pass, "{insertion_millis} ms");
-        let coverage = result.coverage;
-        let edit_count = (coverage.excused_edit_counts.get("concurrent_write")).unwrap_or(&0);
-        assert_eq!(coverage.required_edit_count + edit_count, 4);
-        abandoned_counts.insert((
-            *edit_count,
-            coverage.excused_read_counts["concurrent_write"],
-        ));
+        assert_eq!(result.coverage.required_edit_count, 4);
+        assert_eq!(
+            result.coverage.excused_read_counts.get("concurrent_write"),
+            None
+        );
     }
-    // The second read is that of the `recovery` oracle. While tab-2 reads, its lease is late and an attempt can succeed.
-    assert_eq!(abandoned_counts.last(), Some(&(1, 2)));
+}
+
+#[test]
+fn skipped_edits_are_counted_as_not_judged_and_most_must_be_made() {
+    let result = execute_with_lease(Design::LeaseDuringLongRead, 14_000, 0);
+    assert_eq!(result.outcome, Outcome::Pass);
+    let coverage = result.coverage;
+    assert_eq!(
+        coverage.required_edit_count + coverage.excused_edit_counts["concurrent_write"],
+        4
+    );
+    let outcome = execute_with_lease(Design::LeaseDuringLongRead, 14_000, 3).outcome;
+    assert!(
+        matches!(&outcome, Outcome::HarnessError(error) if error.reason == HarnessErrorReason::VacuousExecution),
+        "{outcome:?}"
+    );
 }

@@ -45,13 +45,21 @@ impl<E: Engine> Simulation<'_, E> {
     /// Checks that restarted and new clients reach the state `settled`.
     pub(super) fn check_recovery(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
         let full_wipe = self.draw_full_wipe();
-        let wipes_first = full_wipe == Some(FullWipe::BeforeRestarts);
+        let mut wipes_first = full_wipe == Some(FullWipe::BeforeRestarts);
         self.begin_recovery_stage();
         if self.survives_fault(FaultKind::BackendCrash) {
-            if !wipes_first || self.is_state_acknowledged() {
+            let is_acknowledged = self.is_state_acknowledged();
+            if !wipes_first || is_acknowledged {
                 self.limit_backend_writeback();
             }
-            self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
+            let has_lost_writes =
+                self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
+            // Clients that upload again would hide what the power loss has destroyed.
+            wipes_first |= has_lost_writes
+                && is_acknowledged
+                && self.draw_wipe_form() != 0
+                && self.may_wipe_beside_backend()
+                && self.survives_fault(FaultKind::ClientCrash);
         }
         if wipes_first {
             self.check_backend_copy(settled)?;
@@ -72,7 +80,7 @@ impl<E: Engine> Simulation<'_, E> {
         };
         let new_clients = match wipes_first {
             true => Vec::new(),
-            false => self.select_new_clients(excluded_clients),
+            false => self.select_new_clients(excluded_clients, None),
         };
         if !has_two_stages {
             self.start_with_empty_disks(&new_clients)?;
@@ -96,7 +104,10 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Checks that new clients reach the state `settled` while no other client runs.
     fn check_backend_copy(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
-        let new_clients = self.select_new_clients(&[]);
+        // The power loss destroys the latest writes.
+        let records = self.checkers.get_ledger().get_records().iter();
+        let last_record = records.max_by_key(|record| record.acknowledged_backend_at);
+        let new_clients = self.select_new_clients(&[], last_record.map(|record| record.notebook));
         let mut stopped_clients = Vec::from_iter(self.plan.clients.iter().map(|client| client.id));
         stopped_clients.retain(|client| !new_clients.contains(client));
         let duration = RECOVERY_DOWNTIME + self.get_settlement_timeout();
@@ -195,17 +206,18 @@ impl<E: Engine> Simulation<'_, E> {
         &mut self,
         node: NodeId,
         unsynced_writes: UnsyncedWrites,
-    ) -> Result<(), Abort> {
+    ) -> Result<bool, Abort> {
         self.stop_for_recovery(node, unsynced_writes, RECOVERY_DOWNTIME)
     }
 
-    /// Crashes every process of `node`.
+    /// Crashes every process of `node`. Returns whether one of their disks had unsynced writes.
     fn stop_for_recovery(
         &mut self,
         node: NodeId,
         unsynced_writes: UnsyncedWrites,
         downtime: VirtualDuration,
-    ) -> Result<(), Abort> {
+    ) -> Result<bool, Abort> {
+        let mut had_unsynced_writes = false;
         for &process in self.world.table.clone().list_node_processes(node) {
             if self.world.processes[process].is_closed {
                 continue;
@@ -216,10 +228,10 @@ impl<E: Engine> Simulation<'_, E> {
                 cause: self.derive_recovery_cause("recovery", process),
                 is_exit: false,
             };
-            self.world.restart_process(process, crash);
+            had_unsynced_writes |= self.world.restart_process(process, crash);
             self.advance_device(process)?;
         }
-        Ok(())
+        Ok(had_unsynced_writes)
     }
 
     fn start_with_empty_disks(&mut self, clients: &[ClientId]) -> Result<(), Abort> {
@@ -247,27 +259,40 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
-    /// Returns the clients that start with an empty disk, ascending.
-    fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
+    /// Returns the clients that start with an empty disk, ascending. One is a member of `first_notebook`.
+    fn select_new_clients(
+        &self,
+        excluded_clients: &[ClientId],
+        first_notebook: Option<NotebookId>,
+    ) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
             None if self.draw_full_wipe().is_some() && self.may_wipe_all_clients() => {
                 self.plan.clients.iter().map(|client| client.id).collect()
             }
             None if self.survives_fault(FaultKind::Wipe) => {
-                self.select_wiped_clients(excluded_clients)
+                self.select_wiped_clients(excluded_clients, first_notebook)
             }
             Some(_) | None => Vec::new(),
         }
     }
 
-    fn draw_full_wipe(&self) -> Option<FullWipe> {
+    fn draw_wipe_form(&self) -> u64 {
         let key = self.world.seed_key.derive_named("full wipe");
+        key.draw_below(FULL_WIPE_INTERVAL)
+    }
+
+    /// Returns true if the backend's disk may be the only copy of a notebook.
+    fn may_wipe_beside_backend(&self) -> bool {
         let levels = &self.contract.acknowledgement_levels;
-        let is_possible = self.implicit_member.is_none()
+        self.implicit_member.is_none()
             && self.survives_fault(FaultKind::Wipe)
-            && levels.contains(&AcknowledgementLevel::Backend);
-        match key.draw_below(FULL_WIPE_INTERVAL) {
+            && levels.contains(&AcknowledgementLevel::Backend)
+    }
+
+    fn draw_full_wipe(&self) -> Option<FullWipe> {
+        let is_possible = self.may_wipe_beside_backend();
+        match self.draw_wipe_form() {
             0 if is_possible && self.may_wipe_all_clients() => Some(FullWipe::AfterRestarts),
             1 if is_possible
                 && (self.may_wipe_all_clients() || self.survives_fault(FaultKind::ClientCrash)) =>
@@ -282,16 +307,22 @@ impl<E: Engine> Simulation<'_, E> {
         self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
     }
 
-    /// Selects a member of each notebook, the notebook with the most edits first, within a bound on
-    /// the cost. A selected client stays so when other notebooks' members leave the plan.
-    fn select_wiped_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
+    /// Selects a member of `first_notebook` and of each other, the one with the most edits first, within
+    /// a bound on the cost. A selected client stays so when other notebooks' members leave the plan.
+    fn select_wiped_clients(
+        &self,
+        excluded_clients: &[ClientId],
+        first_notebook: Option<NotebookId>,
+    ) -> Vec<ClientId> {
         let records = self.checkers.get_ledger().get_records();
         let mut edit_counts = BTreeMap::<NotebookId, usize>::new();
         for record in records {
             *edit_counts.entry(record.notebook).or_default() += 1;
         }
         let mut notebooks: Vec<_> = edit_counts.keys().copied().collect();
-        notebooks.sort_by_key(|notebook| Reverse(edit_counts[notebook]));
+        notebooks.sort_by_key(|&notebook| {
+            Reverse((Some(notebook) == first_notebook, edit_counts[&notebook]))
+        });
 
         let key = self.world.seed_key.derive_named("wiped clients");
         let mut wiped_clients = BTreeSet::new();

@@ -77,7 +77,7 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) idle_writers: Vec<ProcessIndex>,
     /// The process with the most outgoing connections after settlement, if it may leak them.
     pub(super) connection_suspect: Option<ProcessIndex>,
-    /// The edit that the search for that leak repeats.
+    /// The edit of the plan that a probe repeats.
     pub(super) repeated_edit: Option<&'a EditIntent>,
     pub(super) repeated_edit_count: u32,
     pub(super) next_backlog_check_bytes: u64,
@@ -273,7 +273,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 .derive(state.get_start_count().into());
             self.world
                 .enter_handler(process, Handler::Stop, Cause::from_key(key), 0);
-            drop(instance);
+            let mut instance = Some(instance);
+            (self.world.tracer.observer).drop_stopped_node(&mut || drop(instance.take()));
+            std::mem::forget(instance);
             self.world.exit_handler();
             self.interrupt_read(process);
         }

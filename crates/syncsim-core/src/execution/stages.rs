@@ -5,6 +5,7 @@ use super::simulation::{Abort, Simulation};
 use crate::engine::Engine;
 use crate::engine::invariant::Invariant;
 use crate::id::TraceHash;
+use crate::model::Model;
 use crate::plan::Plan;
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation,
@@ -188,8 +189,14 @@ impl<E: Engine> Progress<'_, E> {
                 simulation.check_storage_growth()?;
                 simulation.check_fault_leaks()?;
                 simulation.check_edit_leaks()?;
+                let vacuity = simulation.find_vacuity(&self.settled)?;
                 simulation.check_leaked_state()?;
-                simulation.check_not_vacuous()?;
+                if let Some(message) = vacuity {
+                    return Err(Abort::from_reason(
+                        HarnessErrorReason::VacuousExecution,
+                        message,
+                    ));
+                }
             }
         }
         Ok(())
@@ -207,18 +214,29 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(self.plan.barrier + VirtualDuration(1))
     }
 
-    fn check_not_vacuous(&self) -> Result<(), Abort> {
-        let vacuity = self.checkers.find_vacuity(
-            self.planned_edit_count,
+    /// Returns why the execution has checked nothing, if that is so.
+    fn find_vacuity(&mut self, settled: &ClientStates<E::Model>) -> Result<Option<String>, Abort> {
+        let has_settled_edit = (settled.list_agreed_states())
+            .any(|(notebook, state)| self.model.shows_any_edit(notebook, state));
+        let planned_count = self.planned_edit_count;
+        let vacuity = (self.checkers).find_vacuity(
+            planned_count,
             self.executed_edit_count,
             self.has_visible_edit,
         );
-        vacuity.map_or(Ok(()), |message| {
-            Err(Abort::from_reason(
-                HarnessErrorReason::VacuousExecution,
-                message,
-            ))
-        })
+        if vacuity.is_some()
+            || !(self.checkers).has_kept_no_edit(self.has_visible_edit, has_settled_edit)
+        {
+            return Ok(vacuity);
+        }
+        let keeps_edits = self.run_control_edits()?;
+        if keeps_edits.unwrap_or_else(|| !self.checkers.has_many_rejections()) {
+            return Ok(None);
+        }
+        Ok(Some(format!(
+            "the engine rejected or lost the plan's {planned_count} edits, and kept none of those \
+             that were repeated after settlement, so nothing was checked"
+        )))
     }
 
     fn convert_abort(&self, abort: Abort) -> State {

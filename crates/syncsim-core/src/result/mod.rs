@@ -229,7 +229,7 @@ implement_open_enum!(HarnessErrorReason);
 pub const SETTLED_INVARIANTS_CHECK: &str = "settled_invariants";
 
 /// The key in [`Coverage::check_counts`] of the values that a client showed, although the `isolation`
-/// oracle found them in none of its deliveries.
+/// oracle found them in none of its deliveries. An execution with a compressed or encrypted delivery adds 1.
 pub const UNDECODED_VALUES_COUNTER: &str = "isolation_undecoded_values";
 
 /// Counters that show what executions exercised. They add up over a campaign.

@@ -102,6 +102,11 @@ pub trait Observer {
     /// Called when the model or an oracle takes over from engine code, until the next handler.
     fn enter_model(&mut self) {}
 
+    /// Calls `drop_node`, which drops the memory of a stopped process. It may leak that memory instead.
+    fn drop_stopped_node(&mut self, drop_node: &mut dyn FnMut()) {
+        drop_node();
+    }
+
     /// Called when an idle probe ends the plan early.
     fn begin_probe(&mut self) {}
 

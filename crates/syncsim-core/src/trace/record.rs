@@ -124,8 +124,8 @@ pub enum TraceEvent<'a> {
     FaultPoint {
         name: Cow<'a, str>,
     },
-    /// A phase of settlement began: `barrier`, `quiescence`, `drain`, `recovery`, `fresh_start` or
-    /// `leak_check`. An `idle_probe` ends the plan early. In a saved build, `plan` may continue it.
+    /// A phase of settlement began: `barrier`, `quiescence`, `drain`, `recovery`, `fresh_start`,
+    /// `leak_check` or `control_edits`. An `idle_probe` ends the plan early. In a saved build, `plan` may continue it.
     Phase {
         name: Cow<'a, str>,
     },

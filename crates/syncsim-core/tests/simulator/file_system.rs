@@ -8,7 +8,7 @@ use std::rc::Rc;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::engine::file_system::*;
 use syncsim_core::engine::{Context, Event, SyncScope};
-use syncsim_core::id::{NodeId, Seed};
+use syncsim_core::id::{EditId, NodeId, Seed};
 use syncsim_core::plan::{Action, UnsyncedWrites, action};
 
 use crate::plans::*;
@@ -62,7 +62,7 @@ fn run_around_crash_at<T: 'static>(
     let has_run = Rc::new(Cell::new(false));
     let script_has_run = has_run.clone();
     execute_unobserved(&plan, move |_, context, call| match call {
-        Call::Edit(_) => _ = value.replace(Some(before(context))),
+        Call::Edit(EditId(0)) => _ = value.replace(Some(before(context))),
         Call::Start if value.borrow().is_some() => {
             after(context, value.take().unwrap());
             script_has_run.set(true);

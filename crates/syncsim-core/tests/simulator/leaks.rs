@@ -272,14 +272,17 @@ fn storage_that_grows_while_idle_fails_unless_it_is_compacted() {
 
 #[test]
 fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
-    let mut update = create_edit(AUTHOR);
-    if let Action::Edit(intent) = &mut update {
-        intent.kind = syncsim_core::contract::EditKind::SetTitle;
-    }
-    for (pool_size, expected) in [
-        (200, &["pass"][..]),
-        (usize::MAX, &["pass", CONNECTION_LEAK]),
+    use syncsim_core::contract::EditKind::{Custom, SetTitle};
+    for (kind, pool_size, expected) in [
+        (SetTitle, 200, &["pass"][..]),
+        (SetTitle, usize::MAX, &["pass", CONNECTION_LEAK]),
+        // Each document may have its own connection.
+        (Custom("create_document".into()), usize::MAX, &["pass"]),
     ] {
+        let mut update = create_edit(AUTHOR);
+        if let Action::Edit(intent) = &mut update {
+            intent.kind = kind;
+        }
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=20).map(|index| (index * 1_000, update.clone())));
             plan.seed = Seed(seed);

@@ -161,27 +161,36 @@ fn recovery_checks_new_and_restarted_clients() {
 }
 
 #[test]
-fn rejecting_every_edit_is_vacuous_unless_a_correct_engine_could_do_so() {
+fn rejecting_every_edit_is_vacuous_unless_the_engine_keeps_a_later_one() {
     let offline = Action::Offline(action::Offline {
         client: AUTHOR,
         duration: to_duration(60_000),
         silent: false,
     });
-    for (edit_count, fault, expected) in [
-        (0, None, "vacuous_execution"),
-        (20, None, "vacuous_execution"),
-        (19, None, "pass"),
-        (20, Some((500, offline)), "pass"),
+    for (edit_count, fault, first_kept_id, expected) in [
+        (0, None, 0, "vacuous_execution"),
+        (1, None, u32::MAX, "vacuous_execution"),
+        (19, None, u32::MAX, "vacuous_execution"),
+        (20, None, u32::MAX, "vacuous_execution"),
+        (
+            20,
+            Some((500, offline.clone())),
+            u32::MAX,
+            "vacuous_execution",
+        ),
+        (19, None, 19, "pass"),
+        (30, None, 45, "pass"),
+        (20, Some((500, offline)), 21, "pass"),
     ] {
         let edits = (0..edit_count).map(|index| (1_000 + index, create_edit(AUTHOR)));
         let plan = create_plan(fault.into_iter().chain(edits));
         let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
         contract.rejects_edits = true;
-        let execution = execute_with_contract(&plan, contract, |_, context, call| {
-            if let Call::Edit(edit) = call {
-                context.reject_edit(edit);
-            }
-        });
+        let execution =
+            execute_with_contract(&plan, contract, move |state, context, call| match call {
+                Call::Edit(edit) if edit.0 < first_kept_id => context.reject_edit(edit),
+                _ => run_correct_engine(state, context, call),
+            });
         assert_eq!(execution.describe_outcome(), expected, "{edit_count} edits");
         // So a campaign of only such passes has checked nothing, and does not pass.
         assert_eq!(execution.result.coverage.required_edit_count, 0);

@@ -266,3 +266,41 @@ fn restarts_alone_reach_the_event_limit() {
     assert_eq!(execution.describe_outcome(), "event_limit");
     assert_eq!(execution.result.event_count, 20);
 }
+
+#[test]
+fn slow_read_of_one_client_gives_another_no_time_to_converge() {
+    fn defer_read(context: &mut Context<'_>) {
+        context.defer_operation("a slow read");
+        context.set_timer("read", 0, Duration::from_secs(50));
+    }
+    // The timeout is at 700 s, so a read that begins then sees the state of 750 s.
+    for (delay_secs, expected) in [(690, "pass"), (770, "settlement/state_changed")] {
+        let execution = execute_script(&create_one_edit_plan(), move |state, context, call| {
+            let seconds = context.get_monotonic_time().as_secs();
+            match call {
+                Call::Event(Event::Message { payload: [_], .. })
+                    if context.get_node_id() == READER_NODE && seconds < 100 =>
+                {
+                    context.set_timer("apply", 0, Duration::from_secs(delay_secs));
+                }
+                Call::Event(Event::Timer { name: "apply", .. }) => {
+                    state.items.insert(0);
+                    save_items(state, context);
+                }
+                Call::Start if seconds == 0 => {
+                    context.set_timer("slow_down", 0, Duration::from_secs(600));
+                    run_correct_engine(state, context, call);
+                }
+                Call::Event(Event::Timer {
+                    name: "slow_down", ..
+                }) => state.on_read = Some(defer_read),
+                Call::Event(Event::Timer { name: "read", .. }) => {
+                    state.on_read = None;
+                    context.complete_operation();
+                }
+                _ => run_correct_engine(state, context, call),
+            }
+        });
+        assert_eq!(execution.describe_outcome(), expected);
+    }
+}

@@ -246,7 +246,7 @@ fn error_that_begins_during_a_sync_fails_it_and_the_later_ones_whose_data_it_dro
         ),
     ]);
     let execution = execute_script(&plan, |_, context, call| match call {
-        Call::Edit(_) => {
+        Call::Edit(EditId(0 | 1)) => {
             context.put_value(b"key", b"value");
             context.start_sync(SyncScope::KeyValueStore);
         }
@@ -276,7 +276,7 @@ fn eviction_waits_for_a_blocking_sync_and_leaves_only_open_handles() {
     let plan = create_plan([(1_000, create_edit(AUTHOR)), (1_002, evict.into())]);
     let handle = std::cell::Cell::new(None);
     let execution = execute_script(&plan, move |state, context, call| match call {
-        Call::Edit(_) => {
+        Call::Edit(EditId(0)) => {
             context.create_directory("data").unwrap();
             let file = context
                 .open_path("data/file", Access::ReadWrite, OpenMode::Create)
@@ -340,7 +340,7 @@ fn failed_sync_keeps_the_writes_of_an_earlier_blocking_sync_in_its_handler() {
     ]);
     for (syncs_same_file, expected) in [(true, &b"a"[..]), (false, &b""[..])] {
         let execution = execute_script(&plan, move |_, context, call| {
-            if let Call::Edit(_) = call {
+            if let Call::Edit(EditId(1)) = call {
                 let [file, other_file] = ["file", "other"].map(|name| context.open_file(name));
                 context.write_file(file, 0, b"a");
                 let synced_file = if syncs_same_file { file } else { other_file };

@@ -337,3 +337,25 @@ fn silent_break_is_reported_only_to_an_end_that_sends_or_has_a_keepalive() {
         );
     }
 }
+
+#[test]
+fn power_loss_resets_an_idle_stream_only_when_it_sends() {
+    for (unsynced_writes, expected_millis) in [
+        (UnsyncedWrites::Keep, 1_000..2_000),
+        (UnsyncedWrites::Lose, 50_000..51_000),
+    ] {
+        let steps = [
+            (1_000, create_crash(NodeId::Backend, None, unsynced_writes)),
+            (50_000, create_edit(AUTHOR)),
+        ];
+        let log = run_streams(steps, |context, stream, call| {
+            if let Call::Edit(_) = call {
+                _ = context.write_stream(stream, b"request");
+            }
+            None
+        });
+        assert_eq!(log.len(), 1, "{log:?}");
+        assert_eq!(log[0].1, "client 0: Reset");
+        assert!(expected_millis.contains(&log[0].0), "{log:?}");
+    }
+}

@@ -115,16 +115,14 @@ pub fn run_script(
     start_client: impl AsyncFn() -> EngineResult<()> + 'static,
     run_backend: impl AsyncFn() -> EngineResult<()> + 'static,
 ) -> Result<Vec<(u64, String)>, Box<Violation>> {
-    let has_edit = steps.iter().any(|(_, action)| action.get_edit().is_some());
     let plan = create_plan(steps);
     let engine = AsyncAdapter::new(Script(start_client, run_backend));
     let outcome = execute_plan(&engine, &plan, Box::new(NullObserver)).outcome;
     let log = LOG.take();
     match outcome {
         Outcome::Fail(violation) => Err(violation),
-        // A script rejects its edits, and an execution without any is vacuous.
-        Outcome::Pass if has_edit => Ok(log),
-        Outcome::HarnessError(error) if !has_edit && error.reason == VacuousExecution => Ok(log),
+        // A script rejects all its edits.
+        Outcome::HarnessError(error) if error.reason == VacuousExecution => Ok(log),
         outcome => panic!("unexpected outcome {outcome:?}"),
     }
 }

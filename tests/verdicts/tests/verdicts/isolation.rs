@@ -339,3 +339,26 @@ fn revoked_notebook_that_returns_after_an_offline_restart_fails() {
         "{failure_count} of {SEED_COUNT} seeds failed"
     );
 }
+
+#[test]
+fn encrypted_message_that_only_repeats_values_is_counted() {
+    fn encrypt_bytes(bytes: &[u8]) -> Vec<u8> {
+        let key = syncsim_core::random::RandomKey::from_seed(Seed(0));
+        let encrypt_byte =
+            |(index, byte): (u64, &u8)| byte ^ key.derive(index).draw_below(256) as u8;
+        (0..).zip(bytes).map(encrypt_byte).collect()
+    }
+    let encoders: [Encoder; 2] = [encrypt_bytes, |bytes| {
+        STANDARD.encode(encrypt_bytes(bytes)).into()
+    }];
+    for encoder in encoders {
+        let mut results = execute_seeds(SnapshotEngine {
+            leak_encoder: Some(encoder),
+            ..SnapshotEngine::default()
+        });
+        assert!(results.any(|result| {
+            let counts = &result.coverage.check_counts;
+            counts["isolation"] > 0 && counts.contains_key(UNDECODED_VALUES_COUNTER)
+        }));
+    }
+}

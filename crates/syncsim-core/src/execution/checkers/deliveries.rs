@@ -124,6 +124,9 @@ impl Checkers {
         if let Some(violation) = oracle.violation {
             return Err(violation);
         }
+        if oracle.has_opaque_message {
+            *(coverage.check_counts.entry(UNDECODED_VALUES_COUNTER.into())).or_default() += 1;
+        }
         for (_, Variant { state, clients, .. }) in settled.list_variants() {
             if clients.iter().any(|&client| oracle.is_searched(client))
                 && let Ok(json) = serde_json::to_vec(state)

@@ -10,7 +10,7 @@ use super::oracle::view::{self, Evidence};
 use super::oracle::{acknowledgement, convergence};
 use crate::contract::{Check, FaultKind};
 use crate::excuse::ExcuseReason;
-use crate::ledger::Requirement;
+use crate::ledger::{EditRecord, Requirement};
 use crate::model::Model;
 use crate::result::{Coverage, Violation};
 use crate::time::VirtualTime;
@@ -114,44 +114,66 @@ impl Checkers {
         executed_count: u32,
         has_visible_edit: bool,
     ) -> Option<String> {
-        let records = self.ledger.get_records();
-        // A correct engine may reject any number of edits that a fault has affected.
-        let list_permitted_edits = || {
-            (records.iter()).filter(|record| {
-                record.requirement != Requirement::Rejected || record.excuse.is_none()
-            })
-        };
-        let count_edits = |requirement| {
-            list_permitted_edits()
-                .filter(|record| record.requirement == requirement)
-                .count()
-        };
-        let has_required_edit = count_edits(Requirement::Required) > 0;
-        let rejected_count = count_edits(Requirement::Rejected);
-        // An engine may reject whatever is done offline.
-        let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.activity.offline_edit_count as usize;
         // Without optimistic reads, or during a start, a crash can take any number of edits before one
         // is visible.
-        let applied_count = list_permitted_edits()
-            .filter(|record| !record.is_queued)
-            .count();
-        let must_show_optional_edits = applied_count >= min_count
+        let applied_count = self.count_permitted_edits(|record| !record.is_queued);
+        let must_show_optional_edits = applied_count >= self.compute_conclusive_count()
             && self.get_evidence().promises_optimistic_reads()
             && self.has_due_edit();
+        let abandoned_count = self.abandoned_edit_count;
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
-        } else if !has_required_edit && rejected_count >= min_count {
+        } else if 2 * abandoned_count > planned_count.into() {
             format!(
-                "the engine rejected {rejected_count} of the plan's {planned_count} edits and kept none, so nothing was checked"
+                "{abandoned_count} of the plan's {planned_count} edits were skipped, because another process of the device wrote during each attempt to read"
             )
         } else if !has_visible_edit
-            && (has_required_edit || records.is_empty() || must_show_optional_edits)
+            && (self.has_required_edit()
+                || self.ledger.get_records().is_empty()
+                || (must_show_optional_edits && !self.has_many_rejections()))
         {
             format!("none of the plan's {planned_count} edits was ever visible on a client")
         } else {
             return None;
         };
         Some(message)
+    }
+
+    /// Returns true if nothing shows that the engine keeps edits. `has_visible_edit` tells whether any
+    /// read has shown one, and `has_settled_edit` whether the final state does.
+    pub(in crate::execution) fn has_kept_no_edit(
+        &self,
+        has_visible_edit: bool,
+        has_settled_edit: bool,
+    ) -> bool {
+        let mut records = self.ledger.get_records().iter();
+        // A rejected edit may have been visible, but has not taken effect.
+        let has_taken_effect = has_settled_edit
+            || (has_visible_edit && records.all(|record| record.rejected_at.is_none()));
+        !self.has_required_edit() && (!has_taken_effect || self.has_many_rejections())
+    }
+
+    fn has_required_edit(&self) -> bool {
+        self.count_permitted_edits(|record| record.requirement == Requirement::Required) > 0
+    }
+
+    pub(in crate::execution) fn has_many_rejections(&self) -> bool {
+        self.count_permitted_edits(|record| record.requirement == Requirement::Rejected)
+            >= self.compute_conclusive_count()
+    }
+
+    /// An engine may reject whatever is done offline.
+    fn compute_conclusive_count(&self) -> usize {
+        MIN_CONCLUSIVE_EDIT_COUNT + self.activity.offline_edit_count as usize
+    }
+
+    /// Counts the edits that match `predicate`. A correct engine may reject any number of edits that a
+    /// fault has affected, so those do not count.
+    fn count_permitted_edits(&self, predicate: impl Fn(&EditRecord) -> bool) -> usize {
+        (self.ledger.get_records().iter())
+            .filter(|record| record.requirement != Requirement::Rejected || record.excuse.is_none())
+            .filter(|record| predicate(record))
+            .count()
     }
 
     /// Returns true if the read before some edit had to show an earlier edit of its process.

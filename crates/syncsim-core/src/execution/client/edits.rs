@@ -19,8 +19,12 @@ use crate::index::ProcessIndex;
 use crate::model::view::Reader;
 use crate::model::{Model, NotebookState, StateReader};
 use crate::plan::EditIntent;
+use crate::time::VirtualDuration;
 use crate::trace::{Handler, TraceEvent};
 use crate::world::scheduler::pending::Cause;
+
+/// How long an edit waits before another read, if its author's state may be about to change.
+const REREAD_DELAY: VirtualDuration = VirtualDuration::from_secs(2);
 
 /// Records what the author of an edit reads, for the `view` oracle.
 struct RecordingReader<'a, M: Model, C> {
@@ -192,7 +196,12 @@ impl<'a, E: Engine> Simulation<'a, E> {
     ) -> Result<(), Abort> {
         let notebook = self.get_edit(step_index).1.notebook;
         match self.try_read_current_state(process, notebook)? {
-            CurrentState::Read(state) => {
+            CurrentState::Unverified(_) if self.may_have_pending_change(process) => {
+                self.world
+                    .schedule_operation_completion(process, REREAD_DELAY);
+                self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            }
+            CurrentState::Read(state) | CurrentState::Unverified(state) => {
                 self.apply_edit(process, step_index, cause, Some(&state))?
             }
             CurrentState::Deferred => {
@@ -204,6 +213,12 @@ impl<'a, E: Engine> Simulation<'a, E> {
             }
         }
         Ok(())
+    }
+
+    /// Returns true if a timer may yet change the state of `process`, whose operation holds its inputs.
+    fn may_have_pending_change(&mut self, process: ProcessIndex) -> bool {
+        let held_since = self.world.get_operation(process).held_since;
+        (self.checkers).may_have_undisplayed_input(process, held_since, self.world.now)
     }
 
     /// Call it before a handler of `process`, in which a deferred edit may get its timestamp.

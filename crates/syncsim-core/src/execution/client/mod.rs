@@ -7,3 +7,4 @@ mod read_consistency;
 pub(super) mod reader;
 mod reads;
 mod revoked_reads;
+mod snapshot;

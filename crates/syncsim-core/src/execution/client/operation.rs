@@ -93,19 +93,31 @@ impl<E: Engine> Simulation<'_, E> {
                 continue;
             }
             if let Some(value) = read(self)? {
-                if self.world.processes[process].operation.is_some() {
-                    self.world.end_operation(process);
-                    self.advance_device(process)?;
-                }
+                self.end_read_operation(process)?;
                 return Ok(value);
             }
-            self.set_continuation(process, Continuation::Observe);
-            self.resume_timers();
-            if self.world.processes[process].crashes.is_triggered() {
-                self.advance_device(process)?;
-            }
+            self.await_deferred_read(process)?;
             self.run_events()?;
         }
+    }
+
+    /// Makes the event loop return once `process` has completed the read of an oracle, or has stopped.
+    pub(super) fn await_deferred_read(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        self.set_continuation(process, Continuation::Observe);
+        self.resume_timers();
+        if self.world.processes[process].crashes.is_triggered() {
+            self.advance_device(process)?;
+        }
+        Ok(())
+    }
+
+    /// Gives `process` the inputs that were held during the reads of an oracle.
+    pub(super) fn end_read_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        if self.world.processes[process].operation.is_some() {
+            self.world.end_operation(process);
+            self.advance_device(process)?;
+        }
+        Ok(())
     }
 
     /// Gives a process that has ended itself as much time as one that the `recovery` oracle restarts. The delay grows

@@ -14,6 +14,8 @@ use crate::world::process::operation::state::AttemptOutcome;
 /// The result of [`Simulation::try_read_current_state`].
 pub(super) enum CurrentState<M: Model> {
     Read(NotebookState<M>),
+    /// See [`AttemptOutcome::Unverified`].
+    Unverified(NotebookState<M>),
     Deferred,
     /// Another process wrote during every attempt, so each result may be stale.
     Abandoned,
@@ -150,6 +152,7 @@ impl<E: Engine> Simulation<'_, E> {
         while let Some(state) = self.try_read_notebook(process, notebook)? {
             match self.world.finish_attempt(process, &state) {
                 AttemptOutcome::Accepted => return Ok(CurrentState::Read(state)),
+                AttemptOutcome::Unverified => return Ok(CurrentState::Unverified(state)),
                 AttemptOutcome::Abandoned => return Ok(CurrentState::Abandoned),
                 AttemptOutcome::Repeated => {}
             }
@@ -157,7 +160,7 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(CurrentState::Deferred)
     }
 
-    fn try_read_notebook(
+    pub(super) fn try_read_notebook(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,

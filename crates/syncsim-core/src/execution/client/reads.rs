@@ -40,7 +40,7 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         while let Some(&notebook) = notebooks.front() {
             let state = match self.try_read_current_state(process, notebook)? {
-                CurrentState::Read(state) => state,
+                CurrentState::Read(state) | CurrentState::Unverified(state) => state,
                 CurrentState::Deferred => {
                     self.set_continuation(
                         process,

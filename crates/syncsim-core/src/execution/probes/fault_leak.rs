@@ -4,12 +4,13 @@
 //! on a system that is otherwise idle.
 
 use super::fresh_start::EmptyDisks;
-use crate::contract::{Check, FaultKind, ItemEffect};
+use crate::contract::{Check, FaultKind};
 use crate::engine::Engine;
 use crate::execution::checkers::oracle::settlement;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::NodeId;
 use crate::index::{IndexedVec, ProcessIndex};
+use crate::plan::EditIntent;
 use crate::time::VirtualDuration;
 use crate::world::scheduler::pending::{Cause, Input, PendingKind};
 
@@ -93,19 +94,38 @@ impl<E: Engine> Simulation<'_, E> {
         let node = self.world.get_node_id(suspect);
         let mut intents = (self.plan.steps.iter()).filter_map(|step| step.action.get_edit());
         self.repeated_edit = intents.rfind(|intent| {
-            intent.kind.get_properties().effect == ItemEffect::Update
+            // Only the update of a field certainly creates no item. A custom kind may do anything.
+            intent.kind.get_properties().field.is_some()
                 && [NodeId::Backend, intent.client.into()].contains(&node)
         });
         let Some(intent) = self.repeated_edit else {
             return Ok(());
         };
-        let author = self.world.table.get_main_process(intent.client.into());
-        let author = self.world.find_open_process(author);
+        let author = self.find_author(intent);
         self.begin_leak_check();
         self.run_until(self.world.now + RECONNECTION_TIME)?;
         let connection_counts = self.count_connections();
         self.run_fault_round(author, Fault::Edits)?;
         self.check_abandoned_connections(author, Fault::Edits, &connection_counts)
+    }
+
+    /// Has its author make `repeated_edit` under a new ID, and waits for `RESET_INTERVAL`.
+    pub(super) fn repeat_edit(&mut self) -> Result<(), Abort> {
+        let intent = self.repeated_edit.expect("an edit was selected");
+        let step_index = self.plan.steps.len() as u32 + self.repeated_edit_count;
+        self.repeated_edit_count += 1;
+        let key = self.world.seed_key.derive_named("repeated edit");
+        let cause = Cause::from_edit(key.derive(step_index.into()));
+        let now = self.world.now;
+        let author = self.find_author(intent);
+        (self.world).schedule_input(now, author, cause, Input::Edit(step_index));
+        self.begin_idle_period(now);
+        self.run_until(now + RESET_INTERVAL)
+    }
+
+    fn find_author(&self, intent: &EditIntent) -> ProcessIndex {
+        let main_process = self.world.table.get_main_process(intent.client.into());
+        self.world.find_open_process(main_process)
     }
 
     /// Applies `fault` to the device of `process`, and lets it reconnect.
@@ -126,14 +146,7 @@ impl<E: Engine> Simulation<'_, E> {
             }
             Fault::Edits => {
                 for _ in 0..RESET_COUNT {
-                    let step_index = self.plan.steps.len() as u32 + self.repeated_edit_count;
-                    self.repeated_edit_count += 1;
-                    let key = self.world.seed_key.derive_named("repeated edit");
-                    let cause = Cause::from_edit(key.derive(step_index.into()));
-                    let now = self.world.now;
-                    (self.world).schedule_input(now, process, cause, Input::Edit(step_index));
-                    self.begin_idle_period(now);
-                    self.run_until(now + RESET_INTERVAL)?;
+                    self.repeat_edit()?;
                 }
             }
         }

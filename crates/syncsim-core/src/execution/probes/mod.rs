@@ -8,6 +8,7 @@
 
 mod connection_leak;
 mod control;
+mod control_edits;
 mod fault_leak;
 mod flood;
 mod fresh_start;
@@ -228,9 +229,13 @@ impl<E: Engine> Simulation<'_, E> {
             })
     }
 
-    /// Lets an idle system run on after the other oracles.
     fn begin_leak_check(&mut self) {
-        self.begin_phase("leak_check");
+        self.resume_idle_system("leak_check");
+    }
+
+    /// Lets an idle system run on after the other oracles, in the phase `phase_name`.
+    fn resume_idle_system(&mut self, phase_name: &'static str) {
+        self.begin_phase(phase_name);
         self.begin_idle_period(self.world.now);
         self.resume_timers();
     }

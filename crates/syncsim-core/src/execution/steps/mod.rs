@@ -117,6 +117,7 @@ impl StepRunner<'_> {
                 step.action.as_kind().end(&mut environment);
             }
             Internal::EndDowntime => self.world.processes[process].end_downtime(),
+            Internal::EndFreeze => self.world.resume_frozen_process(process),
             Internal::ResumeBackend => self.world.resume_backend(process),
             Internal::Accept(connection) => {
                 self.world.accept_connection(process, connection, cause)

@@ -6,6 +6,7 @@ use super::PROMPT_LATENCY;
 use super::conditions::Link;
 use super::ends::{End, EndState};
 use super::stream_end::SEND_TIMEOUT;
+use crate::contract::FaultKind;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -260,6 +261,37 @@ impl World {
             }
         }
         broken_count
+    }
+
+    /// Call it before the device of `process` loses power, which sends no reset. A peer that has a
+    /// keepalive within `max_convergence_time` is still told at once, which only saves it that wait.
+    pub(in crate::world) fn silence_idle_connections(
+        &mut self,
+        process: ProcessIndex,
+        cause: Cause,
+    ) {
+        if !(self.contract.survived_faults).contains(&FaultKind::HalfOpenConnection) {
+            return;
+        }
+        self.visit_device_processes(process, |world, process| {
+            for (connection, cause) in world.list_connection_causes(process, cause) {
+                let (end, peer_end) = world.get_ends(connection, process);
+                let peer = peer_end.process;
+                // No fault makes a connection between two services half-open.
+                let has_client = [end.node, peer_end.node] != [NodeId::Backend; 2];
+                let timeout = world.get_silence_timeout(peer, connection);
+                let is_silent = has_client
+                    && timeout.is_none_or(|timeout| timeout >= world.contract.max_convergence_time);
+                if is_silent
+                    && !std::mem::replace(&mut world.connections[connection].is_broken, true)
+                    && let Some(timeout) = timeout
+                {
+                    let cause = cause.derive(world.processes[peer].get_number());
+                    let timed_out = Input::Closed(connection, CloseReason::TimedOut);
+                    world.schedule_timeout(timeout, peer, cause, timed_out);
+                }
+            }
+        });
     }
 
     /// Delays by `duration` whatever is sent now on a connection of the device of `process`.

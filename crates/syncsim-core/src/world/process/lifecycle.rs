@@ -66,6 +66,9 @@ impl World {
         if crash.is_exit {
             return self.finish_exit(process, crash);
         }
+        if crash.unsynced_writes != UnsyncedWrites::Keep {
+            self.silence_idle_connections(process, crash.cause);
+        }
         let had_unsynced_writes = self.restart_process(process, crash);
         let is_torn = had_unsynced_writes && crash.unsynced_writes == UnsyncedWrites::Tear;
         let fault = match self.get_node_id(process) {

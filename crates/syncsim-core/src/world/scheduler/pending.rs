@@ -194,6 +194,8 @@ pub(crate) enum Internal {
     /// The index of a step whose duration ends.
     EndFault(u32),
     EndDowntime,
+    /// Ends a freeze that a read of another process has caused.
+    EndFreeze,
     ResumeBackend,
     Accept(ConnectionId),
     /// One of the process's running syncs completes.

@@ -30,7 +30,7 @@ impl<M: Model> ClientStates<M> {
         }
     }
 
-    /// Adds a process's state, in ascending order of clients, and returns its digest.
+    /// Adds a process's state, and returns its digest.
     pub(crate) fn insert_state(
         &mut self,
         notebook: NotebookId,
@@ -54,8 +54,8 @@ impl<M: Model> ClientStates<M> {
                 variants.len() - 1
             });
         let variant = &mut variants[index];
-        if variant.clients.last() != Some(&client) {
-            variant.clients.push(client);
+        if let Err(client_index) = variant.clients.binary_search(&client) {
+            variant.clients.insert(client_index, client);
         }
         let process_index = variant.processes.partition_point(|&other| other < process);
         variant.processes.insert(process_index, process);

@@ -19,7 +19,7 @@ use crate::observation::Observation;
 use crate::time::VirtualDuration;
 use crate::world::World;
 use crate::world::calls::WorldContext;
-use crate::world::scheduler::pending::{Cause, DeviceInput, Input, OperationEvent};
+use crate::world::scheduler::pending::{Cause, DeviceInput, Input, Internal, OperationEvent};
 
 /// The longest running time of one edit, or of all attempts to read one notebook.
 pub(crate) const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_secs(60);
@@ -28,6 +28,8 @@ const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
 
 /// After this many attempts, a read is abandoned if another process still writes during each.
 const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
+/// If another process keeps writing, the others are frozen during one in this many attempts.
+const FREEZE_ATTEMPT_INTERVAL: u32 = 4;
 
 /// Reads and edits that wait.
 impl WorldContext<'_> {
@@ -81,7 +83,7 @@ impl World {
     }
 
     /// Continues the operation of `process`, which is waiting, after `delay`.
-    pub(super) fn schedule_operation_completion(
+    pub(crate) fn schedule_operation_completion(
         &mut self,
         process: ProcessIndex,
         delay: VirtualDuration,
@@ -164,14 +166,24 @@ impl World {
             if attempt.has_foreign_write || attempt.index < 2 || result != attempt.previous_result {
                 operation.attempt.index = attempt.index + 1;
                 operation.attempt.previous_result = result;
-                if attempt.index == 0 {
-                    self.isolate_attempt(process, now - attempt.started_at);
+                let duration = VirtualDuration(2 * (now - attempt.started_at).0 + 1);
+                let duration = duration.min(MAX_ISOLATION_TIME);
+                let freezes_others = attempt.has_foreign_write
+                    && (attempt.index + 1).is_multiple_of(FREEZE_ATTEMPT_INTERVAL);
+                if attempt.index == 0 || freezes_others {
+                    self.isolate_attempt(process, duration);
+                }
+                if freezes_others {
+                    self.freeze_other_processes(process, duration);
                 }
                 return AttemptOutcome::Repeated;
             }
         }
         operation.started_at = now;
-        AttemptOutcome::Accepted
+        match attempt.is_disturbed {
+            true => AttemptOutcome::Unverified,
+            false => AttemptOutcome::Accepted,
+        }
     }
 
     /// Ends the operation of `process`, if it has one, and returns what it has held to the inbox.
@@ -204,6 +216,7 @@ impl World {
             progress: Progress::Waiting,
             unfinished_input: None,
             description: String::new(),
+            held_since: self.now,
             started_at: self.now,
             attempt: Attempt::new(self.handler.cause.get_read_tag(), self.now),
             held_inputs: VecDeque::new(),
@@ -218,8 +231,7 @@ impl World {
     }
 
     /// Delays other timers and syncs, but only for a limited time: the read may be waiting for them.
-    fn isolate_attempt(&mut self, process: ProcessIndex, previous_duration: VirtualDuration) {
-        let duration = VirtualDuration(2 * previous_duration.0 + 1).min(MAX_ISOLATION_TIME);
+    fn isolate_attempt(&mut self, process: ProcessIndex, duration: VirtualDuration) {
         let end_time = self.now + duration;
         self.observe(process, Observation::Stalled { end: end_time });
         let operation = self.get_operation(process);
@@ -227,6 +239,16 @@ impl World {
         let event = OperationEvent::IsolationEnd(operation.attempt.tag);
         let input = Input::Operation(operation.id, event);
         self.schedule_input(end_time, process, Cause::default(), input);
+    }
+
+    /// Keeps the other processes of the device from writing, but only for `duration`: the read may be
+    /// waiting for one of their locks.
+    fn freeze_other_processes(&mut self, reader: ProcessIndex, duration: VirtualDuration) {
+        self.visit_device_processes(reader, |world, process| {
+            if process != reader && world.freeze_process(process, duration) {
+                world.schedule_internal(duration, process, Cause::default(), Internal::EndFreeze);
+            }
+        });
     }
 
     fn create_read_tag(&self) -> u16 {

@@ -21,6 +21,8 @@ pub(crate) enum Progress {
 pub(crate) enum AttemptOutcome {
     /// The state is the current one.
     Accepted,
+    /// Two attempts have returned the state, but a timer or sync during the last may have changed it.
+    Unverified,
     /// The state may be stale, and the next attempt has begun.
     Repeated,
     /// The state may be stale, and no attempt remains.
@@ -50,6 +52,9 @@ pub(crate) struct Operation {
     pub(crate) unfinished_input: Option<(Input, Cause)>,
     /// The engine's description of the latest deferred call.
     pub(crate) description: String,
+    /// The time from which it holds inputs.
+    pub(crate) held_since: VirtualTime,
+    /// The time from which its timeout counts.
     pub(crate) started_at: VirtualTime,
     pub(crate) attempt: Attempt,
     pub(crate) held_inputs: VecDeque<(Input, Cause)>,

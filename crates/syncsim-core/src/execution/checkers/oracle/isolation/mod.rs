@@ -6,6 +6,7 @@
 //! no delivery contained it proves that the search misses some messages, and the outputs say so.
 
 mod decoding;
+mod opacity;
 mod suffix;
 
 use std::collections::BTreeSet;
@@ -93,6 +94,8 @@ pub(crate) struct IsolationOracle {
     unauthorized_edits: Vec<EditId>,
     /// The values that were found in deliveries.
     pub found_value_count: u64,
+    /// Whether a part of a delivery looked compressed or encrypted.
+    pub has_opaque_message: bool,
     /// The first one. It is reported after the oracles that judge the final state.
     pub violation: Option<Box<Violation>>,
 }
@@ -131,6 +134,7 @@ impl IsolationOracle {
             value_ranges: Vec::new(),
             search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
+            has_opaque_message: false,
             violation: None,
         }
     }
@@ -170,9 +174,12 @@ impl IsolationOracle {
         let (cached_hash, mut occurrences) = std::mem::take(&mut self.search_cache[slot]);
         if cached_hash != Some(hash) {
             occurrences.clear();
+            let mut is_opaque = false;
             decoding::visit_decodings(bytes, &mut |decoded| {
-                self.find_occurrences(decoded, &mut occurrences)
+                self.find_occurrences(decoded, &mut occurrences);
+                is_opaque = is_opaque || (!self.has_opaque_message && opacity::is_opaque(decoded));
             });
+            self.has_opaque_message |= is_opaque;
         }
         for &occurrence in &occurrences {
             self.check_occurrence(delivery, occurrence);
@@ -392,6 +399,7 @@ mod tests {
             value_ranges: Vec::new(),
             search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
+            has_opaque_message: false,
             violation: None,
         };
         let mut ledger = Ledger::default();

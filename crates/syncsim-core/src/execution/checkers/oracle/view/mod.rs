@@ -15,6 +15,7 @@ mod resync;
 use std::collections::BTreeMap;
 
 use self::expectation::{Expectation, ShownWrite};
+pub(crate) use self::own_edits::REFRESH_TIMEOUT;
 pub(crate) use self::report::report_surviving_state;
 use self::resync::ReplicaExcuse;
 use super::classification::BackendRestore;
@@ -33,7 +34,7 @@ use crate::time::{VirtualDuration, VirtualTime};
 
 /// The time that a client may take to load its storage, to show an edit that it has not
 /// acknowledged, or to hide one that it has rejected.
-const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(10);
+pub(crate) const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(10);
 
 const CHECKS: [Check; 4] = [
     Check::OwnEditMissing,
