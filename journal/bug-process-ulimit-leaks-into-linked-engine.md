@@ -12,5 +12,5 @@ not, so no saved failure replayed.
 
 **Test.** `containment::limits_and_ids_of_the_host_are_constants` in tests/runner.
 
-**Other options and limits.** `sched_getcpu` and `AT_RANDOM` make no system call and vary within a machine, so the second execution detects
-them. `poll` without descriptors is still not trapped, and `sysconf` is covered only at the level `full`.
+**Other options and limits.** `sched_getcpu` and `AT_RANDOM` make no system call, and were fixed later: `sched_getcpu` and `getcpu` are
+overridden, and the server overwrites the 16 bytes. The same test covers both. A constructor still reads the real ones. `poll` without descriptors is still not trapped, and `sysconf` is covered only at the level `full`.

@@ -13,10 +13,10 @@ them after formatting.
 **Test.** The action `read_hash_order` of `observations_are_equal_only_when_contained` in tests/runner.
 
 **Other options and limits.** Restoring all thread-local variables would leave dangling pointers in those that the formatting code has
-grown. Formatting in every execution would make logging costly. In wasm and on other platforms the order still changes, and any other effect
+grown. Formatting in every execution would make logging costly. On macOS and aarch64 the order still changes, and any other effect
 of formatting code, such as a panic, still happens only in a trace.
 
-The test engine first created a `RandomState` in the log line of every action. That showed the open wasm case in an older test of wasm builds, so only
-`read_hash_order` does it now.
+**Wasm.** Thread-local variables are statics there. The runner finds the key among them by its value, and restores it too. The action
+`read_hash_order` of `hash_order_and_addresses_are_equal_for_run_replay_and_trace` covers that.
 
 **Not fixed** for other effects: [replay_log_side_effect_changes_trace](../tests/known-issues/bugs/replay_log_side_effect_changes_trace).

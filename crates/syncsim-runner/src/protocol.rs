@@ -126,6 +126,9 @@ pub struct TaskSettings {
     /// The session sets it.
     #[serde(default)]
     pub passed_probes: PassedProbes,
+    /// Has a bit for each part of a crashed node that is leaked instead of dropped. The session sets it.
+    #[serde(default)]
+    pub leaked_part_mask: u8,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -180,6 +183,8 @@ pub enum TaskOutput {
     Result(ExecutionResult),
     /// The plan must be executed again with these [`TaskSettings::passed_probes`].
     ProbePassed(PassedProbes),
+    /// The plan must be executed again with this [`TaskSettings::leaked_part_mask`].
+    DestructorPanicked(u8),
 }
 
 /// Why a runner could not do what was asked. It says nothing about the seed.

@@ -253,8 +253,9 @@ impl Session {
         Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
     }
 
-    /// Runs a new task after each idle probe that passes, and adds that probe to `settings`. Each task
-    /// repeats the messages before the previous one's probe, so `visit_message` gets those of the last.
+    /// Runs a new task after each idle probe that passes, and after a fatal panic in the destructor of a
+    /// crashed node, and records that in `settings`. Each task repeats the messages before that point,
+    /// so `visit_message` gets those of the last.
     fn run_until_result(
         &mut self,
         source: PlanSource<'_>,
@@ -294,6 +295,9 @@ impl Session {
                 Some(TaskOutput::ProbePassed(probes)) if probes.follows(settings.passed_probes) => {
                     settings.passed_probes = probes;
                 }
+                Some(TaskOutput::DestructorPanicked(mask)) if mask > settings.leaked_part_mask => {
+                    settings.leaked_part_mask = mask;
+                }
                 _ if message_count > visited_count => has_probe_failed = true,
                 _ => return Ok(ended_task),
             }
@@ -330,6 +334,7 @@ impl Session {
             ControlFlow::Continue(())
         })?;
         settings.passed_probes = probe_settings.passed_probes;
+        settings.leaked_part_mask = probe_settings.leaked_part_mask;
         let request = TaskRequest {
             configuration: &self.configuration,
             input: self.build_input(&self.description, source)?,

@@ -7,21 +7,26 @@
 //! Engine authors use this crate only through `syncsim::define_main!`.
 #![allow(unsafe_code)]
 
+mod crash_drop;
 mod heap;
 #[cfg(unix)]
 mod native;
 mod panic_hook;
 #[cfg(target_family = "wasm")]
 mod wasm;
+#[cfg(target_family = "wasm")]
+mod wasm_hash_keys;
 
 pub use syncsim_runner::protocol::PROTOCOL_VERSION;
 use syncsim_runner::protocol::TaskSettings;
 
+pub use self::crash_drop::{NodePart, is_running_destructors, run_destructors, set_leaked_parts};
 #[cfg(unix)]
 pub use self::native::*;
-pub use self::panic_hook::{drop_ignoring_panic, is_ignoring_panics};
 #[cfg(target_family = "wasm")]
 pub use self::wasm::*;
+#[cfg(target_family = "wasm")]
+pub use self::wasm_hash_keys::set_hash_keys;
 
 /// The second word of a runner's marker: the version of what it shares with a runner that embeds it.
 pub const EMBEDDING_VERSION: u32 = 1;
@@ -69,10 +74,20 @@ macro_rules! define_runner {
             $crate::define_overrides!();
         };
 
+        $crate::define_unwinding_override!();
+
         fn main() {
             $crate::run_main($definition)
         }
     };
+}
+
+/// Only glibc's runners can redefine a function of the unwinder.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+#[doc(hidden)]
+#[macro_export]
+macro_rules! define_unwinding_override {
+    () => {};
 }
 
 /// Formats a line of the engine's log. Only a trace does that, so the engine's code must neither draw
@@ -81,5 +96,7 @@ pub fn format_log_message(message: std::fmt::Arguments<'_>) -> String {
     let format_message = || message.to_string();
     #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
     let format_message = || native::preserve_hash_keys(format_message);
+    #[cfg(target_family = "wasm")]
+    let format_message = || wasm_hash_keys::preserve_hash_keys(format_message);
     get_progress().preserve_counters(format_message)
 }

@@ -1,22 +1,21 @@
 //! The panic hook through which a runner detects every panic, also after an engine sets its own.
 
 use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, PanicHookInfo, catch_unwind};
+use std::panic::PanicHookInfo;
+
+use crate::crash_drop::handle_destructor_panic;
 
 thread_local! {
-    static IS_IGNORING_PANICS: Cell<bool> = const { Cell::new(false) };
+    /// Whether the current panic only tests the hook, and has not reached it.
+    static IS_TESTING_HOOK: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Drops `value`. A panic in its destructor does not end the task, unless it cannot unwind.
-pub fn drop_ignoring_panic<T>(value: T) {
-    let was_ignoring = IS_IGNORING_PANICS.replace(true);
-    _ = catch_unwind(AssertUnwindSafe(|| drop(value)));
-    IS_IGNORING_PANICS.set(was_ignoring);
-}
-
-/// Returns true inside [`drop_ignoring_panic`].
-pub fn is_ignoring_panics() -> bool {
-    IS_IGNORING_PANICS.get()
+/// Returns true if a panic reaches the hook. It raises one, and catches it.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub fn is_hook_called() -> bool {
+    IS_TESTING_HOOK.set(true);
+    _ = std::panic::catch_unwind(|| panic!("syncsim tests the panic hook"));
+    !IS_TESTING_HOOK.replace(false)
 }
 
 /// Owned by the hook. The standard library drops a hook that it replaces, after it has released its lock.
@@ -37,7 +36,7 @@ pub fn install_panic_hook(
     let next_hook = std::panic::take_hook();
     let guard = ReplacementGuard(handle_panic);
     std::panic::set_hook(Box::new(move |information| {
-        if cfg!(panic = "unwind") && is_ignoring_panics() {
+        if IS_TESTING_HOOK.replace(false) || handle_destructor_panic() {
             return;
         }
         let guard = &guard;

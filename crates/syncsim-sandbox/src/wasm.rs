@@ -3,6 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::arch::wasm32::{memory_grow, memory_size};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -156,15 +157,50 @@ fn read_input(index: u32) -> Vec<u8> {
     }
 }
 
+/// Returns what a native runner reports where the standard library panics with `message` in wasm.
+fn find_missing_feature(message: &str) -> Option<TerminationCause> {
+    let operation = match message {
+        "time not implemented on this platform" => {
+            "read the system clock, which wasm does not have,"
+        }
+        "can't sleep" => "slept",
+        "no pids on this platform" => "read the process ID, which wasm does not have,",
+        "not supported on this platform" => "read the environment, which wasm does not have,",
+        "no filesystem on this platform" => "accessed the file system",
+        "condvar wait not supported" => "waited for another thread",
+        _ if message.starts_with("failed to spawn thread") => "spawned a thread",
+        // The engine has unwrapped the error of a call for files, sockets or processes.
+        _ if message.contains("operation not supported on this platform") => {
+            "called the operating system"
+        }
+        _ if message.contains("cannot recursively acquire mutex") => {
+            return Some(TerminationCause::Crash("deadlock".into()));
+        }
+        _ => return None,
+    };
+    Some(TerminationCause::Trap(operation.into()))
+}
+
+/// Returns the addresses of all statics but the observer's heap.
+pub(crate) fn list_static_ranges() -> [Range<usize>; 2] {
+    unsafe extern "C" {
+        static __global_base: u8;
+        static __data_end: u8;
+    }
+    let observer_start = (&raw const OBSERVER_MEMORY).addr();
+    [
+        (&raw const __global_base).addr()..observer_start,
+        observer_start + OBSERVER_HEAP_BYTES..(&raw const __data_end).addr(),
+    ]
+}
+
 /// The `main` function of a runner.
 pub fn run_main(definition: RunnerDefinition) {
     host::set_progress_address(&PROGRESS);
     crate::panic_hook::install_panic_hook(|panic| {
-        terminate_task(|| match panic.payload_as_str() {
-            Some("time not implemented on this platform") => {
-                TerminationCause::Trap("read the system clock, which wasm does not have,".into())
-            }
-            _ => TerminationCause::from_panic(panic),
+        terminate_task(|| {
+            (panic.payload_as_str().and_then(find_missing_feature))
+                .unwrap_or_else(|| TerminationCause::from_panic(panic))
         })
     });
     let request = read_input(REQUEST_INPUT);

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use scoped_tls_hkt::{ReborrowMut, scoped_thread_local};
-use syncsim_sandbox::{drop_ignoring_panic, is_ignoring_panics};
+use syncsim_sandbox::{NodePart, is_running_destructors, run_destructors};
 
 use crate::Context;
 
@@ -50,8 +50,12 @@ impl NodeScope {
     /// no context. A real crash runs no destructor, so a panic in one is no error.
     pub(crate) fn drop_in_crash<T>(&self, values: impl IntoIterator<Item = T>) {
         SCOPE.set(self, || {
-            values.into_iter().for_each(drop_ignoring_panic);
-            self.locals.take().into_iter().for_each(drop_ignoring_panic);
+            for value in values {
+                run_destructors(NodePart::Task, || drop(value));
+            }
+            for local in self.locals.take() {
+                run_destructors(NodePart::Local, || drop(local));
+            }
         });
     }
 
@@ -84,7 +88,7 @@ pub fn try_with_context<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> Opti
 
 /// Returns true in a destructor that runs because its node has crashed.
 pub(crate) fn is_crashing() -> bool {
-    is_ignoring_panics()
+    is_running_destructors()
 }
 
 /// Like [`with_context`], but does nothing in a crash.

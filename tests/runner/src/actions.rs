@@ -23,6 +23,21 @@ pub fn perform_action(action: &str) -> String {
             }
             std::panic::catch_unwind(|| panic!("caught panic")).unwrap_or_default()
         }
+        "panic_with_kept_hook" => {
+            let hook = std::panic::take_hook();
+            let result = std::panic::catch_unwind(|| panic!("hidden panic {}", black_box(7)));
+            std::panic::set_hook(hook);
+            result.unwrap_or_default()
+        }
+        "resume_unwind" => {
+            let payloads: [Box<dyn std::any::Any + Send>; 2] = [Box::new("canceled"), Box::new(7)];
+            let results = payloads.map(|payload| {
+                let function = std::panic::AssertUnwindSafe(|| std::panic::resume_unwind(payload));
+                std::panic::catch_unwind::<_, ()>(function)
+                    .is_err_and(|payload| payload.is::<&str>())
+            });
+            format!("{results:?}")
+        }
         "abort" => std::process::abort(),
         "exit_0" => std::process::exit(0),
         "exit_3" => std::process::exit(3),
@@ -44,6 +59,7 @@ pub fn perform_action(action: &str) -> String {
             .fold(0, |sum, term| black_box(sum ^ term))
             .to_string(),
         "sleep" => format!("{:?}", std::thread::sleep(Duration::from_secs(3_600))),
+        "spawn_thread" => format!("{:?}", std::thread::spawn(|| 7).join()),
         "allocate" => loop {
             black_box(vec![1_u8; 1 << 20].leak());
         },
@@ -204,6 +220,12 @@ fn perform_platform_action(action: &str) -> String {
                     libc::gettid() - libc::getpid(),
                     libc::getppid()
                 )
+            }
+            #[cfg(target_os = "linux")]
+            "read_core_and_startup_entropy" => {
+                let address = libc::getauxval(libc::AT_RANDOM) as usize;
+                let bytes = std::ptr::with_exposed_provenance::<[u8; 16]>(address).read();
+                format!("{} {}", libc::sched_getcpu(), bytes.escape_ascii())
             }
             "read_descriptor_limit" => libc::sysconf(libc::_SC_OPEN_MAX).to_string(),
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),

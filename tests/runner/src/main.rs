@@ -1,9 +1,11 @@
 //! The reference engine, except that one client performs the option `action` whenever it starts.
 //! The option `client` selects it; the default is client 1. The option `model_action` is performed
 //! when the model is created. With `needs_stored_data`, only a restart on a used disk performs
-//! `action`. The option `assertion_count` enlarges the result's coverage.
+//! `action`. The option `assertion_count` enlarges the result's coverage. Each client has
+//! `panicking_destructor_count` fields that panic when they are dropped.
 
 mod actions;
+mod guarded_client;
 #[cfg(target_os = "linux")]
 mod process_state;
 #[cfg(target_os = "linux")]
@@ -16,6 +18,8 @@ use syncsim::{
 };
 use syncsim_reference::ReferenceEngine;
 
+use self::guarded_client::{GuardedClient, PanickingGuard};
+
 struct MisbehavingEngine {
     inner: ReferenceEngine,
     action: Option<String>,
@@ -23,11 +27,12 @@ struct MisbehavingEngine {
     client: ClientId,
     needs_stored_data: bool,
     assertion_count: u32,
+    panicking_destructor_count: u32,
 }
 
 impl Engine for MisbehavingEngine {
     type Model = NotebookModel;
-    type Client = <ReferenceEngine as Engine>::Client;
+    type Client = GuardedClient;
     type Backend = <ReferenceEngine as Engine>::Backend;
 
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
@@ -45,6 +50,8 @@ impl Engine for MisbehavingEngine {
                     .map_or(Ok(1), |text| text.parse())?,
             ),
             assertion_count: (options.remove("assertion_count"))
+                .map_or(Ok(0), |text| text.parse())?,
+            panicking_destructor_count: (options.remove("panicking_destructor_count"))
                 .map_or(Ok(0), |text| text.parse())?,
             inner: ReferenceEngine::configure(&options)?,
         })
@@ -91,7 +98,12 @@ impl Engine for MisbehavingEngine {
         for index in 0..self.assertion_count {
             context.assert_sometimes(&format!("{index:0100}"), true);
         }
-        self.inner.start_client(context, config)
+        Ok(GuardedClient {
+            inner: self.inner.start_client(context, config)?,
+            _guards: (0..self.panicking_destructor_count)
+                .map(|_| PanickingGuard)
+                .collect(),
+        })
     }
 
     fn start_backend(

@@ -4,6 +4,7 @@
 #[path = "runner/fixture.rs"]
 mod fixture;
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
@@ -52,14 +53,41 @@ fn wasm_and_native_builds_give_equal_results() {
 
 #[test]
 fn hash_order_and_addresses_are_equal_for_run_replay_and_trace() {
-    let mut executor =
-        start_wasm_executor("leak=hash_order,address,global_state action=read_addresses");
-    for seed in 0..10 {
-        assert_eq!(
-            execute_every_way(&mut executor, seed).outcome,
-            Outcome::Pass
-        );
+    for action in ["read_addresses", "read_hash_order"] {
+        let mut executor = start_wasm_executor(&format!(
+            "leak=hash_order,address,global_state action={action}"
+        ));
+        for seed in 0..10 {
+            assert_eq!(
+                execute_every_way(&mut executor, seed).outcome,
+                Outcome::Pass
+            );
+        }
     }
+}
+
+#[test]
+fn hash_order_depends_only_on_the_seed() {
+    let mut executor = start_wasm_executor("action=read_hash_order");
+    let orders = [1, 2].map(|seed| {
+        let mut plan = executor
+            .generate_plan(&SCENARIO, syncsim::Seed(seed))
+            .unwrap();
+        let mut orders = BTreeSet::new();
+        for _ in 0..4 {
+            let (_, log) = trace_source(&mut executor, PlanSource::Plan(&plan));
+            orders.extend(log.into_iter().find(|line| line.starts_with("observed")));
+            plan.steps.pop();
+        }
+        assert_eq!(orders.len(), 1, "{orders:?}");
+        orders
+    });
+    assert_ne!(orders[0], orders[1]);
+}
+
+#[test]
+fn destructors_that_panic_in_a_crash_are_no_errors() {
+    assert_destructor_panics_pass(start_wasm_executor);
 }
 
 #[test]
@@ -69,6 +97,7 @@ fn crashes_are_engine_errors() {
         ("abort", find_action_line("process::abort()")),
         ("segfault", find_action_line("read_volatile")),
         ("overflow_stack", "stack overflow".into()),
+        ("deadlock", find_action_line("mutex.lock()")),
     ] {
         let violation = get_violation(execute_every_way(
             &mut start_wasm_executor(&format!("action={action}")),
@@ -115,6 +144,8 @@ fn hang_in_the_model_is_not_blamed_on_a_handler() {
 fn host_access_is_trapped_at_its_source_line() {
     for (action, code) in [
         ("read_clocks", "SystemTime::now"),
+        ("sleep", "thread::sleep"),
+        ("spawn_thread", "thread::spawn(|| 7)"),
         ("call_import", "date_now().to_string"),
     ] {
         let mut executor = start_wasm_executor(&format!("action={action}"));

@@ -57,7 +57,7 @@ macro_rules! define_main {
     };
     (@define $run:expr, $has_child_process:literal, $prepare_server:expr) => {
         $crate::runner::define_runner!($crate::runner::RunnerDefinition {
-            run_task: |bytes| $crate::runner::run_task(bytes, $run),
+            run_task: |bytes| $crate::runner::run_task(bytes, $run, $has_child_process),
             has_child_process: $has_child_process,
             prepare_server: $prepare_server,
         });
@@ -82,6 +82,7 @@ pub struct Task {
     configuration: EngineConfiguration,
     plan: Option<Plan>,
     settings: TaskSettings,
+    has_child_process: bool,
 }
 
 impl Task {
@@ -163,7 +164,11 @@ impl Task {
                 contract: engine.get_contract(),
             });
         };
-        let observer = Box::new(TaskObserver::new(self.settings, plan.barrier));
+        let observer = Box::new(TaskObserver::new(
+            self.settings,
+            plan.barrier,
+            !self.has_child_process,
+        ));
         let mut execution = Execution::new(engine, &plan, observer);
         execution.skip_probes(self.settings.passed_probes);
         let result = execution.run_through(self.settings.last_stage.unwrap_or(Stage::LAST));
@@ -182,8 +187,8 @@ impl Task {
 
 /// The one entry of every task, so that all commands give the engine the same addresses.
 #[doc(hidden)]
-pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
-    let output = decode_task(bytes).and_then(|task| {
+pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction, has_child_process: bool) {
+    let output = decode_task(bytes, has_child_process).and_then(|task| {
         if let (Some(plan), Some(key)) = (&task.plan, task.derive_hash_key()) {
             seed_hash_maps(key);
             get_progress().begin_plan(plan.seed, plan.clients.len() as u32);
@@ -199,19 +204,22 @@ pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
     write_message(&TaskMessage::Finished(output));
 }
 
-fn decode_task(bytes: TaskBytes<'_>) -> Result<Task, RunnerError> {
+fn decode_task(bytes: TaskBytes<'_>, has_child_process: bool) -> Result<Task, RunnerError> {
     Ok(Task {
         configuration: decode_value(bytes.configuration)?,
         plan: bytes.plan.map(decode_value).transpose()?,
         settings: bytes.settings,
+        has_child_process,
     })
 }
 
 /// Draws the keys of `HashMap` now, so that they do not depend on which handler first needs them.
 fn seed_hash_maps(key: RandomKey) {
     get_progress().set_random_key(key);
-    if cfg!(target_family = "wasm") {
-        // There, the standard library derives the keys from the address of a new allocation.
+    #[cfg(target_family = "wasm")]
+    {
+        // There, the standard library draws no entropy, and nothing else varies the heap's addresses.
+        syncsim_sandbox::set_hash_keys([0, 1].map(|index| key.derive(index).0));
         for _ in 0..key.draw_below(1024) {
             black_box(Box::leak(Box::new(0_u8)));
         }

@@ -9,8 +9,8 @@ use syncsim_core::trace::progress::Progress;
 use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_sandbox::{
-    enter_handler, format_log_message, get_progress, run_on_observer_heap, stop_in_debugger,
-    write_message,
+    NodePart, enter_handler, format_log_message, get_progress, run_destructors,
+    run_on_observer_heap, set_leaked_parts, stop_in_debugger, write_message,
 };
 
 /// A longer message is cut, so that no reader of the trace has to hold it.
@@ -19,6 +19,8 @@ const MAX_LOG_MESSAGE_BYTES: usize = 1 << 20;
 pub struct TaskObserver {
     progress: &'static Progress,
     settings: TaskSettings,
+    /// Whether a node is the engine's own value, and not a host's handle of a child process.
+    is_engine_linked: bool,
     barrier: VirtualTime,
     checkpoint_count: usize,
     /// Handlers before this time need nothing but their frame published.
@@ -26,10 +28,14 @@ pub struct TaskObserver {
 }
 
 impl TaskObserver {
-    pub fn new(settings: TaskSettings, barrier: VirtualTime) -> Self {
+    pub fn new(settings: TaskSettings, barrier: VirtualTime, is_engine_linked: bool) -> Self {
+        if is_engine_linked {
+            set_leaked_parts(settings.leaked_part_mask);
+        }
         Self {
             progress: get_progress(),
             settings,
+            is_engine_linked,
             barrier,
             checkpoint_count: 0,
             next_inspection_time: VirtualTime(0),
@@ -87,6 +93,13 @@ impl Observer for TaskObserver {
 
     fn enter_model(&mut self) {
         self.progress.enter_model();
+    }
+
+    fn drop_stopped_node(&mut self, drop_node: &mut dyn FnMut()) {
+        match self.is_engine_linked {
+            true => run_destructors(NodePart::Node, drop_node),
+            false => drop_node(),
+        }
     }
 
     fn begin_probe(&mut self) {

@@ -153,7 +153,10 @@ impl<E: Engine> RemoteNodes<'_, E> {
                     (self.engine).start_backend(context, &serde_json::from_str(config)?)?;
                 self.instances.insert(instance, Instance::Backend(backend));
             }
-            RemoteHandler::Stop => drop(self.instances.remove(&instance)),
+            RemoteHandler::Stop => {
+                let node = self.instances.remove(&instance);
+                syncsim_sandbox::run_destructors(syncsim_sandbox::NodePart::Node, || drop(node));
+            }
             RemoteHandler::Event {
                 mut event,
                 timer_name,

@@ -178,6 +178,16 @@ fn limits_and_ids_of_the_host_are_constants() {
             "observed 4000 4000 1000 1 0 1",
         ),
         ("read_descriptor_limit", Full, "observed 4000"),
+        (
+            "read_core_and_startup_entropy",
+            Full,
+            "observed 0 the same 16 byte",
+        ),
+        (
+            "read_core_and_startup_entropy",
+            Reduced,
+            "observed 0 the same 16 byte",
+        ),
     ] {
         let mut executor = start_executor(&format!("action={action}"), level);
         assert_eq!(execute_every_way(&mut executor, 1).outcome, Outcome::Pass);

@@ -20,6 +20,7 @@ fn crashes_are_engine_errors_at_their_source_line() {
     for (action, kind, code) in [
         ("panic", "panic at ", "panic!(\"requested"),
         ("panic_with_own_hook", "panic at ", "panic!(\"caught"),
+        ("panic_with_kept_hook", "panic at ", "panic!(\"hidden"),
         ("abort", "abort at ", "process::abort()"),
         ("exit_0", "exit with status 0 at ", "exit(0)"),
         ("exit_3", "exit with status 3 at ", "exit(3)"),
@@ -43,6 +44,24 @@ fn crashes_are_engine_errors_at_their_source_line() {
             assert_eq!(other_violation.kind, violation.kind);
         }
     }
+}
+
+#[test]
+fn unwinding_without_a_panic_is_no_error() {
+    let (result, log) = trace_source(
+        &mut start_executor("action=resume_unwind", Full),
+        get_source(1),
+    );
+    assert_eq!(result.outcome, Outcome::Pass);
+    assert!(
+        log.iter().any(|line| line == "observed [true, false]"),
+        "{log:?}"
+    );
+}
+
+#[test]
+fn destructors_that_panic_in_a_crash_are_no_errors() {
+    assert_destructor_panics_pass(|options| start_executor(options, Full));
 }
 
 #[test]

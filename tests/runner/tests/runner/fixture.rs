@@ -87,6 +87,16 @@ pub fn execute_every_way(executor: &mut Executor, seed: u64) -> ExecutionResult 
     result
 }
 
+/// Checks that the panics of one or two destructors in each crash of a client change no result.
+pub fn assert_destructor_panics_pass(start_executor: impl Fn(&str) -> Executor) {
+    let expected = execute_every_way(&mut start_executor(""), 1);
+    assert_eq!(expected.outcome, Outcome::Pass);
+    for count in [1, 2] {
+        let mut executor = start_executor(&format!("panicking_destructor_count={count}"));
+        assert_eq!(execute_every_way(&mut executor, 1), expected, "{count}");
+    }
+}
+
 #[track_caller]
 pub fn get_violation(result: ExecutionResult) -> Violation {
     match result.outcome {

@@ -15,6 +15,8 @@ pub mod shared_memory;
 mod snapshot;
 #[cfg(target_arch = "x86_64")]
 mod thread_local;
+#[cfg(target_env = "gnu")]
+mod unwinding;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::fs::File;
@@ -125,7 +127,19 @@ pub fn configure_server() -> io::Result<()> {
     // This fills a cache that tasks inherit. In a VM, each `cpuid` takes several microseconds.
     #[cfg(target_arch = "x86_64")]
     std::hint::black_box(std::arch::is_x86_feature_detected!("avx2"));
+    clear_startup_entropy();
     open_entropy_descriptor()
+}
+
+/// Replaces the 16 random bytes that the kernel gives each program. libc has already used them.
+fn clear_startup_entropy() {
+    // SAFETY: the call only reads the auxiliary vector, whose entry is 0 or the address of 16 writable bytes.
+    unsafe {
+        let address = libc::getauxval(libc::AT_RANDOM) as usize;
+        if address != 0 {
+            std::ptr::with_exposed_provenance_mut::<[u8; 16]>(address).write(*b"the same 16 byte");
+        }
+    }
 }
 
 fn open_entropy_descriptor() -> io::Result<()> {

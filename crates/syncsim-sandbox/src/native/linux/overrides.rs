@@ -10,6 +10,8 @@ pub use std::ffi::{c_char, c_int, c_long, c_uint, c_void};
 #[cfg(target_env = "gnu")]
 pub use super::malloc::*;
 use super::policy::answer_overridden_call;
+#[cfg(target_env = "gnu")]
+pub use super::unwinding::raise_exception;
 use crate::native::interception::define_trap;
 
 /// Defines the symbols of this module in the runner.
@@ -29,6 +31,8 @@ macro_rules! define_overrides {
             fn getpid() -> c_int;
             fn getppid() -> c_int;
             fn gettid() -> c_int;
+            fn getcpu(core: *mut c_uint, node: *mut c_uint) -> c_int;
+            fn sched_getcpu() -> c_int;
             fn getrlimit(resource: c_int, limit: *mut c_void) -> c_int;
             fn getrlimit64(resource: c_int, limit: *mut c_void) -> c_int;
             fn pthread_getaffinity_np(thread: usize, length: usize, mask: *mut c_void) -> c_int;
@@ -131,6 +135,19 @@ pub unsafe fn getppid() -> c_int {
 
 pub unsafe fn gettid() -> c_int {
     call_policy!(libc::SYS_gettid) as c_int
+}
+
+pub unsafe fn getcpu(core: *mut c_uint, node: *mut c_uint) -> c_int {
+    call_policy!(libc::SYS_getcpu, core, node) as c_int
+}
+
+pub unsafe fn sched_getcpu() -> c_int {
+    let mut core = 0;
+    // SAFETY: `core` is writable, and the node is optional.
+    match unsafe { getcpu(&mut core, std::ptr::null_mut()) } {
+        0 => core as c_int,
+        _ => -1,
+    }
 }
 
 pub unsafe fn clock_getres(clock: c_int, resolution: *mut c_void) -> c_int {

@@ -121,6 +121,7 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             libc::SYS_getppid => SIMULATED_PARENT_ID,
             libc::SYS_prlimit64 => answer_limit(second, fourth),
             libc::SYS_sched_getaffinity if first == 0 => answer_affinity(third, second),
+            libc::SYS_getcpu => answer_core([first, second]),
             libc::SYS_openat => open_file(second),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_open => open_file(first),
@@ -168,6 +169,19 @@ unsafe fn answer_affinity(address: usize, byte_count: usize) -> c_long {
         mask.write(1);
     }
     byte_count as c_long
+}
+
+/// The one core of a task has the number 0, as has its NUMA node.
+///
+/// # Safety
+///
+/// Each of `addresses` must be 0, or aligned and writable for a `u32`.
+unsafe fn answer_core(addresses: [usize; 2]) -> c_long {
+    for address in addresses.into_iter().filter(|&address| address != 0) {
+        // SAFETY: guaranteed by the caller.
+        unsafe { with_exposed_provenance_mut::<u32>(address).write(0) };
+    }
+    0
 }
 
 fn read_clock(clock: libc::clockid_t) -> u64 {
