@@ -15,5 +15,6 @@ due, which are the times that the `view` oracle assumes. It reads again every 2 
 **Test.** The design `FrameRead` in crates/syncsim-reference/tests/waiting_operations.rs, which also has a defective variant. It was not
 run without the fix; the case above was run with both.
 
-**Not fixed.** An engine with such reads that shows received edits more than 10 s late can still be blamed. No bound on that delay is in the
-contract. Making only edits without offsets would hide every misplaced insertion of such an engine.
+**Not fixed.** An engine with such reads that shows received edits more than 10 s late can still be blamed, as in
+[known_waiting_read_blames_correct_engine](../tests/known-issues/bugs/known_waiting_read_blames_correct_engine). The contract's only bound is
+`max_convergence_time`, and waiting 10 minutes for each edit would move all edits behind the plan's faults. Making only edits without offsets would hide every misplaced insertion of such an engine.

@@ -1,5 +1,5 @@
-"""A correct text engine fails `model: misordered_text` if its read waits after taking its
-snapshot."""
+"""A correct text engine fails if its read waits after taking its snapshot, and it shows received
+edits 32 s late."""
 
 import re
 from pathlib import Path
@@ -38,4 +38,4 @@ def test_behavior(is_control: bool) -> None:
         "readItem: (notebook, row) => getRows(notebook).get(row),",
         f"async readItem(notebook, id) {{ {WAIT_THEN_READ if is_control else READ_THEN_WAIT} }},",
     )
-    run_engine(12).expect_pass(symptom="misordered_text")
+    run_engine(12).expect_pass(symptom="misordered_text|missing_edit")
