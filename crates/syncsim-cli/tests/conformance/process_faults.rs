@@ -225,7 +225,17 @@ fn connection_ends_as_on_linux() {
             create_crash(UnsyncedWrites::Keep),
             "ECONNRESET at 10 s",
         ),
-        ("", create_crash(UnsyncedWrites::Lose), "ECONNRESET at 10 s"),
+        ("", create_crash(UnsyncedWrites::Lose), "open"),
+        (
+            "late write",
+            create_crash(UnsyncedWrites::Lose),
+            "ECONNRESET at 20 s",
+        ),
+        (
+            "keepalive, user_timeout",
+            create_crash(UnsyncedWrites::Lose),
+            "ECONNRESET at 10 s",
+        ),
         ("late write", half_open(), "ETIMEDOUT at 958 s"),
         ("late write, keepalive", half_open(), "ETIMEDOUT at 958 s"),
         ("late write, user_timeout", half_open(), "ETIMEDOUT at 25 s"),

@@ -35,6 +35,10 @@ def check_commits(_: str) -> str:
     while start_count <= POWER_LOSS_COUNT:
         time.sleep(0.05)
         with contextlib.suppress(OSError), socket.create_connection(("backend", PORT)) as server:
+            # Without a keepalive, a reader never learns of a power loss.
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT):
+                server.setsockopt(socket.IPPROTO_TCP, option, 1)
             for index, line in enumerate(server.makefile("rb")):
                 if int(line) < last_number:
                     return "lost commit"
