@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use syncsim_core::result::HarnessErrorReason::VacuousExecution;
 use syncsim_core::result::{Outcome, SETTLED_INVARIANTS_CHECK};
 use syncsim_executor::{BuildTarget, Executor, combine_versions};
 use syncsim_generator::scenario::Scenario;
@@ -61,7 +62,11 @@ fn invariant_gets_no_state_of_a_previous_build_and_is_settled_only_without_one()
     let mut executor = start_two_builds(&[("previous:state", "in another format")]);
     for (upgrade_probability, expected_count) in [(0.0, 0), (1.0, 1)] {
         let result = execute_seed(&mut executor, &create_scenario(0.0, upgrade_probability), 0);
-        assert_eq!(result.outcome, Outcome::Pass);
+        // The child rejects every edit, which is reported only if every oracle has passed.
+        assert!(
+            matches!(&result.outcome, Outcome::HarnessError(error) if error.reason == VacuousExecution),
+            "{result:?}"
+        );
         assert_eq!(
             result.coverage.check_counts[SETTLED_INVARIANTS_CHECK],
             expected_count
