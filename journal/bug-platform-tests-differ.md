@@ -4,7 +4,7 @@
 
 **Cause.** The hosts implement these calls differently, or not at all, and do not report that.
 
-**Fixed in the JavaScript host:** see [the web platform tests](bug-javascript-web-platform-differences.md).
+**Fixed in the JavaScript host:** see [the web platform tests](bug-javascript-web-platform-differences.md) and [the request timeouts](bug-javascript-request-timeout-never-expires.md).
 
 **Not fixed.** Each other kind has one test: [process_scheduler_calls_have_no_effect](../tests/known-issues/bugs/process_scheduler_calls_have_no_effect) and
 [process_socket_buffer_size_is_ignored](../tests/known-issues/bugs/process_socket_buffer_size_is_ignored).

@@ -235,6 +235,20 @@ fn previous_build_with_the_framing_of_the_first_release_is_refused() {
 }
 
 #[test]
+fn only_an_incomplete_request_expires() {
+    let entry = r#"const options = { headersTimeout: 1000, requestTimeout: 2000, connectionsCheckingInterval: 100 };
+        require("node:http").createServer(options, (_, response) => setTimeout(() => response.end(), 5000)).listen(80);
+        const head = "GET / HTTP/1.1\r\nhost: a\r\n";
+        const socket = require("node:net").connect(80).on("data", (data) => {
+            console.log(String(data).split(" ")[1], Math.floor(process.uptime()));
+            setTimeout(() => socket.writable && socket.write(head), 3000);
+        });
+        socket.write(`${head}\r\n`);"#;
+    let log = read_backend_log(&[("src/backend.cjs", entry)]);
+    assert_eq!(log, ["200 5", "408 9"]);
+}
+
+#[test]
 fn only_the_entry_point_has_no_parent() {
     let entry = "require('./library.cjs');
         console.log(require('node:fs').realpathSync(process.argv[1]));";

@@ -10,7 +10,7 @@ import {
   request,
   Server,
 } from "node:http";
-import { Server as NetServer } from "node:net";
+import { connect, Server as NetServer } from "node:net";
 import { text } from "node:stream/consumers";
 
 import { listenOnLoopback } from "./net.js";
@@ -31,6 +31,21 @@ export const HTTP_PROBES: Probes = {
     const first = await describeResponse(get(`http://${host}/json`, { agent }));
     await new Promise(setImmediate);
     return [first, await describeResponse(get(new URL(`http://${host}/missing`), { agent }))];
+  },
+  async request_timeouts() {
+    const options = { headersTimeout: 100, requestTimeout: 200, connectionsCheckingInterval: 50 };
+    const server = createServer(options, (incoming) => incoming.resume());
+    const port = await listenOnLoopback(server);
+    const head = "POST / HTTP/1.1\r\nhost: a\r\nconnection: close\r\ncontent-length: 1\r\n";
+    const responses = await Promise.all(
+      ["", head, `${head}\r\n`].map((data) => {
+        const socket = connect(port, "127.0.0.1");
+        socket.write(data);
+        return text(socket);
+      }),
+    );
+    server.close();
+    return responses.map((response) => response.split("\r\n")[0]);
   },
   chunked_request(host) {
     const outgoing = request(`http://${host}/echo`, { method: "POST", agent: false });

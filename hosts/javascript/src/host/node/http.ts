@@ -5,6 +5,7 @@ import * as http from "node:http";
 import { getActiveRealm } from "../active-realm.js";
 import { adoptClone } from "../web/language.js";
 import { allowCallWithoutNew } from "./callable-class.js";
+import { recordRequestHeaders, RequestTimeouts } from "./request-timeouts.js";
 import { createServerClass } from "./server.js";
 import { createConnectFunction, Socket, TLSSocket } from "./socket.js";
 
@@ -36,7 +37,7 @@ function patchDateHeader(): void {
   };
 }
 
-/** Makes the headers of a message objects of the receiving node's realm. */
+/** Makes the headers of a message objects of the receiving node's realm, and notes their arrival. */
 function patchHeaders(): void {
   const { prototype } = http.IncomingMessage;
   const addLines = Reflect.get(prototype, "_addHeaderLines") as (...lines: unknown[]) => void;
@@ -46,6 +47,7 @@ function patchHeaders(): void {
     function (this: http.IncomingMessage, ...lines: unknown[]) {
       addLines.apply(this, lines);
       adoptClone(getActiveRealm().global, [this.headers, this.rawHeaders]);
+      recordRequestHeaders(this);
     },
   );
 }
@@ -63,8 +65,14 @@ function createHttpServerClass(SocketClass: typeof Socket) {
   return class Server extends createServerClass(http.Server, SocketClass) {
     constructor(...parameters: unknown[]) {
       super(...parameters);
+      const server = this as unknown as http.Server;
+      const timeouts = new RequestTimeouts(server, this.sockets);
       this.on("connection", (socket: HttpSocket) => {
-        socket.onReceive = () => endKeepAliveTimeout(this as unknown as http.Server, socket);
+        timeouts.recordActivity(socket);
+        socket.onReceive = () => {
+          endKeepAliveTimeout(server, socket);
+          timeouts.recordActivity(socket);
+        };
       });
     }
 
