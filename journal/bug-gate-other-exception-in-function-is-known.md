@@ -17,12 +17,9 @@ values of both builds. Until there is one, up to 32 variants of two plans run on
 
 - Requiring variation on one build only accepts a new, varying code beside a known constant one.
 - A plain word must take four forms, and at most two may differ. One `?` in Rust returns several different errors.
+- At first a further code of a line that throws several passed for an ID. A message that recurs under three seeds of its plan has no random value, so it must be equal.
 
-**Cost.** Nothing for an equal message, and up to 160 executions otherwise. A number that a harmless change shifts, and that is equal in all variants, now fails the gate.
+**Cost.** Nothing for an equal message, and up to about 180 executions otherwise. A number that a harmless change shifts, and that is equal in all variants, now fails the gate.
 
-**Limit.** If one call site throws several codes on both builds, a further code looks like an ID.
-
-**Tests.** `crash_is_known_only_if_its_message_differs_in_tokens_that_vary`, `file_without_a_baseline_covers_only_its_own_message` and
+**Tests.** `crash_is_known_only_if_its_message_differs_in_tokens_that_vary`, `further_code_of_a_line_that_throws_several_is_a_regression`, `file_without_a_baseline_covers_only_its_own_message` and
 `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`.
-
-**Not fixed** for that limit: [gate_further_error_code_is_known](../tests/known-issues/bugs/gate_further_error_code_is_known).

@@ -8,6 +8,6 @@
 
 **Test.** `known_bug_of_every_seed_is_accepted_by_the_edits_of_its_remainders` in crates/syncsim-cli/tests/end_to_end/saved_results.rs. The first fix had been tested only with summaries that a test had filled in.
 
-**Left.** Workers and summaries of 0.2.0 have no such counts, so a gated campaign of theirs without a passing seed still has exit status 3.
-
-**Not fixed** for those: [gate_old_summary_checked_nothing](../tests/known-issues/bugs/gate_old_summary_checked_nothing).
+**0.2.0.** Its workers and summaries have no such counts, so their gated campaigns without a passing seed still had exit status 3. A remainder without counts is now executed once more as an ordinary plan, and a summary
+without them keeps the outcome that its release gave it. `compare` on such a campaign of 0.2.0 exited with 3 before the fix and with 0 after it; we ran no worker of 0.2.0.
+Tests: `known_failure_does_not_hide_that_nothing_was_checked`, and each cleared seed of the gate's tests, whose executor has no counts.

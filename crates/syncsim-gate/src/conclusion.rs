@@ -1,7 +1,7 @@
 //! What the gate says about one failing seed.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::result::HarnessErrorReason;
+use syncsim_core::result::{Coverage, HarnessErrorReason};
 use syncsim_runner::failure::ShrunkFailure;
 
 /// The `status` of a failure and of its problem, the most urgent first.
@@ -35,6 +35,15 @@ pub enum UndecidedReason {
 pub struct CheckedEdits {
     pub required_edit_count: u64,
     pub checked_edit_count: u64,
+}
+
+impl From<&Coverage> for CheckedEdits {
+    fn from(coverage: &Coverage) -> Self {
+        Self {
+            required_edit_count: coverage.required_edit_count,
+            checked_edit_count: coverage.checked_edit_count,
+        }
+    }
 }
 
 /// A `ShrunkFailure` is one that the seed's own, known failure masked. `None` stands for the seed's own failure.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::contract::Contract;
-use syncsim_core::id::NodeId;
+use syncsim_core::id::{NodeId, Seed};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
@@ -14,11 +14,15 @@ use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
 use syncsim_shrink::Recording;
 
+use crate::conclusion::CheckedEdits;
 use crate::execution::{BuildRole, GateError, PlanExecutor};
 use crate::variants::VariantSearch;
 
 /// How many variants of one plan are executed for their messages in each round. Most values vary in the first.
-const SAMPLED_VARIANT_COUNTS: [usize; 2] = [8, 32];
+const SAMPLED_VARIANT_COUNTS: [usize; 2] = [12, 32];
+/// A message that recurs with this many seeds of a plan has no random value, so it must be found exactly. One line may
+/// throw several codes, and a new one.
+const CONSTANT_MESSAGE_SEED_COUNT: usize = 3;
 /// A plain word is a value, such as a random ID, only if this many messages differ in it. One line may throw a few
 /// different exceptions.
 const MIN_DISTINCT_WORD_COUNT: usize = 4;
@@ -27,14 +31,15 @@ const MAX_VARIABLE_WORD_COUNT: usize = 2;
 /// The messages of one call site on one build.
 struct SiteSamples {
     symptom: Symptom,
-    messages: BTreeSet<CrashMessage>,
+    /// Each with the seeds of the plans that have it.
+    messages: BTreeMap<CrashMessage, BTreeSet<Seed>>,
 }
 
 impl SiteSamples {
     /// Returns true if `other` differs from `own`, which is one of `messages`, only where those differ among themselves.
     fn can_produce_message(&self, own: &CrashMessage, other: &CrashMessage) -> bool {
         let has_equal_words = own.words == other.words;
-        let relatives = Vec::from_iter(self.messages.iter().filter(|it| match has_equal_words {
+        let relatives = Vec::from_iter(self.messages.keys().filter(|it| match has_equal_words {
             true => it.words == own.words,
             false => has_similar_words(it, own),
         }));
@@ -73,20 +78,22 @@ impl<'a> CrashRecorder<'a> {
         }
     }
 
-    pub fn add_sample(&mut self, build: BuildRole, violation: &Violation) {
+    fn add_sample(&mut self, build: BuildRole, plan: &Plan, violation: &Violation) {
         if let Some(message) = CrashMessage::from_violation(violation) {
             let site = self.samples[build as usize].entry(violation.into());
             let site = site.or_insert_with(|| SiteSamples {
                 symptom: violation.into(),
-                messages: BTreeSet::new(),
+                messages: BTreeMap::new(),
             });
-            site.messages.insert(message);
+            site.messages.entry(message).or_default().insert(plan.seed);
         }
     }
 
     pub fn list_baseline_messages(&self) -> BTreeSet<CrashMessage> {
         let sites = self.samples[BuildRole::Baseline as usize].values();
-        sites.flat_map(|site| site.messages.clone()).collect()
+        sites
+            .flat_map(|site| site.messages.keys().cloned())
+            .collect()
     }
 
     /// Returns true unless `violation`, a failure of the current build, is a crash whose message the baseline has not
@@ -100,15 +107,16 @@ impl<'a> CrashRecorder<'a> {
             return Ok(true);
         };
         let symptom = Symptom::from(violation);
-        let is_found = |recorder: &Self| {
+        let is_found = |recorder: &Self, has_variants: bool| {
             let sites = recorder.samples[BuildRole::Baseline as usize].values();
             let mut sites = sites.filter(|site| site.symptom.matches_other_build(&symptom));
             sites.any(|site| {
-                site.messages.contains(&message)
-                    || site.messages.iter().any(|other| {
-                        site.can_produce_message(other, &message)
-                            && recorder.can_produce_message(violation, &message, other)
-                    })
+                site.messages.contains_key(&message)
+                    || has_variants
+                        && site.messages.keys().any(|other| {
+                            site.can_produce_message(other, &message)
+                                && recorder.can_produce_message(violation, &message, other)
+                        })
             })
         };
         let builds = [BuildRole::Baseline, BuildRole::Current];
@@ -127,8 +135,9 @@ impl<'a> CrashRecorder<'a> {
         let [Some(message), Some(saved)] = &messages else {
             return Ok(messages[0] == messages[1]);
         };
-        let is_found = |recorder: &Self| {
-            message == saved || recorder.can_produce_message(violation, message, saved)
+        let is_found = |recorder: &Self, has_variants: bool| {
+            message == saved
+                || has_variants && recorder.can_produce_message(violation, message, saved)
         };
         self.collect_samples(violation, &[plan], &[BuildRole::Current], is_found)
     }
@@ -140,39 +149,43 @@ impl<'a> CrashRecorder<'a> {
         message: &CrashMessage,
         other: &CrashMessage,
     ) -> bool {
-        (self.samples[BuildRole::Current as usize].get(&violation.into()))
-            .is_some_and(|site| site.can_produce_message(message, other))
+        (self.samples[BuildRole::Current as usize].get(&violation.into())).is_some_and(|site| {
+            let seed_count = site.messages.get(message).map_or(0, BTreeSet::len);
+            seed_count < CONSTANT_MESSAGE_SEED_COUNT && site.can_produce_message(message, other)
+        })
     }
 
-    /// Returns true as soon as `is_found` does.
+    /// Returns true as soon as `is_found` does. Its second argument says whether variants of the first plan have run on all `builds`.
     fn collect_samples(
         &mut self,
         violation: &Violation,
         plans: &[&Plan],
         builds: &[BuildRole],
-        is_found: impl Fn(&Self) -> bool,
+        is_found: impl Fn(&Self, bool) -> bool,
     ) -> Result<bool, GateError> {
-        self.add_sample(BuildRole::Current, violation);
+        self.add_sample(BuildRole::Current, plans[0], violation);
         for &build in builds {
             for plan in plans {
-                if is_found(self) {
+                if is_found(self, false) {
                     return Ok(true);
                 }
                 self.execute_plan(build, plan, None)?;
             }
         }
+        let mut has_variants = false;
         for variant_count in SAMPLED_VARIANT_COUNTS {
             for plan in plans.iter().take(2) {
                 for &build in builds {
-                    if is_found(self) {
+                    if is_found(self, has_variants) {
                         return Ok(true);
                     }
                     let mut search = VariantSearch::with_random_variants(plan, variant_count);
                     search.find_variant(self, build, violation, |_, _, _| Ok(false))?;
                 }
+                has_variants = true;
             }
         }
-        Ok(is_found(self))
+        Ok(is_found(self, true))
     }
 }
 
@@ -185,7 +198,7 @@ impl PlanExecutor for CrashRecorder<'_> {
     ) -> Result<Option<ExecutionResult>, GateError> {
         let result = self.executor.execute_plan(build, plan, recording)?;
         if let Some(Outcome::Fail(violation)) = result.as_ref().map(|result| &result.outcome) {
-            self.add_sample(build, violation);
+            self.add_sample(build, plan, violation);
         }
         Ok(result)
     }
@@ -204,6 +217,10 @@ impl PlanExecutor for CrashRecorder<'_> {
 
     fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
         self.executor.list_crashes(plan)
+    }
+
+    fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
+        self.executor.count_checked_edits(plan)
     }
 
     fn count_idle_jobs(&self) -> usize {

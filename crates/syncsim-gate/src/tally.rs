@@ -36,8 +36,10 @@ pub struct GateTally {
     pub harness_error_seed_count: u64,
     /// In the summary of an earlier release, the seeds that it accepted without evidence. They count as new.
     pub presumed_seed_count: u64,
-    /// The sums over the passing remainders of the cleared seeds.
-    pub cleared_edits: CheckedEdits,
+    /// The sums over the passing remainders of the cleared seeds. It is `None` without one, and in the summary of an
+    /// earlier release.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cleared_edits: Option<CheckedEdits>,
     /// They have no conclusion yet.
     pub pending_seed_count: u64,
     /// The committed files that have no result yet.
@@ -56,8 +58,9 @@ impl GateTally {
             Some(Conclusion::MaskedHarnessError(..)) => &mut self.harness_error_seed_count,
             Some(Conclusion::Unshrunk) => &mut self.unshrunk_seed_count,
             Some(Conclusion::Cleared(edits)) => {
-                self.cleared_edits.required_edit_count += edits.required_edit_count;
-                self.cleared_edits.checked_edit_count += edits.checked_edit_count;
+                let sums = self.cleared_edits.get_or_insert_default();
+                sums.required_edit_count += edits.required_edit_count;
+                sums.checked_edit_count += edits.checked_edit_count;
                 &mut self.cleared_seed_count
             }
             Some(Conclusion::Untested) => &mut self.untested_seed_count,

@@ -205,7 +205,9 @@ impl Summary {
                 if self.get_gate_outcome() == Some(GateOutcome::Accepted)
                     && self.problems.iter().all(|problem| problem.is_known) =>
             {
-                match has_checked_nothing(&self.engine, &self.add_cleared_edits()) {
+                let coverage = self.add_cleared_edits();
+                match coverage.is_some_and(|coverage| has_checked_nothing(&self.engine, &coverage))
+                {
                     true => CampaignOutcome::HarnessError,
                     false => CampaignOutcome::KnownFailures,
                 }
@@ -225,13 +227,19 @@ impl Summary {
     }
 
     /// Returns `coverage` with the edits that the failing seeds check without the triggers of known failures.
-    fn add_cleared_edits(&self) -> Coverage {
+    /// Returns `None` if an earlier release has cleared seeds without counting those.
+    fn add_cleared_edits(&self) -> Option<Coverage> {
         let mut coverage = self.coverage.clone();
-        if let Some(known) = &self.known_failures {
-            coverage.required_edit_count += known.tally.cleared_edits.required_edit_count;
-            coverage.checked_edit_count += known.tally.cleared_edits.checked_edit_count;
+        if let Some(known) = self
+            .known_failures
+            .as_ref()
+            .filter(|known| known.tally.cleared_seed_count > 0)
+        {
+            let edits = known.tally.cleared_edits?;
+            coverage.required_edit_count += edits.required_edit_count;
+            coverage.checked_edit_count += edits.checked_edit_count;
         }
-        coverage
+        Some(coverage)
     }
 
     /// Returns `None` without `--known-failures`.

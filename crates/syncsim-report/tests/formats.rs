@@ -391,11 +391,19 @@ fn known_failure_does_not_hide_that_nothing_was_checked() {
     let mut summary = create_accepted_summary();
     summary.coverage.required_edit_count = 0;
     summary.coverage.checked_edit_count = 0;
+    let tally = &mut summary.known_failures.as_mut().unwrap().tally;
+    (tally.cleared_seed_count, tally.cleared_edits) =
+        (tally.cleared_seed_count.max(1), Some(Default::default()));
     assert_eq!(summary.get_outcome(), CampaignOutcome::HarnessError);
     assert!(render_junit(&summary).contains("vacuous_campaign"));
 
-    let edits = &mut summary.known_failures.as_mut().unwrap().tally.cleared_edits;
+    let tally = &mut summary.known_failures.as_mut().unwrap().tally;
+    let edits = tally.cleared_edits.as_mut().unwrap();
     (edits.required_edit_count, edits.checked_edit_count) = (1, 1);
+    assert_eq!(summary.get_outcome(), CampaignOutcome::KnownFailures);
+
+    // The summary of 0.2.0 has no such counts.
+    summary.known_failures.as_mut().unwrap().tally.cleared_edits = None;
     assert_eq!(summary.get_outcome(), CampaignOutcome::KnownFailures);
 }
 

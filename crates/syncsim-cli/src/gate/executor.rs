@@ -10,7 +10,7 @@ use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::PlanSource;
-use syncsim_gate::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
+use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor, retry_failed_attempts};
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
@@ -116,6 +116,12 @@ impl PlanExecutor for QueueExecutor {
             }),
             _ => Ok(crashes),
         }
+    }
+
+    fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
+        let CandidateRunner { queue, limits, .. } = &self.current;
+        let make_attempt = |limits| queue.execute_plan(PlanSource::Plan(plan), limits);
+        Ok((&retry_failed_attempts(*limits, make_attempt)?.coverage).into())
     }
 
     fn count_idle_jobs(&self) -> usize {

@@ -43,10 +43,10 @@ impl Judgement<'_, '_> {
             self.judge_result(&plan, &result)?;
             match result.outcome {
                 Outcome::Pass => {
-                    let edits = CheckedEdits {
-                        required_edit_count: result.coverage.required_edit_count,
-                        checked_edit_count: result.coverage.checked_edit_count,
-                    };
+                    let mut edits = CheckedEdits::from(&result.coverage);
+                    if edits == CheckedEdits::default() {
+                        edits = self.executor.count_checked_edits(&plan)?;
+                    }
                     return Ok(Some((plan, edits)));
                 }
                 Outcome::Fail(next_violation) => violation = *next_violation,

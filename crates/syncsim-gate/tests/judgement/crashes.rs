@@ -124,3 +124,24 @@ fn file_without_a_baseline_covers_only_its_own_message() {
         );
     }
 }
+
+#[test]
+fn further_code_of_a_line_that_throws_several_is_a_regression() {
+    fn throw_known_code(plan: &Plan) -> Option<&'static str> {
+        let messages = ["7|HTTP 400", "7|HTTP 404"];
+        has_action(plan, &RESET).then_some(messages[plan.seed.0 as usize % 2])
+    }
+    let current: Engine = |plan| match has_action(plan, &SUSPEND) {
+        true => throw_known_code(plan).and(Some("7|HTTP 500")),
+        false => throw_known_code(plan),
+    };
+    let conclusion = ScriptedExecutor::with_known_crash(current, throw_known_code, false)
+        .judge_shrunk_plan(
+            &create_plan(&[EDIT, SUSPEND, RESET]),
+            create_plan(&[EDIT, RESET]),
+        );
+    let Conclusion::Regression(Some(failure)) = conclusion else {
+        panic!("expected a masked regression, not {conclusion:?}");
+    };
+    assert!(failure.violation.message.ends_with("HTTP 500"));
+}

@@ -47,8 +47,8 @@ const SUSPEND: Action = Action::Suspend(Suspend {
 });
 const JUDGED_SEED: SeedKey = SeedKey(Seed(0), [0; 32]);
 const CLEARED: Conclusion = Conclusion::Cleared(CheckedEdits {
-    required_edit_count: 0,
-    checked_edit_count: 0,
+    required_edit_count: 1,
+    checked_edit_count: 1,
 });
 const KNOWN_KIND: &str = "known";
 const OTHER_KIND: &str = "other";
@@ -123,6 +123,14 @@ impl PlanExecutor for ScriptedExecutor {
             event_count,
             coverage: Default::default(),
         }))
+    }
+
+    /// Like those of a worker of 0.2.0, the results of `execute_plan` have no counts.
+    fn count_checked_edits(&mut self, _: &Plan) -> Result<CheckedEdits, GateError> {
+        Ok(CheckedEdits {
+            required_edit_count: 1,
+            checked_edit_count: 1,
+        })
     }
 
     fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
