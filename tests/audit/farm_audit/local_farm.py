@@ -50,6 +50,8 @@ class LocalFarm:
         self.network = Network()
         # The `syncsim` of each node that does not run the audited one.
         self.programs: dict[str, Path] = {}
+        # Further environment variables of each node.
+        self.variables: dict[str, dict[str, str]] = {}
         self._port = port
         self.stores = [f"store-{index + 1}" for index in range(store_count)]
         self.workers = [f"worker-{index + 1}" for index in range(WORKER_COUNT)]
@@ -67,7 +69,8 @@ class LocalFarm:
             history_file = self.directory / f"{name}.history.jsonl"
             command += ["--jobs", str(JOB_COUNT), "--machine-name", name]
             command += ["--history-file", str(history_file)]
-        self._processes[name] = NodeProcess(command, self.directory / f"{name}.log")
+        log_file = self.directory / f"{name}.log"
+        self._processes[name] = NodeProcess(command, log_file, self.variables.get(name, {}))
 
     def start_successor(self, name: str) -> None:
         """Starts a second process as store node `name`, with an empty disk and its own port."""

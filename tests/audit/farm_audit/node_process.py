@@ -17,7 +17,7 @@ EXIT_TIMEOUT_SECONDS = 60
 class NodeProcess:
     """`may_exit` is set while a fault justifies an exit."""
 
-    def __init__(self, command: list[str], log_file: Path) -> None:
+    def __init__(self, command: list[str], log_file: Path, variables: dict[str, str]) -> None:
         self.may_exit = False
         self._last_lines: deque[bytes] = deque(maxlen=20)
         # For `forbid_file_writes`, the output is a pipe and SIGXFSZ stays ignored, as in Python.
@@ -26,7 +26,7 @@ class NodeProcess:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            env=get_environment(),
+            env=get_environment() | variables,
             start_new_session=True,
             restore_signals=False,
         )

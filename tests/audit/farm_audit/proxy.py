@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from collections.abc import Iterable
 
 Link = tuple[str, str]
@@ -19,6 +20,8 @@ class Network:
         self._condition = threading.Condition()
         self._blocked_links: set[Link] = set()
         self._reset_count = 0
+        # The limit of each direction of each connection.
+        self.max_bytes_per_second: int | None = None
         # Maps an address to the one that new connections to it reach instead.
         self.redirections: dict[tuple[str, int], tuple[str, int]] = {}
 
@@ -61,6 +64,8 @@ class Network:
                 data = sender.recv(1 << 16)
                 if not self._wait_for_link(link) or not data:
                     break
+                if rate := self.max_bytes_per_second:
+                    time.sleep(len(data) / rate)
                 receiver.sendall(data)
         for stream in (sender, receiver):
             with contextlib.suppress(OSError):

@@ -1,7 +1,9 @@
 /* A preloaded library. While the file $STALL_FLAG exists, fdatasync blocks, as on a disk that has stopped responding.
-   While the file `slow-disks` exists, it takes 2 s. While the file $CREATION_FLAG exists, the creation of a file
+   While the file $FAILURE_FLAG exists, it fails, and while `slow-disks` does, it takes 2 s.
+   While the file $CREATION_FLAG exists, the creation of a file
    blocks, as on a frozen file system. The path of each synced file is appended to `synced-files`, if that exists. */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -9,9 +11,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static void wait_for_removal(const char *variable) {
+static int has_flag(const char *variable) {
     const char *flag_path = getenv(variable);
-    while (flag_path && access(flag_path, F_OK) == 0) usleep(20000);
+    return flag_path && access(flag_path, F_OK) == 0;
+}
+
+static void wait_for_removal(const char *variable) {
+    while (has_flag(variable)) usleep(20000);
 }
 
 int open64(const char *path, int flags, ...) {
@@ -36,6 +42,10 @@ static void record_path(int descriptor) {
 int fdatasync(int descriptor) {
     record_path(descriptor);
     wait_for_removal("STALL_FLAG");
+    if (has_flag("FAILURE_FLAG")) {
+        errno = EIO;
+        return -1;
+    }
     if (access("slow-disks", F_OK) == 0) sleep(2);
     return syscall(SYS_fdatasync, descriptor);
 }

@@ -94,5 +94,6 @@ OPERATIONS_CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a restore has what preceded the backup, and nothing later": operations.check_restores,
     "no command takes another campaign for a lost one": probes.check_lost_campaigns,
     "only the operator discards results, and they stay listed": probes.check_discards,
+    "faulty disks and links lose nothing (without --upgrade-from)": probes.check_hardware,
     "old and new programs work together (with --upgrade-from)": probes.check_upgrade,
 }

@@ -59,9 +59,16 @@ def check_discards(history: History) -> Iterator[str]:
     return _check_topic(history, "discards", is_required=True)
 
 
+def _is_upgraded(history: History) -> bool:
+    return any(name.startswith(RELEASED_PREFIX) for name in history.baseline)
+
+
 def check_upgrade(history: History) -> Iterator[str]:
-    is_upgraded = any(name.startswith(RELEASED_PREFIX) for name in history.baseline)
-    return _check_topic(history, "upgrade", is_required=is_upgraded)
+    return _check_topic(history, "upgrade", is_required=_is_upgraded(history))
+
+
+def check_hardware(history: History) -> Iterator[str]:
+    return _check_topic(history, "hardware", is_required=not _is_upgraded(history))
 
 
 def check_stops(history: History) -> Iterator[str]:

@@ -28,6 +28,7 @@ from ..workloads import (
 from .certificates import CertificateProcedures
 from .discard import probe_discard
 from .farm import OperatedFarm
+from .hardware_probes import probe_hardware_faults
 from .load import LOAD_TEAMS, Load
 from .lost_campaigns import INVALID_INPUT_STATUS, TOPIC, LostCampaigns
 from .replacement import ReplacementProcedures
@@ -112,6 +113,9 @@ class OperationsRecorder(ThreadGroup):
     def record_history(self, released_program: Path | None) -> None:
         farm, evidence = self._farm, self._evidence
         self._start_probes(self._workloads, probe_new_farm, probe_only_node, probe_discard)
+        if not released_program:
+            probe = partial(probe_hardware_faults, evidence, self._workloads["correct"])
+            self.probe_threads.append(self.start_thread(probe))
         for name in farm.stores + farm.workers:
             farm.start_node(name)
         load = self._upgrade_farm(released_program) if released_program else self._start_load()

@@ -13,7 +13,7 @@ from ..client import Client
 from ..evidence import Evidence
 from ..history import Json, Probe
 from ..local_farm import STORE_PORT
-from ..program import probe_status, run_syncsim
+from ..program import AuditError, probe_status, run_syncsim
 from ..teams import upload_build
 from ..workloads import Workload
 from .farm import OperatedFarm
@@ -133,12 +133,14 @@ def probe_reused_ids(evidence: Evidence, released_workloads: dict[str, Workload]
 def _pin_build(workload: Workload, directory: Path) -> Workload:
     """Selects the build and scenario by their files, which mean the same in every release."""
     arguments = ("run", *workload.options, "--seed-count", 1, "--max-shrink-count", 0, "--jobs", 1)
-    run_syncsim(
+    result = run_syncsim(
         *(*arguments, "--output-directory", directory),
-        # Since the third release, a campaign in which no edit is judged exits with 3.
         expected_statuses=(0, 1, 3),
         program=workload.program,
     )
+    # The only seed may pass without a judged edit. Any other harness error is a fault.
+    if result.returncode == 3 and "The campaign checked nothing" not in result.stdout:
+        raise AuditError(f"{result.args} exited with status 3: {result.stdout[-2000:]}")
     [build_file] = directory.glob("builds/*")
     options = ("--engine", str(build_file), "--scenario", str(directory / "scenario.toml"))
     return replace(workload, options=options)

@@ -13,6 +13,7 @@ PROBE_CHECKS = {
     "replacements": probes.check_replacements,
     "discards": probes.check_discards,
     "lost campaigns": probes.check_lost_campaigns,
+    "hardware": probes.check_hardware,
     "upgrade": probes.check_upgrade,
 }
 LOST_CAMPAIGN = {"campaign": 2}
@@ -110,10 +111,11 @@ class OperationsTest(CheckTestCase):
         self.assert_violation(operations.check_restores, "was expected to get not_found")
         for events in (self.history.probes, self.history.revocations, self.history.restores):
             events.clear()
+        self.assert_violation(probes.check_hardware, "no probe")
         self.history.baseline["released_buggy"] = {}
         self.assert_violation(operations.check_restores, "no restore")
         self.assert_violation(operations.check_revocations, "no revocation")
-        for check in PROBE_CHECKS.values():
+        for check in set(PROBE_CHECKS.values()) - {probes.check_hardware}:
             self.assert_violation(check, "no probe")
 
     def test_open_connection_is_told_from_a_closed_one(self) -> None:
