@@ -13,3 +13,6 @@ campaign. Coverage from before version 4 cannot be removed.
 **Test.** `coverage_after_a_discard_is_that_of_the_other_machines_and_the_reruns`.
 
 **Not fixed** for that coverage: [store_discard_keeps_old_coverage](../tests/known-issues/bugs/store_discard_keeps_old_coverage).
+
+Dropping all such coverage at a discard was rejected. The reruns restore only their own seeds' part, so a discard that touches a few seeds could make a sound campaign
+vacuous. The exact remedy, running every seed of the campaign again, was not attempted.

@@ -74,6 +74,8 @@ pub struct CampaignDefinition {
     pub team: TeamName,
     pub spec: CampaignSpec,
     pub manifest: BuildManifest,
+    /// For a task queue, the newest campaign of its team. The queue has the discards of that campaign.
+    pub last_team_campaign: Option<CampaignId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

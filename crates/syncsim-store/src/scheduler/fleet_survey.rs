@@ -85,9 +85,11 @@ impl Scheduler {
             return;
         }
         self.discarded_machines.insert(machine, last_campaign);
-        for (_, campaign) in self.campaigns.range_mut(..=last_campaign) {
-            campaign.discarded_machines.insert(machine);
-            campaign.survey.time = None;
+        for (&id, campaign) in &mut self.campaigns {
+            if campaign.definition.last_team_campaign.unwrap_or(id) <= last_campaign {
+                campaign.discarded_machines.insert(machine);
+                campaign.survey.time = None;
+            }
         }
     }
 

@@ -196,6 +196,8 @@ impl Scheduler {
         let holders = self.builds.get(&campaign.build_key);
         let has_build = |machine| holders.is_some_and(|holders| holders.has_machine(machine));
         if campaign.discarded_machines.contains(&batch.machine) {
+            // The state machine ignores the other records.
+            batch.outputs.clear();
             return;
         }
         if !batch.results.is_empty() || !batch.outputs.is_empty() {
@@ -384,6 +386,7 @@ impl Scheduler {
             .insert(id);
         let campaign = (self.campaigns.entry(id)).or_insert_with(|| Campaign::new(definition, now));
         campaign.is_inherited = !self.has_ticked;
+        let id = campaign.definition.last_team_campaign.unwrap_or(id);
         let discards = self.discarded_machines.iter();
         campaign.discarded_machines = discards
             .filter_map(|(&machine, &last_campaign)| (id <= last_campaign).then_some(machine))

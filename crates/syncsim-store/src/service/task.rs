@@ -131,7 +131,10 @@ impl RequestContext<'_> {
         let spec = CampaignSpec::for_queue(build);
         (self.leadership.scheduler).check_confinement(team.clone(), &spec)?;
         let manifest = self.require_team_build(spec.build).await?.remove(0);
+        let queried_team = team.clone();
+        let query = move |rows: &Rows| rows.find_last_campaign(&queried_team);
         let definition = CampaignDefinition {
+            last_team_campaign: self.node.state.read(query).await?.1,
             team,
             spec,
             manifest,

@@ -156,6 +156,7 @@ impl Transaction<'_> {
         self.events.push(SchedulerEvent::CampaignAdded {
             campaign: id,
             definition: Box::new(CampaignDefinition {
+                last_team_campaign: None,
                 team,
                 spec,
                 manifest,

@@ -97,6 +97,11 @@ impl Rows {
         Ok(page)
     }
 
+    pub fn find_last_campaign(&self, team: &TeamName) -> Result<Option<CampaignId>, StoreError> {
+        let ids = self.list_keys(&key::encode_team_campaigns(team), key::read_last_number)?;
+        Ok(ids.last().copied().map(CampaignId))
+    }
+
     pub fn list_verdicts(
         &self,
         campaign: &Campaign,
@@ -236,6 +241,7 @@ impl Rows {
         Ok(SchedulerEvent::CampaignAdded {
             campaign: campaign.get_id(),
             definition: Box::new(CampaignDefinition {
+                last_team_campaign: None,
                 team: campaign.overview.team.clone(),
                 spec: self.get_spec(campaign.get_id())?,
                 manifest: build.manifest,

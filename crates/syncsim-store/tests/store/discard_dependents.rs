@@ -8,7 +8,9 @@ use syncsim_runner::AttemptFailureCause;
 
 use crate::attempts::create_failed_execution;
 use crate::discard::{FAIL, FAULTY, MISMATCH, PASS, save_machine_records, save_result};
-use crate::exchange::{create_queue, create_worker, take_leases};
+use crate::exchange::{
+    create_queue, create_task_request, create_worker, send_task_request, take_leases,
+};
 use crate::farm::{TestFarm, create_pass, wait_until};
 use crate::verdicts::{create_failure, create_shrunk_result, list_verdicts};
 
@@ -211,5 +213,28 @@ async fn the_discard_of_a_host_covers_its_later_boots() {
         let later = farm.submit_campaign("later", 1, 1).await;
         save_result(&farm, later, "faulty/later", create_pass(1, 1)).await;
         assert_eq!(get_counts(later).await.result_count, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_discarded_machine_gets_tasks_of_a_team_only_after_its_next_campaign() {
+    let farm = TestFarm::start(1);
+    let spec = farm.create_spec(0, 1).await;
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    save_result(&farm, campaign, FAULTY, create_pass(0, 1)).await;
+    discard_machine(&farm, FAULTY).await;
+    let mut worker = create_worker(FAULTY, &spec, 8);
+    for (queue_key, expected_count) in [(1, 0), (2, 1)] {
+        let mut request = create_task_request(&spec, vec![(0, Payload::default())]);
+        request.queue_key = queue_key;
+        send_task_request(&farm, request).await;
+        let leases = take_leases(&farm, &mut worker).await.leases;
+        let task_count = leases
+            .iter()
+            .filter(|lease| lease.task == Task::Batch)
+            .count();
+        assert_eq!(task_count, expected_count);
+        let later = farm.submit_campaign("later", 1, 1).await;
+        farm.client.cancel_campaign(later).await.unwrap();
     }
 }

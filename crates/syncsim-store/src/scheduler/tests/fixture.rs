@@ -84,6 +84,7 @@ impl Fixture {
         };
         let campaign = CampaignId(self.definitions.len() as u64);
         let definition = CampaignDefinition {
+            last_team_campaign: None,
             team: team.parse().unwrap(),
             spec,
             manifest,
