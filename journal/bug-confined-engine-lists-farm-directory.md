@@ -10,4 +10,4 @@ a project that is its own runtime path must stay importable.
 **Cost.** Python imports nothing that lies directly in a runtime path with a shared farm, a cache or `TMPDIR` beneath it. Hiding only the inner directory
 needs a mount namespace, which confinement must do without.
 
-**Test.** `engine_on_a_farm_reads_no_key_beneath_a_runtime_path` also lists two directories.
+**Test.** `engine_on_a_farm_reads_no_key_beneath_a_runtime_path` also lists two directories. Its engine listed them on a real farm before the fix.

@@ -14,6 +14,6 @@ lost build would block every restart recipe.
 
 **Tried:** Listing the missing digests was rejected, because it would show one team the builds of another.
 
-**Remains:** A node of an earlier release does not report its blobs.
-
-**Not fixed** for such a node: [operator_status_ignores_blobs_of_old_node](../tests/known-issues/bugs/operator_status_ignores_blobs_of_old_node).
+**A node of an earlier release** does not report its blobs, and still counted as caught up. `farm status --wait` now lists the builds of all campaigns that its
+certificates can read, and asks such a node for the first chunk of each blob. That costs a request for each campaign, and up to 512 KiB for each blob and old node.
+A build without a campaign is not checked. Test: `released_node_that_lacks_a_blob_has_not_caught_up`; an expected-failure test showed the bug before.

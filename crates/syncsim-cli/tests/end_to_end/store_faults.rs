@@ -86,7 +86,7 @@ fn add_proxy(workspace: &Workspace, source: u64, target: u64, max_bytes: &Arc<At
 }
 
 /// Starts three nodes, of which node 3 follows. Returns the limit of the proxies around node 3.
-fn start_farm_with_proxies(workspace: &Workspace) -> Arc<AtomicU64> {
+pub fn start_farm_with_proxies(workspace: &Workspace) -> Arc<AtomicU64> {
     workspace.run_command("farm init farm", 0);
     let max_bytes = Arc::new(AtomicU64::new(u64::MAX));
     for peer in [1, 2] {
@@ -94,7 +94,9 @@ fn start_farm_with_proxies(workspace: &Workspace) -> Arc<AtomicU64> {
         add_proxy(workspace, peer, 3, &max_bytes);
     }
     workspace.run_command("farm up farm --no-workers", 0);
-    while workspace.run_json_command(WAIT, 0)["leader"] == 3 {
+    // The first release has no `--wait`.
+    let current = workspace.with_program(env!("CARGO_BIN_EXE_syncsim").into());
+    while current.run_json_command(WAIT, 0)["leader"] == 3 {
         workspace.run_command("farm down farm", 0);
         workspace.run_command("farm up farm --no-workers", 0);
     }

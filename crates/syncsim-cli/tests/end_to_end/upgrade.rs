@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 
 use serde_json::{Value, json};
 
+use crate::farm::FarmGuard;
+use crate::store_faults::start_farm_with_proxies;
 use crate::workspace::{BackgroundCommand, Workspace, assert_contains, wait_until};
 
 const STORE_COUNT: usize = 3;
@@ -248,4 +251,23 @@ fn read_released_fields(workspace: &Workspace, directory: &str) -> Vec<serde_jso
         verdict.as_object_mut().unwrap().remove("problem");
     }
     verdicts
+}
+
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn released_node_that_lacks_a_blob_has_not_caught_up() {
+    let workspace = Workspace::new();
+    let released = use_released_program(&workspace);
+    let _guard = FarmGuard(&released);
+    let max_bytes = start_farm_with_proxies(&released);
+    // Log entries pass, but no chunk does.
+    max_bytes.store(64 << 10, Ordering::Relaxed);
+    let submit = "campaign submit --farm farm --retry-timeout 5m --scenario small.toml";
+    released.run_command(submit, 0);
+    wait_until(|| {
+        let status = workspace.run_json_command("farm status farm --wait 1s", 4);
+        (status["stores"][2]["missing_blob_count"].as_u64()).filter(|&count| count > 0)
+    });
+    max_bytes.store(u64::MAX, Ordering::Relaxed);
+    workspace.run_command("farm status farm --wait 5m", 0);
 }

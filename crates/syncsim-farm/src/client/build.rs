@@ -18,6 +18,8 @@ use crate::message::{
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// The fsyncs of several blobs overlap.
 const CONCURRENT_BLOB_COUNT: usize = 8;
+/// A larger root is a whole build.
+const MAX_BLOB_LIST_BYTES: u64 = 4 << 20;
 /// Each leader change during an upload costs one round.
 const MAX_UPLOAD_ROUND_COUNT: usize = 10;
 /// A long upload repeats its commit this often, because the leader keeps an uncommitted blob for
@@ -156,14 +158,8 @@ impl FarmClient {
         build: BuildDigest,
         store_blob: fn(Blob, u64) -> Blob,
     ) -> Result<Vec<Blob>, ClientError> {
-        let manifest = self.get_build(build).await?;
-        let manifest = manifest.ok_or_else(|| FarmError::NotFound(format!("build {build}")))?;
-        manifest.validate()?;
-        let root = self.download_blob(manifest.get_id()).await?;
-        let content = root.read_content().expect("the blob is in memory");
-        let list = BlobList::decode(&content[..])
-            .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-        let ids = list.map_or(Vec::new(), |list| list.0);
+        let root = self.download_blob(self.get_root_id(build).await?).await?;
+        let ids = decode_blob_ids(&root)?;
         let build_bytes = ids
             .iter()
             .map(|id| id.size_bytes)
@@ -175,6 +171,44 @@ impl FarmClient {
             .try_collect()
             .await?;
         Ok([root].into_iter().chain(blobs).collect())
+    }
+
+    /// Returns the root of a build and the blobs that it lists. If no node has the root, it returns only that.
+    pub async fn list_blobs(&self, build: BuildDigest) -> Result<Vec<BuildDigest>, ClientError> {
+        let root_id = self.get_root_id(build).await?;
+        if root_id.size_bytes > MAX_BLOB_LIST_BYTES {
+            return Ok(vec![build]);
+        }
+        let ids = match self.download_blob(root_id).await {
+            Ok(root) => decode_blob_ids(&root)?,
+            Err(error) if !self.is_blob_lost(root_id).await => return Err(error),
+            Err(_) => Vec::new(),
+        };
+        Ok([root_id].iter().chain(&ids).map(|id| id.digest).collect())
+    }
+
+    async fn is_blob_lost(&self, blob: BlobId) -> bool {
+        for store in 1..=self.get_store_count() {
+            if !matches!(self.has_blob(store, blob.digest).await, Ok(false)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Asks one node, once, whether it serves the first chunk of the blob `build`.
+    pub async fn has_blob(&self, store: StoreId, build: BuildDigest) -> Result<bool, ClientError> {
+        match (self.call_store(store, &Request::GetBuildChunk { build, index: 0 })).await {
+            Err(ClientError::Farm(FarmError::NotFound(_))) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    async fn get_root_id(&self, build: BuildDigest) -> Result<BlobId, ClientError> {
+        let manifest = self.get_build(build).await?;
+        let manifest = manifest.ok_or_else(|| FarmError::NotFound(format!("build {build}")))?;
+        manifest.validate()?;
+        Ok(manifest.get_id())
     }
 
     /// After a blob with another digest, it starts again at the next node.
@@ -243,6 +277,13 @@ impl FarmClient {
             sleep(compute_retry_delay(retry_count)).await;
         }
     }
+}
+
+fn decode_blob_ids(root: &Blob) -> Result<Vec<BlobId>, ClientError> {
+    let content = root.read_content().expect("the blob is in memory");
+    let list = BlobList::decode(&content[..])
+        .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+    Ok(list.map_or(Vec::new(), |list| list.0))
 }
 
 fn create_incomplete_error() -> ClientError {

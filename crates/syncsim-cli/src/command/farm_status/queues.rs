@@ -9,20 +9,28 @@ use syncsim_farm::http::{HttpTransport, TlsContext};
 use syncsim_farm::message::{BlockedTeam, FarmStatus, TeamQueue};
 use tokio::task::JoinSet;
 
-/// Returns `None` if the certificate at `config_path` is unreadable or gets no answer.
-async fn query_team(config_path: &Path, retry_timeout: Duration) -> Option<FarmStatus> {
+/// Returns `None` if the certificate at `config_path` is unreadable, revoked or expired.
+pub(super) fn create_team_client(
+    config_path: &Path,
+    retry_timeout: Duration,
+) -> Option<FarmClient> {
     let access = ClientConfig::load(config_path).ok()?.farm;
-    let transport = HttpTransport::new(&access, &TlsContext::load(&access).ok()?);
+    let tls = TlsContext::load(&access).ok()?;
+    if tls.is_revoked() || tls.get_own_expiry().has_passed() {
+        return None;
+    }
+    let transport = HttpTransport::new(&access, &tls);
     let client = FarmClient::new(
         transport,
         access.cluster_id,
         access.store_addresses.len() as u64,
     );
-    (client
-        .with_retry_timeout(retry_timeout)
-        .get_farm_status()
-        .await)
-        .ok()
+    Some(client.with_retry_timeout(retry_timeout))
+}
+
+async fn query_team(config_path: &Path, retry_timeout: Duration) -> Option<FarmStatus> {
+    let client = create_team_client(config_path, retry_timeout)?;
+    client.get_farm_status().await.ok()
 }
 
 /// Adds the entries of the teams of `farm` to those that `queried_config_path` has got.
