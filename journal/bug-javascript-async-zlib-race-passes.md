@@ -8,4 +8,4 @@
 
 **Cost.** A timer for half of these calls.
 
-**Test.** The feature `compression` of `typescript_node_defects::request_can_run_between_two_asynchronous_calls`.
+**Test.** The feature `compression` of `typescript_node_defects::request_can_run_between_two_asynchronous_calls`. Its defective engine passed all 30 seeds before the fix.

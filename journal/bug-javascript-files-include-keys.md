@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Test.** `typescript_node_defects::listed_directory_omits_keys_and_output_directories`.
+**Test.** `typescript_node_defects::listed_directory_omits_keys_and_output_directories`. This was not run alone without the fix; the finder's script failed before it, and passes now.

@@ -8,6 +8,6 @@
 
 **Cost.** The manual no longer promises that every saved TypeScript build works as a previous version.
 
-**Test.** `typescript_node_defects::previous_build_with_the_framing_of_the_first_release_is_refused`.
+**Test.** `typescript_node_defects::previous_build_with_the_framing_of_the_first_release_is_refused`. This was not run alone without the fix; the finder's script failed before it, and passes now.
 
 **Other options.** Translating the old format would add a second implementation of both protocols for one release.

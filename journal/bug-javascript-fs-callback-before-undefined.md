@@ -9,4 +9,4 @@
 
 **Cost.** One more call for a file that is created with another mode than 0644. IndexedDB lists the keys of each stored array once more.
 
-**Test.** The probes `callback_before_undefined`, `aborted_file_calls`, `file_modes`, `environment_has_strings`, `error_handler` and `stored_cause_and_named_property`, which run on both platforms.
+**Test.** The probes `callback_before_undefined`, `aborted_file_calls`, `file_modes`, `environment_has_strings`, `error_handler` and `stored_cause_and_named_property`, which run on both platforms. Only the expected-failure tests of the callback and of `signal` were seen to fail before the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** One more call and array for each `process.nextTick`.
 
-**Test.** The probe `exception_of_a_nested_listener`.
+**Test.** The probe `exception_of_a_nested_listener`. This was not run alone without the fix; the finder's script failed before it, and passes now.

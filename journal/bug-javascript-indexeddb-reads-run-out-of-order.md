@@ -8,6 +8,6 @@
 
 **Cost.** None measured.
 
-**Test.** The probe `reads_keep_their_order`.
+**Test.** The probe `reads_keep_their_order`. This was not run alone without the fix; the finder's script failed before it, and passes now.
 
 The saved plan of RxDB's `own_write` depends on these delays, and passed after the fix. The same four steps fail with 1 of 12 other values of `plan_seed`, and the file now has that one.

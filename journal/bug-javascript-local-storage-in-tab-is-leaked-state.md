@@ -8,6 +8,6 @@
 
 **Cost.** None measured.
 
-**Test.** `typescript_tabs::new_tab_may_show_what_another_has_put_into_local_storage`.
+**Test.** `typescript_tabs::new_tab_may_show_what_another_has_put_into_local_storage`. Its engine failed 3 of 12 seeds before the fix.
 
 **Other options.** A dummy read of the disk is not enough, because the items whose commit is pending are not there.

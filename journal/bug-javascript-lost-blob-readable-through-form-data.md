@@ -8,4 +8,4 @@
 
 **Cost.** A proxy around the constructor of `Blob`.
 
-**Test.** The probe `blobs_of_a_removed_file`.
+**Test.** The probe `blobs_of_a_removed_file`. This was not run alone without the fix; the finder's script failed before it, and passes now.

@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Test.** `typescript_node_defects::only_the_entry_point_has_no_parent`.
+**Test.** `typescript_node_defects::only_the_entry_point_has_no_parent`. This was not run alone without the fix; the finder's script failed before it, and passes now.

@@ -8,4 +8,4 @@
 
 **Cost.** An engine that acknowledges after 31 to 35 s now fails.
 
-**Test.** `typescript_browser_defects::default_commit_needs_the_whole_writeback`.
+**Test.** `typescript_browser_defects::default_commit_needs_the_whole_writeback`. Its defective engine passed all 4 seeds before the fix.

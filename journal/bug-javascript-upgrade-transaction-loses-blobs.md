@@ -8,4 +8,4 @@
 
 **Cost.** The first `open` of a database waits for a sync.
 
-**Test.** `typescript_browser_defects::upgrade_is_as_durable_as_a_strict_commit`.
+**Test.** `typescript_browser_defects::upgrade_is_as_durable_as_a_strict_commit`. Its correct engine failed 3 of 4 seeds before the fix.

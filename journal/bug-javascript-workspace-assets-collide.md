@@ -8,6 +8,6 @@
 
 **Cost.** None measured.
 
-**Test.** `typescript_node_defects::file_outside_the_project_is_not_mistaken_for_one_inside`.
+**Test.** `typescript_node_defects::file_outside_the_project_is_not_mistaken_for_one_inside`. This was not run alone without the fix; the finder's script failed before it, and passes now.
 
 **Other options.** Refusing the build would also refuse files that a literal names by chance. Another root would change every documented path.

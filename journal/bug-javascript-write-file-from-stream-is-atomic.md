@@ -8,4 +8,4 @@
 
 **Cost.** One call for each chunk.
 
-**Test.** The probes `interrupted_iterable` and `encoded_iterable`.
+**Test.** The probes `interrupted_iterable` and `encoded_iterable`. This was not run alone without the fix; the finder's script failed before it, and passes now.

@@ -129,7 +129,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
   payload.sources = payload.sources.map(decodeUrlPath);
   const positions = new SourceMap(payload);
   // A bundler for browsers may leave the CommonJS modules of a dependency sloppy.
-  const checkedCode = checkGlobalAssignments(code, (line, column) => {
+  const checkedCode = await checkGlobalAssignments(code, (line, column) => {
     const position = positions.findEntry(line, column);
     const source = "originalSource" in position ? position.originalSource : "";
     return (

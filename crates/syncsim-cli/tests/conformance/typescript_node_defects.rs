@@ -303,6 +303,13 @@ fn module_with_a_location_may_have_a_long_literal() {
 }
 
 #[test]
+fn module_may_have_a_long_chain_of_operators() {
+    let sum = ["getOne()"; 20_000].join(" + ");
+    let entry = format!("const getOne = () => 1; console.log({sum});");
+    assert_eq!(read_backend_log(&[("src/backend.js", &entry)]), ["20000"]);
+}
+
+#[test]
 fn own_stack_formatter_gets_no_frame_of_the_host() {
     let entry = "Error.prepareStackTrace = (_, sites) => [...new Set(sites.map((site) => site.getFileName()))];
         console.log(new Error().stack.join());";
