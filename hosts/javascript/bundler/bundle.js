@@ -13,16 +13,16 @@ import path from "node:path";
 import * as esbuild from "esbuild";
 
 import { writeCoverageMap } from "./coverage.js";
-import { checkGlobalAssignments } from "./global-assignments.js";
+import { addGlobalChecks } from "./global-checks.js";
 import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, decodeUrlPath, isFile, LOCATION_MARKERS } from "./locations.js";
 import { createMissingImportPlugin } from "./missing-imports.js";
+import { defineModuleObjects } from "./module-objects.js";
 import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
 import {
   createStrictModePlugin,
-  defineMainModule,
   insertStrictFunction,
   listSloppyModules,
   removeAddedDirectives,
@@ -109,10 +109,11 @@ function createBundle(project, fileName, entry, platform, logLevel, strictModePl
  */
 async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
   let bundle = await createBundle(project, fileName, entry, platform, logLevel);
-  const sloppyModules = listSloppyModules(bundle.metafile);
+  const originalMetafile = bundle.metafile;
+  const sloppyModules = listSloppyModules(originalMetafile);
   const hasSloppyCode = platform === "node" && sloppyModules.length > 0;
   if (hasSloppyCode) {
-    const plugin = createStrictModePlugin(bundle.metafile);
+    const plugin = createStrictModePlugin(originalMetafile);
     bundle = await createBundle(project, fileName, entry, platform, logLevel, plugin);
   }
   const { outputFiles, metafile } = bundle;
@@ -121,7 +122,8 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
   let code = findOutput(".js").replace(GLOB_LOOKUP_PATTERN, GLOB_LOOKUP);
   if (hasSloppyCode)
     code = insertStrictFunction(removeAddedDirectives(code, sloppyModules, project.directory));
-  if (fileName === BACKEND_BUNDLE) code = defineMainModule(code, path.posix.normalize(entry));
+  if (fileName === BACKEND_BUNDLE)
+    code = defineModuleObjects(code, originalMetafile, path.posix.normalize(entry));
   /** @type {unknown} */
   const sourceMap = JSON.parse(findOutput(".map"));
   const payload = /** @type {import("node:module").SourceMapPayload} */ (sourceMap);
@@ -129,7 +131,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
   payload.sources = payload.sources.map(decodeUrlPath);
   const positions = new SourceMap(payload);
   // A bundler for browsers may leave the CommonJS modules of a dependency sloppy.
-  const checkedCode = await checkGlobalAssignments(code, (line, column) => {
+  const checkedCode = await addGlobalChecks(code, (line, column) => {
     const position = positions.findEntry(line, column);
     const source = "originalSource" in position ? position.originalSource : "";
     return (

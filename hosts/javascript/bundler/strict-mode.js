@@ -111,24 +111,3 @@ export function insertStrictFunction(code) {
   if (!SLOPPY_END_PATTERN.test(code)) throw new Error("the bundle has no list of sloppy modules");
   return `${code.replace(SLOPPY_END_PATTERN, '$& await (async function () { "use strict";').trimEnd()}() })\n`;
 }
-
-/**
- * Gives each CommonJS module a `parent`, except for `entry`, which becomes `require.main` if it is one.
- * @param {string} code @param {string} entry
- */
-export function defineMainModule(code, entry) {
-  const output = code.replace(/^var __commonJS = [^]*?= \{ exports: \{\}/m, "$&, parent: {}");
-  const start = output.indexOf(`\n  ${JSON.stringify(entry)}(`);
-  if (start < 0) return output;
-  const filename = path.posix.resolve("/", entry);
-  const fields = JSON.stringify({
-    id: ".",
-    parent: null,
-    filename,
-    path: path.posix.dirname(filename),
-  });
-  const header = /^\n.*\((?:exports\d*)?(?:, (module\d*))?\) \{(\n *"use strict";)?/;
-  const addStatement = (/** @type {string} */ text, moduleName = "{}") =>
-    `${text} require.main = Object.assign(${moduleName}, ${fields});`;
-  return output.slice(0, start) + output.slice(start).replace(header, addStatement);
-}

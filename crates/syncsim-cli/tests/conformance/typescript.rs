@@ -176,6 +176,7 @@ fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_
         ("misuse", "detected_global"),
         ("misuse", "detected_member"),
         ("misuse", "detected_by_operator"),
+        ("misuse", "detected_on_a_later_line"),
         ("backend_misuse", "caught_global"),
     ] {
         let mut executor = SDK_TEST.start_executor(&[option]).unwrap();

@@ -249,7 +249,18 @@ fn only_an_incomplete_request_expires() {
 }
 
 #[test]
-fn only_the_entry_point_has_no_parent() {
+fn imported_module_has_no_parent() {
+    let server = "console.log(module.parent); require('./library.cjs');";
+    let log = read_backend_log(&[
+        ("src/backend.js", "import './server.cjs';"),
+        ("src/server.cjs", server),
+        ("src/library.cjs", "console.log(module.parent.filename);"),
+    ]);
+    assert_eq!(log, ["undefined", "/src/server.cjs"]);
+}
+
+#[test]
+fn required_module_has_a_parent() {
     let entry = "require('./library.cjs');
         console.log(require('node:fs').realpathSync(process.argv[1]));";
     let library =

@@ -122,6 +122,12 @@ export const GLOBAL_PROBES: Probes = {
     ((await response.body?.getReader().read())?.value as Uint8Array).fill(0);
     return clone.text();
   },
+  async cloned_body_stays_a_byte_stream() {
+    const response = new Response("text");
+    const hasBody = response.body !== null;
+    const reader = response.clone().body?.getReader({ mode: "byob" });
+    return [hasBody, (await reader?.read(new Uint8Array(9)))?.value?.length, await response.text()];
+  },
   invalid_calls: () =>
     Promise.all(
       [BroadcastChannel, MessagePort, StorageEvent].map((Class) =>

@@ -1,6 +1,6 @@
 /**
- * Reports each use of a missing global or member, also if the engine catches the exception. That of a global
- * ends the execution. Common libraries try members such as `process.binding`, so those only affect a failure.
+ * Reports each use of a missing global or member, also if the engine catches the exception. That of a browser's
+ * global ends the execution. Common libraries try others, such as `process.binding`, so those only affect a failure.
  *
  * A lookup that finds nothing reaches the prototype, which is a proxy here. The proxy cannot tell a
  * use from feature detection, so the line of the bundle decides.
@@ -8,6 +8,7 @@
 
 import type { RealmServices } from "./active-realm.js";
 import {
+  findBrowserGlobal,
   findMissingGlobal,
   findMissingMember,
   isMissingGlobal,
@@ -23,7 +24,8 @@ const throwingLookups = new Map<string, boolean>();
 
 /** Returns true if `line` evaluates the identifier `name` and has no test that also looks it up. */
 function isUnguardedIdentifier(line: string, name: string): boolean {
-  const isEvaluated = new RegExp(String.raw`(?<![\w$."'])${name}\b(?!["'])`).test(line);
+  const code = line.replace(/\/\*.*?(\*\/|$)/g, "");
+  const isEvaluated = new RegExp(String.raw`(?<![\w$."'])${name}\b(?!["'])`).test(code);
   const test = String.raw`typeof \(?${name}\b|("${name}"|[^"]) in [\w$(]|Reflect\.has\(`;
   return isEvaluated && !new RegExp(test).test(line);
 }
@@ -35,7 +37,7 @@ function isUnguardedMember(line: string, name: string): boolean {
   return accesses.length > 0 && accesses.every(([, operator]) => operator !== undefined);
 }
 
-/** The processes that have reported the use of a member. */
+/** The processes that have reported a use. */
 const reportingRuntimes = new WeakSet<Runtime>();
 
 /** Returns true if the running lookup of `name` makes its caller throw. */
@@ -47,35 +49,38 @@ function isThrowingLookup(name: string, isUnguarded: typeof isUnguardedMember): 
   return isThrowing;
 }
 
+/** `isFatal` tells for which APIs a use as a member of `owner` ends the execution. */
 function watchObject(
+  runtime: Runtime,
   owner: object,
   findApi: (name: string) => MissingApi | undefined,
-  reportUse: (api: MissingApi) => void,
+  isFatal: (name: string) => boolean = () => false,
 ): void {
-  const createTrap =
-    (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
-    (prototype: object, name: string | symbol, receiver?: unknown): boolean => {
-      if (typeof name === "string" && !(name in prototype)) {
-        const api = findApi(name);
-        if (api && isThrowingLookup(name, isUnguarded)) reportUse(api);
-      }
-      return forward(prototype, name, receiver) as boolean;
-    };
-  const handler = {
-    has: createTrap(Reflect.has, isUnguardedIdentifier),
-    get: createTrap(Reflect.get, isUnguardedMember),
+  function checkLookup(name: string, isUnguarded: typeof isUnguardedMember): void {
+    const api = (isFatal(name) || !reportingRuntimes.has(runtime)) && findApi(name);
+    if (!api || !isThrowingLookup(name, isUnguarded)) return;
+    if (isFatal(name)) runtime.rejectUnsupported(`\`${api.name}\``, api.advice);
+    reportingRuntimes.add(runtime);
+    runtime.reportMissingApi(`\`${api.name}\``, api.advice);
+  }
+  const handler: ProxyHandler<object> = {
+    has(prototype, name) {
+      // The bundler has added an exact check to each read of a fatal name as a variable.
+      if (typeof name === "string" && !(name in prototype) && !isFatal(name))
+        checkLookup(name, isUnguardedIdentifier);
+      return name in prototype;
+    },
+    get(prototype, name, receiver): unknown {
+      if (typeof name === "string" && !(name in prototype)) checkLookup(name, isUnguardedMember);
+      return Reflect.get(prototype, name, receiver);
+    },
   };
   Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, handler));
 }
 
 /** `owner` is the value of the global `ownerName`. */
 export function watchMembers({ runtime }: RealmServices, owner: object, ownerName: string): void {
-  const findMember = (name: string) =>
-    reportingRuntimes.has(runtime) ? undefined : findMissingMember(ownerName, name);
-  watchObject(owner, findMember, ({ name, advice }) => {
-    reportingRuntimes.add(runtime);
-    runtime.reportMissingApi(`\`${name}\``, advice);
-  });
+  watchObject(runtime, owner, (name) => findMissingMember(ownerName, name));
 }
 
 /** Call it after the simulated globals of a node or a worker are installed. */
@@ -87,7 +92,10 @@ export function watchMissingApis(realm: RealmServices): void {
   }
   const findGlobal = (name: string) =>
     isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
-  watchObject(global, findGlobal, ({ name, advice }) =>
-    runtime.rejectUnsupported(`\`${name}\``, advice),
+  watchObject(
+    runtime,
+    global,
+    findGlobal,
+    (name) => isBrowser && findBrowserGlobal(name) !== undefined,
   );
 }

@@ -1,12 +1,19 @@
-/** The object through which strict code assigns to undeclared variables. See bundler/global-assignments.js. */
+/** The checks that bundler/global-checks.js adds to the uses of undeclared variables. */
 
 import type { RealmServices } from "./active-realm.js";
-import { isMissingGlobal } from "./missing-api.js";
+import { findBrowserGlobal, isMissingGlobal } from "./missing-api.js";
 
 /** A browser has these, so a script may assign to them, although the simulation never reads them. */
 const WRITABLE_BROWSER_GLOBALS =
   /^(name|status|on(beforeunload|unload|load|page(show|hide)|hashchange|popstate|resize|rejectionhandled))$/;
 
+/** Call it before the variable `name` is evaluated. It ends the execution even if the engine catches. */
+export function checkGlobalRead({ global, isBrowser, runtime }: RealmServices, name: string): void {
+  const api = isBrowser && !Object.hasOwn(global, name) && findBrowserGlobal(name);
+  if (api) runtime.rejectUnsupported(`\`${name}\``, api.advice);
+}
+
+/** Returns the object through which strict code assigns. */
 export function createCheckedGlobals({ global, isBrowser }: RealmServices): object {
   const isDeclared = (name: string): boolean =>
     name in global ||

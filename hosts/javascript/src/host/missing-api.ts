@@ -3,32 +3,17 @@
  * simulation lacks. Such a member is undefined rather than a trap, so that feature detection works.
  */
 
+import ADVICE_BY_PATTERN from "./missing-globals.json";
+
 export interface MissingApi {
   name: string;
   advice: string;
 }
 
 const DEFAULT_ADVICE = "replace it in the adapter";
-const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
-  [/^(caches|cookieStore|FileSystem\w+(Handle|Stream))$/, "use IndexedDB or `navigator.storage`"],
-  [/^(WebTransport|WebSocketStream)$/, "use `fetch` with a streamed body, or `WebSocket`"],
-  [/^importScripts$/, "import the module"],
-  [
-    /^(postMessage|scheduler|(request|cancel)(AnimationFrame|IdleCallback))$/,
-    "use `queueMicrotask`, `setImmediate` or `setTimeout`",
-  ],
-  [/^RTC[A-Z]\w+$/, "use `node.connect`"],
-  [/^FileReader$/, "use the methods of `Blob`"],
-  [
-    /^(history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
-    "bundle the engine without its user interface",
-  ],
-  [
-    /^(DOM(Matrix|Point|Rect)(ReadOnly)?|DOMQuad|ImageData|OffscreenCanvas|createImageBitmap)$/,
-    "bundle the engine without its user interface",
-  ],
-  [/^(Temporal|Float16Array|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
-];
+const MISSING_GLOBALS = Object.entries(ADVICE_BY_PATTERN).map(
+  ([pattern, advice]) => [new RegExp(`^(${pattern})$`), advice] as const,
+);
 const MISSING_NAVIGATOR_MEMBERS =
   /^(serviceWorker|storageBuckets|connection|permissions|languages|platform)$/;
 const MISSING_DOCUMENT_MEMBERS =
@@ -38,10 +23,15 @@ const RECENT_REGEXP_SYNTAX =
 /** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
 const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
 
-export function findMissingGlobal(name: string): MissingApi | undefined {
+/** Its result does not depend on the version of Node. */
+export function findBrowserGlobal(name: string): MissingApi | undefined {
   const advice = MISSING_GLOBALS.find(([names]) => names.test(name))?.[1];
-  if (advice) return { name, advice };
-  return Object.hasOwn(globalThis, name) ? { name, advice: DEFAULT_ADVICE } : undefined;
+  return advice ? { name, advice } : undefined;
+}
+
+export function findMissingGlobal(name: string): MissingApi | undefined {
+  const isInNode = Object.hasOwn(globalThis, name);
+  return findBrowserGlobal(name) ?? (isInNode ? { name, advice: DEFAULT_ADVICE } : undefined);
 }
 
 /** Returns true if the real platform has the global `name`, provided that the simulation lacks it. */

@@ -11,7 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
-import { createCheckedGlobals } from "./checked-globals.js";
+import { checkGlobalRead, createCheckedGlobals } from "./checked-globals.js";
 import { CompletionDelays } from "./completion-delays.js";
 import { createContext } from "./contexts.js";
 import {
@@ -46,6 +46,7 @@ interface BundleImports {
   getImportMeta(path: string): object;
   exportEntry(exports: object): void;
   checkedGlobals: object;
+  checkGlobalRead(name: string): void;
 }
 
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
@@ -112,6 +113,7 @@ export class Realm implements RealmServices {
       }),
       exportEntry: (exported) => (exports = exported),
       checkedGlobals: createCheckedGlobals(this),
+      checkGlobalRead: (name) => checkGlobalRead(this, name),
     };
     await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
     return exports;

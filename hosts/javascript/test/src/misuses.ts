@@ -74,6 +74,12 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   caught_member: () => failAfter(() => navigator.serviceWorker.getRegistrations()),
   caught_global_without_failure: () => ignoreError(() => screen.width),
   harmless_caught_member: () => ignoreError(() => navigator.serviceWorker.controller),
+  detected_on_a_later_line: () =>
+    failAfter(() => {
+      const parser =
+        /** @type {DOMParser} */ typeof DOMParser === "undefined" ? null : new DOMParser();
+      return parser;
+    }),
   detected_by_operator: () => failAfter(() => ({ caches: "caches" in self })),
   detected_global: () => failAfter(() => typeof caches === "undefined" || caches.keys()),
   detected_member: () => failAfter(() => "serviceWorker" in navigator || Boolean(window.caches)),

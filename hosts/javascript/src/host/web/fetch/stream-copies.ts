@@ -16,10 +16,21 @@ function mapStream<Input, Output>(
   );
 }
 
+function isByteStream(stream: ReadableStream): boolean {
+  try {
+    stream.getReader({ mode: "byob" }).releaseLock();
+    return true;
+  } catch {
+    return false;
+  }
+}
+
 /** Like `tee`, but the second branch gets a structured clone of each chunk. */
 export function teeWithCopies<Chunk>(
   stream: ReadableStream<Chunk>,
 ): [ReadableStream<Chunk>, ReadableStream<Chunk>] {
+  // Its branches are byte streams too, and have their own chunks already.
+  if (isByteStream(stream)) return stream.tee();
   const [first, second] = mapStream(
     stream,
     (chunk) => [chunk, structuredClone(chunk)] as const,

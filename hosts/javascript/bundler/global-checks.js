@@ -1,0 +1,43 @@
+/**
+ * Adds the checks of src/host/checked-globals.ts to the uses of undeclared variables.
+ *
+ * In strict code, an assignment to one throws. V8 omits that check if the global object inherits from a proxy,
+ * as it does in the host. That proxy also cannot tell the read of a missing global from a test with `typeof`.
+ */
+
+import { once } from "node:events";
+import { Worker } from "node:worker_threads";
+
+/** @typedef {{ name: string, start: number, isWrite: boolean, isShorthand: boolean }} GlobalUse */
+
+/** The analysis recurses once for each operand of a chain such as `a + b + c`, and generated code has long ones. */
+const STACK_SIZE_MEGABYTES = 256;
+
+/** @param {string} code */
+async function listGlobalUses(code) {
+  const options = { workerData: code, resourceLimits: { stackSizeMb: STACK_SIZE_MEGABYTES } };
+  const worker = new Worker(new URL("global-uses.js", import.meta.url), options);
+  /** @type {unknown[]} */
+  const messages = await once(worker, "message");
+  return /** @type {GlobalUse[]} */ (messages[0]);
+}
+
+/**
+ * The lines keep their numbers, which count from 0 here.
+ * @param {string} code
+ * @param {(line: number, column: number) => boolean} mayBeSloppy Exempts the assignment at a position.
+ */
+export async function addGlobalChecks(code, mayBeSloppy) {
+  let output = "";
+  let copiedLength = 0;
+  for (const { name, start, isWrite, isShorthand } of await listGlobalUses(code)) {
+    const lines = isWrite ? code.slice(0, start).split("\n") : [];
+    if (isWrite && mayBeSloppy(lines.length - 1, lines.at(-1)?.length ?? 0)) continue;
+    output += code.slice(copiedLength, start) + (isShorthand ? `${name}: ` : "");
+    output += isWrite
+      ? "syncsimImports.checkedGlobals."
+      : `(syncsimImports.checkGlobalRead("${name}"), ${name})`;
+    copiedLength = isWrite ? start : start + name.length;
+  }
+  return output + code.slice(copiedLength);
+}
