@@ -6,4 +6,4 @@
 
 **Fix.** The queue keeps the farm's error, and each operation of the three commands returns it in place of its own result. A new variant of `ExecutorError` would have changed the protocol of runners.
 
-**Test.** `error_of_the_farm_during_a_task_has_its_own_exit_status` revokes the client's key, which takes the same path without 5 minutes of retries. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+**Test.** `error_of_the_farm_during_a_task_has_its_own_exit_status` revokes the client's key, which takes the same path without 5 minutes of retries. We saw the failure on the program before the fix.

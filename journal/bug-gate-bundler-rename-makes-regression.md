@@ -8,4 +8,4 @@
 
 **Cost.** A committed file with a numbered name must be committed again after a rebuild.
 
-**Test.** `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+**Test.** `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`. We saw the failure on the program before the fix.

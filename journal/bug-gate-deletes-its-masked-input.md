@@ -6,4 +6,4 @@
 
 **Fix.** The command is refused if it would read such a file.
 
-**Test.** `gate_never_deletes_the_masked_failures_that_it_reads`, written after the fix.
+**Test.** `gate_never_deletes_the_masked_failures_that_it_reads`, which fails on the program before the fix.

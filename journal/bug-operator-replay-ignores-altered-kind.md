@@ -6,4 +6,4 @@
 
 **Fix.** On the saved build the kinds are compared too. A function counts only if both kinds have one, and not for a returned error, because releases differ in those.
 
-**Test.** Two cases of `altered_failure_is_a_harness_error`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+**Test.** Two cases of `altered_failure_is_a_harness_error`. We saw the failure on the program before the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** The watchdog of `--timeout` also listens for signals, in `run`, `replay`, `trace` and `shrink`. The analysis is an interruptible phase like the gate: after a signal its plans run for two more seconds, and the results are written.
 
-**Tests.** `signal_during_the_build_exits_with_4` and `signal_during_the_analysis_writes_the_results`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+**Tests.** `signal_during_the_build_exits_with_4` and `signal_during_the_analysis_writes_the_results`. We saw the failure on the program before the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A plan that never ends takes seven times `--cpu-timeout` before exit status 3.
 
-**Test.** `replay_and_trace_double_the_cpu_timeout_as_a_campaign_does`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+**Test.** `replay_and_trace_double_the_cpu_timeout_as_a_campaign_does`. We saw the failure on the program before the fix.

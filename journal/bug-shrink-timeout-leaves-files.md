@@ -6,4 +6,4 @@
 
 **Fix.** The path is only checked before the search.
 
-**Test.** `shrink_leaves_no_temporary_file_at_its_timeout`, written after the fix.
+**Test.** `interrupted_shrink_leaves_no_temporary_file`, written after the fix. A first version with `--timeout 3s` also passed without the fix, on a loaded machine.

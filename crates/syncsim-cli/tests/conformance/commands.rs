@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::project::resolve_path;
-use crate::workspace::{Workspace, assert_contains};
+use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 
 const SCENARIO: &str = "client_count = 1\nedit_count = 2\nduration = '1m'\nswarm = false\n";
 const RUN: &str =
@@ -141,11 +143,17 @@ fn export_keeps_the_files_of_a_large_build_in_the_cache() {
 }
 
 #[test]
-fn shrink_leaves_no_temporary_file_at_its_timeout() {
+fn interrupted_shrink_leaves_no_temporary_file() {
     let workspace = Workspace::new();
-    write_python_project(&workspace, "while request['type'] == 'apply_edit': pass");
-    workspace.write_file("saved/notes.txt", "");
-    let options = "--engine engine --scenario scenario.toml --seed 0 --output saved/0.json";
-    workspace.run_command(&format!("shrink {options} --timeout 3s"), 4);
-    assert_eq!(workspace.list_directory("saved"), ["notes.txt"]);
+    write_python_project(
+        &workspace,
+        "if request['type'] == 'apply_edit': import time; time.sleep(600)",
+    );
+    let mut command = workspace.start_command(
+        "shrink --engine engine --scenario scenario.toml --seed 0 --output saved/0.json",
+    );
+    wait_until(|| workspace.get_path("saved").exists().then_some(()));
+    send_signal(command.get_process_id(), Signal::TERM);
+    command.wait_for_exit(Some(4));
+    assert_eq!(workspace.list_directory("saved"), [""; 0]);
 }
