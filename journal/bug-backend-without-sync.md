@@ -23,3 +23,6 @@ failures in 64 seeds instead of 4. The second engine fails 33 of 1,000 seeds ins
 
 **Not fixed.** A missing sync of recovered data still needs a process crash at the last write, and an answer to every edit. A campaign of
 20 seeds thus misses it in about half of the cases.
+
+[oracles_unsynced_recovery_rarely_fails](../tests/known-issues/bugs/oracles_unsynced_recovery_rarely_fails) has another such backend, which failed 1 of 300 `quick` seeds. With client crashes
+and the other default faults in its contract, it failed none of 600.
