@@ -8,7 +8,7 @@ from support.outcome import check_symptom
 SEED_COUNT = 100
 MIN_FAILURE_RATE = 0.05
 FAULTS = '["offline", "backend_crash", "torn_write", "wipe"]'
-APPEND_SOURCE = """        if added := {key: merged[key] for key in merged if key not in self.records}:
+APPEND_SOURCE = """        if added := {key: merged[key] for key in merged.keys() - self.records}:
             self.records = merged
             emit_effect("write_batch", entries=[[key, encode_text(added[key])] for key in added])
             SYNC_STATEMENT
