@@ -11,3 +11,4 @@
 **Test.** `typescript_node_defects::es_module_is_strict_if_a_commonjs_module_imports_it`. The expected-failure test showed the bug before the fix.
 
 **Other options and limits.** A directive in each function is a syntax error beside default parameters. esbuild resolves a computed path such as `require("./plugins/" + name)` without plugins, so an ES module that is reached in that way stays sloppy.
+That is **not fixed**: `tests/known-issues/bugs/javascript_computed_import_is_sloppy` is expected to fail.

@@ -20,3 +20,4 @@ The bundler now removes those directives. On the main thread's stack, the parser
 the start of the statement. Accessors for the missing globals would make `"caches" in window` true.
 
 **Limits.** Code from `eval` or `new Function` is not checked, nor is a CommonJS dependency in a browser, which some bundlers leave sloppy.
+The former is **not fixed**: `tests/known-issues/bugs/javascript_evaluated_assignment_passes` is expected to fail.
