@@ -16,7 +16,8 @@ did not end with 9 s. Three timeouts changed:
 
 - An append's timeout now grows with the peer's last latency, by up to 20 s.
 - A worker that waits for a commit is not silent.
-- After a timeout, a client waits 60 s for a reply instead of 15 s. With only the first two changes, 6 s still stopped a farm of five nodes.
+- A client waits 60 s for a reply instead of 15 s if the node still leads. With only the first two changes, 6 s still stopped a farm of five nodes. Waiting longer
+  only after a first timeout passed the simulation, but with 8 s `campaign cancel` exited with 4 at that first timeout.
 
-With 9 s, an election then took 144 s, and no lease expired. Above 10 s a disk counts as stalled. Test:
-`farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker`.
+With 9 s, a farm had a leader about 4 minutes after losing one, and no lease expired. Above 10 s a disk counts as stalled. Test:
+`farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker`, seen to fail before, and `late_reply_is_awaited_only_from_a_node_that_still_leads`.

@@ -6,4 +6,4 @@
 
 **Fix.** It applies to killed shrinks too. Timeouts of a shrink still count, because each takes minutes.
 
-**Test.** `last_killed_shrink_counts_only_if_no_healthy_machine_is_left`.
+**Test.** `last_killed_shrink_counts_only_if_no_healthy_machine_is_left`, which was not run before the fix. The check that found the bug now passes.

@@ -13,4 +13,5 @@ Saving every lease was rejected: it would add a commit to each exchange. This co
 lease at its front. A farm of one node and a local run save them too, since
 [an orderly stop is told from a crash](bug-run-interruptions-exhaust-seed.md).
 
-**Tests.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not` and `only_node_counts_the_workers_that_crash_with_it`.
+**Tests.** `worker_that_is_lost_with_the_leader_counts_and_one_that_survives_does_not` and `only_node_counts_the_workers_that_crash_with_it`. The latter was not run
+before the fix, but an expected-failure test on a real farm of one node now passes.

@@ -8,4 +8,4 @@
 
 **Cost.** That many fsyncs at each start.
 
-**Test.** `node_syncs_the_files_that_it_finds_at_its_start`.
+**Test.** `node_syncs_the_files_that_it_finds_at_its_start`, seen to fail before.

@@ -6,4 +6,4 @@
 
 **Fix.** It also covers opening, renaming, removing, listing, and measuring the free space.
 
-**Test.** `idle_leader_that_cannot_create_a_file_is_succeeded`, with a preloaded library in place of `fsfreeze`.
+**Test.** `idle_leader_that_cannot_create_a_file_is_succeeded`, with a preloaded library in place of `fsfreeze`. Before the fix it had not ended after 60 s.

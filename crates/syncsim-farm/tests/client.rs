@@ -283,6 +283,28 @@ async fn commit_that_fails_after_the_retry_timeout_is_retried() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_reply_is_awaited_only_from_a_node_that_still_leads() {
+    for role in [NodeRole::Leader, NodeRole::Candidate] {
+        let transport = DelayingTransport(move |request: &Request| match request {
+            Request::GetNodeStatus => {
+                let status = NodeStatus {
+                    id: 1,
+                    role,
+                    leader: None,
+                    last_applied: None,
+                    is_rebuilding: Some(false),
+                };
+                (Duration::ZERO, Ok(Response::Node(status)))
+            }
+            _ => (Duration::from_secs(40), Ok(Response::Done)),
+        });
+        let client = FarmClient::new(Arc::new(transport), CLUSTER_ID, 1);
+        let result = client.call_leader(&REQUEST).await;
+        assert_eq!(result.is_ok(), role == NodeRole::Leader);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn upload_of_one_long_blob_keeps_renewing_the_others() {
     let blobs = [vec![0], vec![1]].map(Blob::from_content);
     let digest = blobs[1].get_id().digest;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use futures_util::future::BoxFuture;
 use futures_util::future::select_ok;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::campaign::CampaignExport;
 pub use self::task::{PendingOutput, QueueClient, QueueError};
@@ -37,9 +37,8 @@ const PROBE_DELAY: Duration = Duration::from_millis(750);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How late a reply may be before the request is sent again.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
-/// It applies instead for [`SLOW_PERIOD`] after a timeout, because a resent write waits for slow disks again.
-const SLOW_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
-const SLOW_PERIOD: Duration = Duration::from_secs(600);
+/// How much later it may be if the node still leads. A resent write would wait for slow disks again.
+const SLOW_LEADER_TIMEOUT: Duration = Duration::from_secs(45);
 /// The leader copies the build to a majority before it answers a commit.
 const BUILD_COMMIT_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -95,7 +94,6 @@ struct SharedState {
     presumed_leader: AtomicU64,
     /// The nodes that have not answered as the leader. Each is tried again only after all others.
     failed_stores: Mutex<BTreeSet<StoreId>>,
-    last_timeout_at: Mutex<Option<Instant>>,
     watermark: Watermark,
     upload_window: TransferWindow,
     download_window: TransferWindow,
@@ -143,7 +141,6 @@ impl FarmClient {
             store_count,
             presumed_leader,
             failed_stores: Mutex::default(),
-            last_timeout_at: Mutex::default(),
             watermark,
             upload_window: TransferWindow::default(),
             download_window: TransferWindow::default(),
@@ -307,32 +304,43 @@ impl FarmClient {
         if !self.is_store(store) {
             return Err(FarmError::NotFound(format!("store node {store}")).into());
         }
-        let last_timeout_at = *self.shared.last_timeout_at.lock().unwrap();
-        let answer_timeout = match last_timeout_at {
-            Some(time) if time.elapsed() < SLOW_PERIOD => SLOW_REPLY_TIMEOUT,
-            _ => REPLY_TIMEOUT,
-        };
         let reply_timeout = match is_build_commit(request) {
             true => BUILD_COMMIT_TIMEOUT,
-            false => {
-                request.get_wait() + answer_timeout.min(self.get_retry_timeout(Instant::now()))
-            }
+            false => request.get_wait() + REPLY_TIMEOUT.min(self.get_retry_timeout(Instant::now())),
         };
-        let reply = timeout(
-            reply_timeout,
-            self.shared.transport.send_request(store, request),
-        )
-        .await
-        .inspect_err(|_| *self.shared.last_timeout_at.lock().unwrap() = Some(Instant::now()))
-        .map_err(|_| format!("store node {store} did not answer within {reply_timeout:?}"))
-        .and_then(|result| result.map_err(|error| error.0))
-        .map_err(ClientError::Unreachable)?;
+        let wait_for_timeout = async {
+            sleep(reply_timeout).await;
+            self.wait_for_slow_leader(store).await;
+        };
+        let reply = tokio::select! {
+            biased;
+            result = self.shared.transport.send_request(store, request) => result.map_err(|error| error.0),
+            () = wait_for_timeout => Err(format!("store node {store} did not answer within {reply_timeout:?}")),
+        };
+        let reply = reply.map_err(ClientError::Unreachable)?;
         let expected = self.shared.cluster_id;
         let actual = reply.cluster_id;
         if actual != expected {
             return Err(ClientError::WrongCluster { expected, actual });
         }
         Ok(reply)
+    }
+
+    /// Returns at once unless `store` says that it leads, and the caller has set no short timeout.
+    async fn wait_for_slow_leader(&self, store: StoreId) {
+        if self.get_retry_timeout(Instant::now()) < REPLY_TIMEOUT {
+            return;
+        }
+        let request = self
+            .shared
+            .transport
+            .send_request(store, &Request::GetNodeStatus);
+        if let Ok(Ok(reply)) = timeout(PROBE_DELAY, request).await
+            && matches!(reply.result, Ok(Response::Node(status)) if status.role == NodeRole::Leader)
+        {
+            let end = Instant::now() + SLOW_LEADER_TIMEOUT;
+            sleep_until(self.deadline.map_or(end, |deadline| deadline.min(end))).await;
+        }
     }
 
     /// Asks one node, once, what it has saved. A node before version 4 tells nothing of its blobs.
