@@ -19,5 +19,8 @@ thief after it, so only a clock can tell them apart. The registry now lists each
 registry with further revocations if it got it earlier, and the next command adopts them. Test, seen to fail before:
 `node_that_missed_a_rotation_keeps_only_the_revocations_from_before_it`.
 
+An independent test of this fix lost the time of receipt when a copy of the registry was written again. Equal copies now have the time of the earliest
+(`equal_copies_have_the_time_of_the_earliest`). A command of an earlier release between the rotation and `farm publish` drops the list.
+
 **Limits:** The other nodes enforce that revocation only after the next command. It is lost if the node's clock is ahead of the operator's by more than
 the time between the two commands. Exiting with 4 for a revocation without a majority needs no clock, but breaks the documented statuses.

@@ -14,6 +14,11 @@ enforce that unchanged.
 
 **Tried:** Letting `add-team` publish. A key from a stray copy of the directory was then listed, and outlasted a rotation.
 
-**A clock that was ahead** still gave a key a generation above the revocation. The time is now only the lower 42 bits, and each revocation raises the upper
-ones. `--old-keys` certifies the newest key again at that generation. Test, seen to fail before:
-`revocation_covers_an_unreported_key_from_a_clock_that_was_ahead`. Only a copy's own unreported revocations are still ordered by the clock, to the hour.
+**A clock that was ahead** still gave a key a generation above the revocation. A key's time, in units of 16 s, is now only the lower 28 bits, and each revocation raises
+the upper ones to at least its own time. If every node answers, `--old-keys` certifies the newest key again at such a generation. Test, seen to fail before:
+`revocation_covers_an_unreported_key_from_a_clock_that_was_ahead`.
+
+An independent test of this fix found two regressions, both from a restored directory while no node answered. `--old-keys` lifted a revoked key above its revocation,
+and upper bits in hours let two revocations outrun a later one. Test: `restored_directory_without_a_node_neither_revives_nor_misses_a_key`.
+
+**Limits:** Revocations that do not know of each other are ordered by their clocks. So are keys under `--old-keys` while a node is silent, now only to 16 s.

@@ -31,11 +31,13 @@ use crate::registry::{
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
-/// The lower bits of a team's or the workers' generation are a Unix time in milliseconds. The upper
-/// ones rise with each revocation.
-const CLOCK_BIT_COUNT: u32 = 42;
-const MAX_CLOCK_MILLIS: u64 = (1 << CLOCK_BIT_COUNT) - 1;
-const MILLIS_PER_HOUR: u64 = 3_600_000;
+/// The upper bits of a team's or the workers' generation are the Unix time of the last revocation,
+/// and these lower ones that of the key. So no key's clock reaches the next revocation.
+const KEY_BIT_COUNT: u32 = 28;
+const MAX_CLOCK_MILLIS: u64 = (1 << 42) - 1;
+/// In these units, [`MAX_CLOCK_MILLIS`] just fits the upper and the lower bits.
+const REVOCATION_UNIT_MILLIS: u64 = 1 << 6;
+const KEY_UNIT_MILLIS: u64 = 1 << 14;
 
 /// The authority of a farm directory. Changes stay in memory until [`Self::save`].
 pub struct Authority {
@@ -150,7 +152,9 @@ impl Authority {
         let record = self.edit_record(identity)?;
         record.revoke_below(record.generation);
         let mut certificates = record.certificates.clone();
-        if matches!(identity, Identity::Store(_)) || certificates.is_empty() {
+        // A silent node may have a revocation of the newest key, which a higher generation would undo.
+        let has_silent_node = self.queried_store_ids.len() < self.farm.store_addresses.len();
+        if matches!(identity, Identity::Store(_)) || certificates.is_empty() || has_silent_node {
             return Ok(());
         }
         let generation = self.choose_min_generation(identity)?;
@@ -235,14 +239,14 @@ impl Authority {
 
     /// Returns the generation below which a revocation ends the keys of `identity`. For a team or the
     /// workers it is also above the keys that another copy of the authority's directory has issued
-    /// unreported, whatever its clock. The clock only orders it after that copy's unreported revocations.
+    /// unreported, whatever its clock. The clock only orders it after revocations that this copy lacks.
     fn choose_min_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
         let generation = self.choose_next_generation(identity)?;
-        let clock_millis = self.read_clock_millis();
-        let upper_bits = ((generation >> CLOCK_BIT_COUNT) + 1).max(clock_millis / MILLIS_PER_HOUR);
+        let time = self.read_clock_millis() / REVOCATION_UNIT_MILLIS;
+        let upper_bits = ((generation >> KEY_BIT_COUNT) + 1).max(time);
         Ok(match identity {
             Identity::Store(_) => generation,
-            _ => upper_bits.saturating_mul(1 << CLOCK_BIT_COUNT) | clock_millis,
+            _ => upper_bits.saturating_mul(1 << KEY_BIT_COUNT),
         })
     }
 
@@ -251,9 +255,10 @@ impl Authority {
         // A farm that began without a registry may have unlisted keys of the first generation.
         let known_generation = self.edit_record(identity)?.generation.max(FIRST_GENERATION);
         let generation = known_generation.saturating_add(1);
+        let upper_part = generation >> KEY_BIT_COUNT << KEY_BIT_COUNT;
         Ok(match identity {
             Identity::Store(_) => generation,
-            _ => generation.max(generation & !MAX_CLOCK_MILLIS | self.read_clock_millis()),
+            _ => generation.max(upper_part | (self.read_clock_millis() / KEY_UNIT_MILLIS)),
         })
     }
 

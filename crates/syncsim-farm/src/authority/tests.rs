@@ -168,3 +168,32 @@ fn new_key_of_an_interrupted_command_is_either_installed_or_not_listed() {
     let config = WorkerConfig::load(&directory.get_worker_config_path()).unwrap();
     assert!(!TlsContext::load(&config.farm).unwrap().is_revoked());
 }
+
+#[test]
+fn restored_directory_without_a_node_neither_revives_nor_misses_a_key() {
+    for keeps_newest_key in [true, false] {
+        let (root, directory) = create_farm();
+        let issue_key = |authority: &mut Authority| authority.issue_key(&Identity::Worker, None);
+        change_farm(&directory, issue_key);
+        let restored = tempfile::tempdir().unwrap();
+        for name in ["authority", "worker"] {
+            copy_files(&root.path().join(name), &restored.path().join(name));
+        }
+        for _ in 0..3 {
+            change_farm(&directory, |authority| authority.revoke(&Identity::Worker));
+        }
+        let current = match keeps_newest_key {
+            true => change_farm(&directory, |_| Ok(())),
+            false => change_farm(&directory, issue_key),
+        };
+        let mut merged = change_farm(&FarmDirectory::new(restored.path()), |authority| {
+            authority.wall_clock = || SystemTime::now() + Duration::from_secs(1);
+            match keeps_newest_key {
+                true => authority.revoke_old_keys(&Identity::Worker),
+                false => authority.revoke(&Identity::Worker),
+            }
+        });
+        merged.content.merge(&current.content);
+        assert_eq!(merged.content.holders[&Identity::Worker].certificates, []);
+    }
+}

@@ -44,12 +44,18 @@ impl RegistryFiles {
 
     /// Returns the intact copies. It is an error if there are only damaged ones.
     pub fn load(&self) -> Result<Vec<SignedRegistry>, ConfigError> {
-        let mut registries = Vec::new();
+        let mut registries = Vec::<SignedRegistry>::new();
         let mut last_error = None;
         for path in &self.paths {
             match SignedRegistry::load(path) {
                 Ok(registry) => registries.extend(registry),
                 Err(error) => last_error = Some(error),
+            }
+        }
+        // A copy may have been written again since.
+        for copy in registries.clone() {
+            for other in (registries.iter_mut()).filter(|other| other.as_str() == copy.as_str()) {
+                other.received_at = other.received_at.min(copy.received_at);
             }
         }
         match last_error {
@@ -71,5 +77,32 @@ impl RegistryFiles {
             .map(save_file)
             .reduce(Result::or)
             .unwrap_or(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+    use crate::config::{FarmDirectory, FarmOptions};
+
+    #[test]
+    fn equal_copies_have_the_time_of_the_earliest() {
+        let root = tempfile::tempdir().unwrap();
+        let options = FarmOptions {
+            store_addresses: vec!["127.0.0.1:1".to_owned()],
+            teams: vec![Default::default()],
+            worker_port: 0,
+        };
+        FarmDirectory::new(root.path()).generate(&options).unwrap();
+        let paths = ["worker", "store-1"].map(|name| root.path().join(name).join("registry.json"));
+        File::open(&paths[1])
+            .unwrap()
+            .set_modified(UNIX_EPOCH)
+            .unwrap();
+        let registries = RegistryFiles::new(paths.into()).load().unwrap();
+        assert_eq!(registries[0].received_at, UNIX_EPOCH);
     }
 }

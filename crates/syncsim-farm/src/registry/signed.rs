@@ -40,7 +40,7 @@ pub struct SignedRegistry {
     pub content: Registry,
     text: String,
     /// When this machine got it.
-    received_at: SystemTime,
+    pub(crate) received_at: SystemTime,
 }
 
 impl SignedRegistry {

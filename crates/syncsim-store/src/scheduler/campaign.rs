@@ -153,11 +153,10 @@ impl Campaign {
         let index = self.get_indexes(SeedRange::from_seed(attempt.seed)).start;
         (self.get_table(attempt.task)).add_failed_machine(index, machine, now);
         let cause = attempt.cause;
-        match attempt.task {
-            TaskKind::Execute => self.machines.record_failure(machine),
-            TaskKind::Shrink if cause == AttemptFailureCause::Killed => {}
-            TaskKind::Shrink => return true,
+        if attempt.task == TaskKind::Shrink && cause != AttemptFailureCause::Killed {
+            return true;
         }
+        self.machines.record_failure(machine);
         // A healthy machine may not have contacted a new leader yet.
         let is_reannouncing = self.is_inherited && self.is_reannouncing(now);
         let Self {

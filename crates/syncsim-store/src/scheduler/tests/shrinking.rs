@@ -215,15 +215,14 @@ fn hangs_share_the_early_slots() {
 
 #[test]
 fn last_killed_shrink_counts_only_if_no_healthy_machine_is_left() {
-    for (has_healthy_machine, expected_count) in [(true, 2), (false, 3)] {
+    for (has_other_failed, expected_count) in [(false, 2), (true, 3)] {
         let mut fixture = Fixture::new();
         let campaign = fixture.add_seeds(1);
         let mut faulty_worker = create_worker(1);
         fixture.run_round(std::slice::from_mut(&mut faulty_worker));
         add_failure(&mut fixture, campaign, 0, "kind");
-        if has_healthy_machine {
-            fixture.send_request(&mut create_worker(2));
-        }
+        let mut other_worker = create_worker(2);
+        fixture.send_request(&mut other_worker);
         let mut batch = RecordBatch::new(campaign, faulty_worker.machine);
         batch.attempts.extend((0..3).map(|index| AttemptRecord {
             seed: Seed(0),
@@ -233,7 +232,16 @@ fn last_killed_shrink_counts_only_if_no_healthy_machine_is_left() {
             message: String::new(),
             location: None,
         }));
+        let mut saved_count = 0;
+        if has_other_failed {
+            let mut other_batch = RecordBatch::new(campaign, other_worker.machine);
+            other_batch.attempts.push(batch.attempts.remove(0));
+            fixture
+                .scheduler
+                .observe_batch(&mut other_batch, fixture.now);
+            saved_count = other_batch.attempts.len();
+        }
         fixture.scheduler.observe_batch(&mut batch, fixture.now);
-        assert_eq!(batch.attempts.len(), expected_count);
+        assert_eq!(saved_count + batch.attempts.len(), expected_count);
     }
 }
