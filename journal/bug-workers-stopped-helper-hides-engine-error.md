@@ -10,6 +10,8 @@ become a verdict, which is worse, so it was undone. Status and stderr are equal 
 **Fix.** After `configure`, the runner opens a pidfd for each process that can read a pipe, and keeps those whose `rchar` grows by the length of each of the first 16
 requests. When the child exits, `PIDFD_GET_INFO` gives their statuses. If they agree, they decide. That also finds a kill that a launcher hides.
 
+An independent test of this fix found that it missed an engine behind a relay in Node, whose pipes are socket pairs. Sockets count too.
+
 **Other options.** The order of the exits alone cannot tell a launcher whose engine was killed from an engine that terminates a subprocess in `finally`. A socket with
 `SO_PASSCRED` names the writer exactly, but a runtime treats a socket unlike a pipe, and `/dev/stdout` cannot be opened on one.
 

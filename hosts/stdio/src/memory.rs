@@ -8,17 +8,16 @@ use std::os::unix::fs::MetadataExt;
 
 use syncsim::runner::{list_process_trees, read_reaped_peak_bytes};
 
-/// The types that Python, NumPy, Ruby, Java, .NET and C++ throw when an allocation fails.
-const ALLOCATION_ERROR_TYPES: [&str; 6] = [
+/// The types that Python, NumPy, Java and .NET throw when an allocation fails.
+const ALLOCATION_ERROR_TYPES: [&str; 4] = [
     "MemoryError",
     "_ArrayMemoryError",
-    "NoMemoryError",
     "OutOfMemoryError",
     "OutOfMemoryException",
-    "bad_alloc",
 ];
-/// How the lines begin with which Go, Rust and V8 report it.
-const ALLOCATION_ERROR_PREFIXES: [&str; 4] = [
+/// How the lines begin with which C++, Go, Rust and V8 report it.
+const ALLOCATION_ERROR_PREFIXES: [&str; 5] = [
+    "terminate called after throwing an instance of 'std::bad_alloc'",
     "fatal error: runtime: out of memory",
     "fatal error: out of memory",
     "memory allocation of ",
@@ -34,9 +33,12 @@ pub fn is_allocation_failure(text: &str) -> bool {
     let is_unindented =
         |line: &&str| line.starts_with(|character: char| !character.is_whitespace());
     let last_line = text.lines().rfind(is_unindented).unwrap_or_default();
-    let mut words =
-        last_line.split(|character: char| !character.is_alphanumeric() && character != '_');
-    text.lines().any(has_prefix) || words.any(|word| ALLOCATION_ERROR_TYPES.contains(&word))
+    // The type precedes the message, and may have a module. Ruby writes it last.
+    let head = last_line.split(": ").next().unwrap_or_default();
+    let type_name = head.rsplit([' ', '.']).next().unwrap_or_default();
+    text.lines().any(has_prefix)
+        || ALLOCATION_ERROR_TYPES.contains(&type_name)
+        || last_line.ends_with("failed to allocate memory (NoMemoryError)")
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -163,6 +165,7 @@ mod tests {
             "Traceback (most recent call last):\n  File \"a.py\", line 1\nMemoryError",
             "Exception in thread \"main\" java.lang.OutOfMemoryError: Java heap space\n\tat A.main",
             "terminate called after throwing an instance of 'std::bad_alloc'\n  what():  std::bad_alloc",
+            "a.rb:1:in `*': failed to allocate memory (NoMemoryError)",
             "fatal error: runtime: out of memory\n\nruntime stack:",
             "memory allocation of 1125899906842624 bytes failed\nAborted",
         ] {
@@ -170,6 +173,7 @@ mod tests {
         }
         for text in [
             "SharedMemoryError: the segment is closed",
+            "ValueError: store failed: MemoryError",
             "handled a MemoryError\nTraceback (most recent call last):\nKeyError: 3",
             "Traceback (most recent call last):\n    except MemoryError: raise KeyError\nKeyError",
         ] {

@@ -102,8 +102,13 @@ fn has_readable_pipe(process_id: i32) -> Option<bool> {
     let is_readable_pipe = |entry: std::fs::DirEntry| {
         // The mode of the link is the access mode of the descriptor.
         (entry.metadata()).is_ok_and(|link| link.permissions().mode() & 0o400 != 0)
-            && std::fs::read_link(entry.path())
-                .is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
+            && std::fs::read_link(entry.path()).is_ok_and(|target| {
+                // Node's pipes to its children are socket pairs.
+                matches!(
+                    target.to_string_lossy().split_once(':'),
+                    Some(("pipe" | "socket", _))
+                )
+            })
     };
     let entries = std::fs::read_dir(format!("/proc/{process_id}/fd")).ok()?;
     Some(entries.flatten().any(is_readable_pipe))

@@ -66,11 +66,17 @@ fn list_marked_processes(marker: &str) -> Vec<i32> {
 #[test]
 fn kill_behind_a_launcher_is_a_failed_attempt_and_a_crash_is_an_engine_error() {
     let python_launcher = "exec python3 -c 'import subprocess, sys; sys.exit(subprocess.call([sys.executable, \"child.py\"]))'";
+    let relaying_launcher = r#"exec node -e '
+        const child = require("child_process").spawn("sh", ["-c", "python3 child.py; exit $?"], { stdio: ["pipe", "pipe", "inherit"] });
+        process.stdin.pipe(child.stdin).on("error", () => {});
+        child.stdout.pipe(process.stdout);
+        child.on("close", () => process.exit(1));'"#;
     for (shell, script) in [
         ("sh", WAITING_COMMAND),
         ("sh", "python3 child.py; true"),
         ("bash", "python3 child.py || exit 1"),
         ("sh", python_launcher),
+        ("sh", relaying_launcher),
     ] {
         let execute_script = |misbehavior| {
             execute_once(
