@@ -23,3 +23,5 @@ values of both builds. Until there is one, up to 32 variants of two plans run on
 
 **Tests.** `crash_is_known_only_if_its_message_differs_in_tokens_that_vary`, `further_code_of_a_line_that_throws_several_is_a_regression`, `file_without_a_baseline_covers_only_its_own_message` and
 `exception_is_known_under_another_bundled_name_and_id_but_not_with_another_code`.
+
+A test of this fix found that the `Debug` form of a `Location`, `line: 12`, made a known crash a regression after an added comment. A number after `line` or `column` no longer counts. Test: `message_keeps_its_values_but_no_line_number_or_address`.

@@ -12,3 +12,6 @@ We ran it on workspaces that Yarn 1.22, Yarn 4 and pnpm 9 had installed: each wa
 **Cost.** A YAML parser, `serde_norway`.
 
 **Test.** `changed_specifier_or_lock_file_of_another_manager_needs_an_installation`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
+
+A test of this fix found that a changed catalog or `resolutions` was still missed, and that `npm ls` refused every tag such as `latest` in another manager's installation. Both are fixed, and were rerun with Yarn 1, Yarn 4 and pnpm 10.
+Tests: `changed_catalog_or_resolution_needs_an_installation` and `tag_of_another_manager_needs_no_installation`. After `pnpm --filter NAME remove`, the build still asks for one plain `pnpm install`.

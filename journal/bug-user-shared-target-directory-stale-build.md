@@ -16,3 +16,5 @@
 a failed build. If one has changed in a way that Cargo would miss, the checkout's subdirectory is emptied. That costs a full compilation in those cases, and hashing the local sources in each build.
 Touching the file would be cheaper, but changes the user's tree, and `-Z checksum-freshness` is unstable.
 Test: `source_with_an_older_modification_time_is_compiled`, which we did not run without the fix.
+
+A build script without `rerun-if-changed` depends on its whole package, which no dep-info file lists, so an older input of it is still missed. Hashing that directory would include output directories and `node_modules`.

@@ -42,6 +42,13 @@ All are from `scripts/benchmark-gate` with a development build at a load near 11
 These runs precede two small changes: the early end of the search for a plain regression, which only chooses between `regression` and `new`, and the real event limit for leaks.
 The parts `large`, `old`, `repeated` and `disturbed` were not run again, so the manual no longer has their figures.
 
+After the evidence of crash messages and prefixes was added, we ran it again with `--seed 303`, at a load near 80. The runs precede the rule for recurring messages, and that for `line: N`.
+
+| Engine | Unchanged | Harmless change | Pairs |
+| --- | --- | --- | --- |
+| Reference | 11 of 60, all for a symptom without a file; 7 of those only for a masked one | 30 of 60 | 60 of 60; in 51 the added bug fails a seed that passes without it |
+| That of the independent test, 12 bugs, files of 200 seeds | 8 of 60 | 15 of 60 | 60 of 60; 59 |
+
 ## `move_cycle` behind `retry_after_close`
 
 Seed 632929106181 had no passing remainder, because its trigger's kinds were removed only once. With a shrink for each further trigger, all 15 failing seeds of its campaign have one. The gate still exits

@@ -87,6 +87,7 @@ impl Installation<'_> {
                 || has_other_version(dependency, entries.map(|(_, entry)| entry))
         };
         record.lockfile_entries.iter().any(has_other_resolution)
+            || self.lacks_yarn_descriptor(&lock)
             || (self.dependencies.iter()).any(|it| !it.is_link && is_outdated(it))
     }
 
@@ -132,7 +133,70 @@ impl Installation<'_> {
             !(dependency.specifiers.iter()).any(|&declared| declared == locked || declared == range)
                 || has_other_version(dependency, entries.map(|(_, entry)| entry))
         };
-        record.keys().any(is_stale) || self.dependencies.iter().any(is_outdated)
+        record.keys().any(is_stale)
+            || self.lacks_yarn_descriptor(&lock)
+            || self.dependencies.iter().any(is_outdated)
+    }
+
+    /// Returns true if `lock` has a package, but not with the range that `resolutions` or a catalog gives it.
+    fn lacks_yarn_descriptor(&self, lock: &BTreeMap<String, YarnEntry>) -> bool {
+        let manifest: Value = read_yaml(&self.root.join("package.json"));
+        let settings: Value = read_yaml(&self.root.join(".yarnrc.yml"));
+        let resolutions = list_entries(&manifest["resolutions"]);
+        let resolutions =
+            Vec::from_iter(resolutions.map(|(key, range)| (key.trim_start_matches("**/"), range)));
+        let catalog_ranges = (self.dependencies.iter())
+            .filter(|dependency| {
+                !resolutions
+                    .iter()
+                    .any(|(key, _)| key.contains(dependency.name))
+            })
+            .filter_map(|dependency| {
+                let mut specifiers = dependency.specifiers.iter();
+                let catalog = specifiers.find_map(|it| it.strip_prefix("catalog:"))?;
+                Some((
+                    dependency.name,
+                    find_catalog_range(&settings, catalog, dependency.name),
+                ))
+            });
+        let descriptors = Vec::from_iter(lock.keys().flat_map(|key| key.split(", ")));
+        catalog_ranges
+            .chain(resolutions.iter().copied())
+            .any(|(name, range)| {
+                let ranges = descriptors
+                    .iter()
+                    .filter_map(|it| it.strip_prefix(name)?.strip_prefix('@'));
+                let ranges = Vec::from_iter(ranges.map(|it| it.trim_start_matches("npm:")));
+                (range.as_str()).is_some_and(|range| {
+                    is_version_range(range) && !ranges.is_empty() && !ranges.contains(&range)
+                })
+            })
+    }
+
+    /// Returns true if `lock` records other catalogs or overrides than the project has.
+    fn has_other_pnpm_settings(&self, lock: &Value) -> bool {
+        let manifest: Value = read_yaml(&self.root.join("package.json"));
+        let settings: Value = read_yaml(&self.root.join("pnpm-workspace.yaml"));
+        let has_other_range = |(catalog, entries): (&String, &Value)| {
+            list_entries(entries).any(|(name, entry)| {
+                let range = find_catalog_range(&settings, catalog, name);
+                range.is_string() && *range != entry["specifier"]
+            })
+        };
+        // Each version of pnpm reads only some of these, so one list that the lock file has suffices.
+        let lists = [
+            &settings["overrides"],
+            &manifest["pnpm"]["overrides"],
+            &manifest["resolutions"],
+        ];
+        let mut lists = lists.into_iter().filter(|list| list.is_object()).peekable();
+        let is_locked = |list: &Value| {
+            list_entries(list).all(|(key, range)| {
+                !range.as_str().is_some_and(is_version_range) || lock["overrides"][key] == *range
+            })
+        };
+        list_entries(&lock["catalogs"]).any(has_other_range)
+            || (lock.is_object() && lists.peek().is_some() && !lists.any(is_locked))
     }
 
     fn differs_from_pnpm_lock(&self) -> bool {
@@ -149,8 +213,12 @@ impl Installation<'_> {
             let Some((specifier, version)) = find_pnpm_dependency(lock, &directory, name) else {
                 return false;
             };
-            let is_declared = (specifier.as_str())
-                .is_none_or(|specifier| dependency.specifiers.contains(&specifier));
+            let is_declared = (specifier.as_str()).is_none_or(|specifier| {
+                dependency
+                    .specifiers
+                    .iter()
+                    .any(|it| it.is_empty() || *it == specifier)
+            });
             (!is_declared && !overrides.iter().any(|key| key.contains(name)))
                 || find_pnpm_dependency(&installed, &directory, name)
                     .is_some_and(|(_, installed_version)| installed_version != version)
@@ -165,7 +233,22 @@ impl Installation<'_> {
             })
         };
         self.dependencies.iter().any(is_outdated)
+            || self.has_other_pnpm_settings(lock)
             || ["packages", "snapshots"].into_iter().any(has_stale_entry)
+    }
+}
+
+/// Returns false for a tag such as `latest`, a path, and a specifier with a protocol.
+pub fn is_version_range(specifier: &str) -> bool {
+    specifier.starts_with(|character: char| !character.is_alphabetic() && character != '$')
+        && !specifier.contains([':', '/'])
+}
+
+/// `settings` are those of pnpm-workspace.yaml or .yarnrc.yml.
+fn find_catalog_range<'a>(settings: &'a Value, catalog: &str, name: &str) -> &'a Value {
+    match catalog {
+        "" | "default" if settings["catalog"].is_object() => &settings["catalog"][name],
+        _ => &settings["catalogs"][catalog][name],
     }
 }
 

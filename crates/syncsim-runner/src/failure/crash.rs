@@ -9,6 +9,7 @@ use crate::source_path::has_source_location;
 const CALL_SITE_DEPTH: usize = 3;
 /// A hexadecimal number of more digits is a memory address, which every rebuild changes.
 const MAX_ERROR_CODE_DIGIT_COUNT: usize = 8;
+const POSITION_LABELS: [&str; 4] = ["line", "lineno", "col", "column"];
 
 /// The line of an `engine_error` and those of its nearest callers. It is comparable only within one build.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,13 +44,29 @@ impl CrashMessage {
         for word in words {
             let characters = Vec::from_iter(word.chars());
             let runs = characters.chunk_by(|a, b| a.is_alphanumeric() && b.is_alphanumeric());
-            tokens.extend(runs.map(String::from_iter).filter(|it| !is_address(it)));
+            for token in runs.map(String::from_iter) {
+                if !is_address(&token) && !is_source_position(&tokens, &token) {
+                    tokens.push(token);
+                }
+            }
         }
         Some(Self {
             tokens,
             words: Vec::from_iter(list_error_words(violation).into_iter().map(str::to_owned)),
         })
     }
+}
+
+/// Returns true if `token` is the number in text such as `line: 12`, which `previous_tokens` end with.
+fn is_source_position(previous_tokens: &[String], token: &str) -> bool {
+    let mut labels = previous_tokens.iter().rev().take(3);
+    let label = labels.find(|it| !matches!(it.as_str(), ":" | "=" | "\""));
+    token.parse::<u32>().is_ok()
+        && label.is_some_and(|label| {
+            POSITION_LABELS
+                .iter()
+                .any(|it| label.eq_ignore_ascii_case(it))
+        })
 }
 
 #[cfg(test)]
@@ -72,6 +89,8 @@ mod tests {
             ("no row at src/a.rs:3:5", "no row at src/a.rs:4:5", true),
             ("<Row at 0x7f3a5c001230>", "<Row at 0x7f3a5c004560>", true),
             ("code 0x80004005", "code 0x80004001", false),
+            ("{ line: 3, col: 5 }", "{ line: 4, col: 9 }", true),
+            ("line 3: code 7", "line 3: code 8", false),
             ("HTTP 404", "HTTP 500", false),
             ("[log] is full", "[queue] is full", false),
             ("cannot open /data/a", "cannot open /data/b", false),

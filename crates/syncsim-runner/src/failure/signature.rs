@@ -81,12 +81,18 @@ impl Symptom {
     }
 
     /// Returns whether `self`, which any release may have saved, is the `actual` symptom on the same build. Releases
-    /// differ in whether a kind has a function, and in that of a returned error.
+    /// differ in whether a kind has an exception, a location or a function, and in the function of a returned error.
     pub fn matches_same_build(&self, actual: &Self) -> bool {
         let kinds = [self, actual].map(|symptom| shorten_locations(&symptom.kind));
         let [first, second] = kinds.each_ref().map(|kind| KindParts::parse(kind));
-        (self.oracle, first.cause, first.path) == (actual.oracle, second.cause, second.path)
-            && (actual.kind.starts_with(RETURNED_ERROR_PREFIX) || first.has_same_function(&second))
+        let is_unrefined = self.oracle == Oracle::EngineError
+            && (kinds[1].strip_prefix(&kinds[0]))
+                .is_some_and(|rest| rest.starts_with(" (") || rest.starts_with(" at "));
+        let has_same_function =
+            actual.kind.starts_with(RETURNED_ERROR_PREFIX) || first.has_same_function(&second);
+        self.oracle == actual.oracle
+            && (is_unrefined
+                || ((first.cause, first.path) == (second.cause, second.path) && has_same_function))
     }
 
     /// Returns false for a wrong state, which most bugs can cause.
@@ -244,6 +250,38 @@ mod tests {
                 let is_same = is_same_failure(first, second);
                 assert_eq!(is_same, index == other_index, "{first:?} and {second:?}");
             }
+        }
+    }
+
+    #[test]
+    fn saved_kind_may_lack_the_parts_that_a_later_release_adds() {
+        let create_symptom = |kind: &str| Symptom {
+            oracle: Oracle::EngineError,
+            kind: kind.into(),
+        };
+        let actual =
+            create_symptom("the child process exited with status 1 (KeyError) at main in a.py:9");
+        for (kind, expected) in [
+            ("the child process exited with status 1", true),
+            (
+                "the child process exited with status 1 (KeyError) at a.py:9",
+                true,
+            ),
+            ("the child process exited with status 2", false),
+            (
+                "the child process exited with status 1 (KeyError) at main in a.py:8",
+                false,
+            ),
+            (
+                "the child process exited with status 1 (KeyError) at push in a.py:9",
+                false,
+            ),
+        ] {
+            assert_eq!(
+                create_symptom(kind).matches_same_build(&actual),
+                expected,
+                "{kind}"
+            );
         }
     }
 }

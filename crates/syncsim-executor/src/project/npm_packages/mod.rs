@@ -13,7 +13,7 @@ use syncsim_runner::text_file::read_text_file;
 use super::command::run_tool;
 use super::lock_files::{
     Installation, InstalledDependency, MAX_LOCK_FILE_BYTES, PNPM_LOCK_NAME, PNPM_RECORD_PATH,
-    YARN_1_RECORD_PATH, YARN_2_RECORD_PATH, YARN_LOCK_NAME, read_yaml,
+    YARN_1_RECORD_PATH, YARN_2_RECORD_PATH, YARN_LOCK_NAME, is_version_range, read_yaml,
 };
 use super::manifest::MAX_MANIFEST_BYTES;
 use crate::ExecutorError::{self, InvalidInput};
@@ -115,6 +115,9 @@ fn is_yarn_2_project(root: &Path) -> bool {
 /// Returns true if `path`, which is relative to `root`, matches the patterns of the workspace in `root`.
 fn is_workspace_member(root: &Path, path: &Path) -> bool {
     let pnpm_workspace: Value = read_yaml(&root.join("pnpm-workspace.yaml"));
+    if pnpm_workspace["packages"].is_null() && root.join("pnpm-workspace.yaml").exists() {
+        return true;
+    }
     let manifest = Package::load(root)
         .map(|package| package.manifest)
         .unwrap_or_default();
@@ -286,10 +289,9 @@ impl Package {
             }
         }
         if find_other_manager(root).is_some() {
-            // npm can read such an installation too, except for the manager's own protocols.
-            let is_range = |specifier: &str| !specifier.contains([':', '/']);
+            // npm can read such an installation too, except for tags and the manager's own protocols.
             return self.load_installation(root).is_outdated()
-                || (!has_other_overrides(root) && self.has_invalid_dependency(is_range));
+                || (!has_other_overrides(root) && self.has_invalid_dependency(is_version_range));
         }
         let is_outdated = match read_locked_packages(root) {
             Some(packages) => {
@@ -356,7 +358,10 @@ impl Package {
     fn has_invalid_dependency(&self, is_checked: fn(&str) -> bool) -> bool {
         let names: Vec<&String> = (self.list_all_dependencies())
             .filter(|(name, specifier)| {
+                // The managers differ in which of two specifiers applies.
                 specifier.as_str().is_some_and(is_checked)
+                    && (self.list_all_dependencies())
+                        .all(|other| other.0 != *name || other.1 == *specifier)
                     && find_provider(&self.directory, name).is_some()
             })
             .map(|(name, _)| name)

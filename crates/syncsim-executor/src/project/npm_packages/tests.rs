@@ -310,3 +310,47 @@ fn project_of_yarn_2_is_recognized_by_its_lock_file() {
     let error = install_declared_packages(&directory).unwrap_err();
     assert!(error.to_string().contains("nodeLinker"), "{error}");
 }
+
+#[test]
+fn tag_of_another_manager_needs_no_installation() {
+    let tree = Tree::create();
+    tree.write_json(&format!("current/{PNPM_RECORD_PATH}"), json!({}));
+    tree.write_project("current", "dependencies", "latest");
+    tree.assert_outdated("current", &[]);
+}
+
+#[test]
+fn changed_catalog_or_resolution_needs_an_installation() {
+    let pnpm_lock = json!({"catalogs": {"default": {"library": {"specifier": "2.0.0"}}}, "overrides": {"ms": "2.0.0"}});
+    let workspace =
+        json!({"resolution": "engine@workspace:.", "dependencies": {"library": "catalog:"}});
+    let yarn_lock =
+        json!({"engine@workspace:.": workspace, "library@npm:2.0.0": {}, "ms@npm:2.0.0": {}});
+    for (record_path, settings_name, lock_name, lock) in [
+        (
+            PNPM_RECORD_PATH,
+            "pnpm-workspace.yaml",
+            PNPM_LOCK_NAME,
+            pnpm_lock,
+        ),
+        (YARN_2_RECORD_PATH, ".yarnrc.yml", YARN_LOCK_NAME, yarn_lock),
+    ] {
+        let tree = Tree::create();
+        tree.write_json(&format!("current/{record_path}"), json!({}));
+        tree.write_json(&format!("current/{lock_name}"), lock);
+        for (catalog_range, resolution, expected) in [
+            ("2.0.0", "2.0.0", &[][..]),
+            ("2.1.0", "2.0.0", &["current"]),
+            ("2.0.0", "2.1.0", &["current"]),
+        ] {
+            tree.write_json(
+                &format!("current/{settings_name}"),
+                json!({"catalog": {"library": catalog_range}}),
+            );
+            let manifest =
+                json!({"dependencies": {"library": "catalog:"}, "resolutions": {"ms": resolution}});
+            tree.write_json("current/package.json", manifest);
+            tree.assert_outdated("current", expected);
+        }
+    }
+}
