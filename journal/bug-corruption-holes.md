@@ -20,3 +20,7 @@ while another client's deletion is still pending. The documented rule for lifeti
 `delete_wins`, a deletion that takes effect after the last creation removes the item. If the item exists, only its creations must now
 precede an edit, unless a restore of the backend may have undone the deletion. The exhaustive specification was changed first, and
 `schemas::a_concurrent_deletion_excuses_no_edit_of_a_recreated_item_that_exists` failed without the fix.
+
+The seeds 930,000 to 930,799 gave one more, for a schema. In 930,266, a list element lost an acknowledged increment, which the rule allowed
+because a wipe had destroyed a deletion of it. The presence of the element proves that deletion lost, so it now excuses the changes only if
+something can undo a deletion. The test is `schemas::an_element_keeps_its_changes_if_its_optional_deletion_is_lost`.

@@ -13,10 +13,10 @@ connection for each item.
 
 **Test.** `leaks::connection_for_each_edit_fails_unless_a_pool_bounds_them` in the simulator tests of the core.
 
-**Other options and limits.** A limit on the count after settlement would fail pools. Timers and storage that leak for each edit are not
-probed.
+**Other options and limits.** A limit on the count after settlement would fail pools.
 
-**Not fixed** for timers: [oracles_timer_leak_for_each_edit_passes](../tests/known-issues/bugs/oracles_timer_leak_for_each_edit_passes). Storage that grows a little with each edit is no bug of syncsim. Every
+**Timers.** A process with 8 timers of one name after settlement gets the same rounds, and fails `timer_leak` by the same criteria. The test is
+`leaks::timer_for_each_edit_fails_unless_it_ends`; the same defect in a stdio engine passed 64 seeds before. Storage that grows a little with each edit is no bug of syncsim. Every
 log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.
 
 **Custom kinds.** An independent test of the oracles showed a false alarm of this fix. Every custom kind counted as an update, so the probe

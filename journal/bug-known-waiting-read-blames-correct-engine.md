@@ -7,14 +7,18 @@ received edits. 2 of 12 seeds failed `misordered_text`.
 the edit then has stale offsets.
 
 **Fix.** No number of equal results proves the last one current, but a tick changes nothing once the client shows all that it has. Its
-messages are held anyway. So an edit whose read was disturbed waits until the client has had no input for 10 s and its own latest edit is
-due, which are the times that the `view` oracle assumes. It reads again every 2 s.
+messages are held anyway. So an edit whose read was disturbed waits until the client has had no input for 10 s,
+which is the time that the `view` oracle assumes. It reads again every 2 s.
 
 **Cost.** Such an edit is up to 12 s late. Engines whose second attempt is undisturbed are not affected.
 
 **Test.** The design `FrameRead` in crates/syncsim-reference/tests/waiting_operations.rs, which also has a defective variant. It was not
 run without the fix; the case above was run with both.
 
-**Not fixed.** An engine with such reads that shows received edits more than 10 s late can still be blamed, as in
+**A wrong pass of the first fix.** It also waited until the client's own latest edit was due, and for every model. An independent test
+showed that this spaced all edits 10 s apart, so that a debounce which drops an update passed 12 of 12 seeds. The wait now needs a contract with
+text or lists, and ignores own edits. The edits that queue up meanwhile run as a burst.
+
+**Not fixed.** An engine with such reads that shows its own edits late, or received edits more than 10 s late, can still be blamed, as in
 [known_waiting_read_blames_correct_engine](../tests/known-issues/bugs/known_waiting_read_blames_correct_engine). The contract's only bound is
 `max_convergence_time`, and waiting 10 minutes for each edit would move all edits behind the plan's faults. Making only edits without offsets would hide every misplaced insertion of such an engine.

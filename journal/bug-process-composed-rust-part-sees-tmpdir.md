@@ -10,5 +10,6 @@
 
 **Test.** `mixed_hosts::rust_engine_beside_another_host_has_a_constant_program_name`.
 
-**Other options and limits.** The related finding that two Rust versions run with address randomization is not fixed. It moves libc's
-functions between commands, but not the heap, the stack or the engine's own code: [sdk_previous_engine_randomizes_addresses](../tests/known-issues/bugs/sdk_previous_engine_randomizes_addresses).
+**Other options and limits.** Two Rust versions ran with address randomization, because the runner that embeds them has child processes in other
+builds. That runner now also executes itself again without it, which costs one `exec` at its start, and turns it back on for its children. The
+action `read_library_address` in `remote_engines` of tests/runner covers that.

@@ -16,3 +16,7 @@ test that expected the two passes above, and which passed before.
 **Other options and limits.** Calling every such seed vacuous would fail the campaigns of correct engines whose edits a fault destroys.
 The repeated edits are not judged otherwise. Requiring all members to agree on them turned a seed of a reference bug into a harness error.
 If every author has lost access, the count of rejections still decides.
+
+**A false alarm of the fix.** An independent test of it used an engine that rejects values above 20 bytes. In 7 of 200 seeds with up to 30
+edits, the repetitions were as large as the plan's edits, and were all rejected. Every second one now has the smallest content, and they
+cover all notebooks. The test is `oracles::rejecting_the_only_edit_for_its_size_is_not_vacuous`.

@@ -228,6 +228,7 @@ fn perform_platform_action(action: &str) -> String {
                 format!("{} {}", libc::sched_getcpu(), bytes.escape_ascii())
             }
             "read_descriptor_limit" => libc::sysconf(libc::_SC_OPEN_MAX).to_string(),
+            "read_library_address" => format!("{:p}", libc::strerror(libc::EINVAL)),
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
             #[cfg(target_os = "linux")]
             "use_startup_clocks" => format!("{:?}", crate::startup::SIMULATED_VALUES),

@@ -53,6 +53,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.begin_idle_period(timeout);
         let baseline = self.measure_activity();
         let connection_counts = self.count_outgoing_connections();
+        self.record_timer_suspect();
         let disk_change_counts = self.count_disk_changes();
         let start = self.world.now;
         let period = self.plan.settlement.quiescence_period;

@@ -77,8 +77,10 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) idle_writers: Vec<ProcessIndex>,
     /// The process with the most outgoing connections after settlement, if it may leak them.
     pub(super) connection_suspect: Option<ProcessIndex>,
+    /// The process with the most timers of one name at the settlement timeout, if it may leak them.
+    pub(super) timer_suspect: Option<ProcessIndex>,
     /// The edit of the plan that a probe repeats.
-    pub(super) repeated_edit: Option<&'a EditIntent>,
+    pub(super) repeated_edit: Option<EditIntent>,
     pub(super) repeated_edit_count: u32,
     pub(super) next_backlog_check_bytes: u64,
     pub(super) next_idle_check_event_count: u64,
@@ -128,6 +130,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             idle: IdleState::default(),
             idle_writers: Vec::new(),
             connection_suspect: None,
+            timer_suspect: None,
             repeated_edit: None,
             repeated_edit_count: 0,
             next_idle_check_event_count: 0,

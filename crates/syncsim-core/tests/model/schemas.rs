@@ -299,3 +299,20 @@ fn an_updated_element_with_an_optional_insertion_keeps_its_index() {
     item.set_field("tasks", Value::List(reversed));
     assert_eq!(harness.get_outcome(&state), "model misordered_list 2");
 }
+
+#[test]
+fn an_element_keeps_its_changes_if_its_optional_deletion_is_lost() {
+    let field = Field::new("tasks", FieldType::List(ElementType::Register));
+    let kinds = [
+        "insert_element(card.tasks)",
+        "set_element(card.tasks)",
+        "delete_element(card.tasks)",
+    ];
+    let (mut harness, states) =
+        run_card_edits(field, ConflictScope::PerField, &kinds.map(|kind| (kind, 0)));
+    harness.set_requirement(3, Requirement::Optional);
+    assert_eq!(
+        [3, 2, 1].map(|index| harness.get_outcome(&states[index])),
+        ["pass", "pass", "durability missing_edit 2"]
+    );
+}

@@ -308,3 +308,38 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
         assert_eq!(Vec::from_iter(outcomes), expected, "{pool_size}");
     }
 }
+
+#[test]
+fn timer_for_each_edit_fails_unless_it_ends() {
+    const PERIOD: Duration = Duration::from_secs(3_600);
+    let mut update = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut update {
+        intent.kind = syncsim_core::contract::EditKind::SetTitle;
+    }
+    for (firing_count, expected) in [
+        (20, &["pass"][..]),
+        (u64::MAX, &["pass", "settlement/timer_leak"]),
+    ] {
+        let execute_seed = |seed| {
+            let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
+            plan.seed = Seed(seed);
+            let execution = execute_unrecorded(&plan, move |state, context, call| {
+                match call {
+                    Call::Edit(_) => _ = context.set_timer("watch", firing_count, PERIOD),
+                    Call::Event(Event::Timer {
+                        name: "watch",
+                        token: token @ 1..,
+                        ..
+                    }) => {
+                        context.set_timer("watch", token - 1, PERIOD);
+                    }
+                    _ => {}
+                }
+                run_correct_engine(state, context, call)
+            });
+            execution.describe_outcome()
+        };
+        let outcomes = BTreeSet::from_iter((0..32).map(execute_seed));
+        assert_eq!(Vec::from_iter(outcomes), expected, "{firing_count}");
+    }
+}

@@ -199,6 +199,22 @@ fn rejecting_every_edit_is_vacuous_unless_the_engine_keeps_a_later_one() {
 }
 
 #[test]
+fn rejecting_the_only_edit_for_its_size_is_not_vacuous() {
+    let mut edit = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut edit {
+        intent.size_bytes = 100;
+    }
+    let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
+    contract.rejects_edits = true;
+    let plan = create_plan([(1_000, edit)]);
+    let execution = execute_with_contract(&plan, contract, |state, context, call| match call {
+        Call::Edit(edit) if EDIT_SIZE_BYTES.get() > 20 => context.reject_edit(edit),
+        _ => run_correct_engine(state, context, call),
+    });
+    assert_eq!(execution.describe_outcome(), "pass");
+}
+
+#[test]
 fn acknowledgements_without_any_write_fail_in_a_custom_model() {
     let execution = execute_script(&create_one_edit_plan(), |state, context, call| {
         if let Call::Edit(edit) = call {

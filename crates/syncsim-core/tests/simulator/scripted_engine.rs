@@ -19,6 +19,8 @@ use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEve
 thread_local! {
     /// What the `Recorder` was last told; `None` without one.
     static IS_IN_MODEL: Cell<Option<bool>> = const { Cell::new(None) };
+    /// The size of the latest prepared edit.
+    pub static EDIT_SIZE_BYTES: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Asserts that a crash at this point would be attributed to the right code.
@@ -42,10 +44,11 @@ impl Model for SetModel {
     fn prepare_edit(
         &mut self,
         id: EditId,
-        _: &EditIntent,
+        intent: &EditIntent,
         _: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<String>> {
         assert_is_in_model(true);
+        EDIT_SIZE_BYTES.set(intent.size_bytes);
         Ok(Some(format!("value-{}", id.0)))
     }
 

@@ -62,6 +62,8 @@ pub fn configure_server() -> io::Result<()> {
 
 pub fn disable_address_randomization() {}
 
+pub fn randomize_child_addresses() {}
+
 pub fn move_thread_locals() {}
 
 pub fn become_subreaper() {}

@@ -62,9 +62,11 @@ pub fn run_main(definition: RunnerDefinition) {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let result = match arguments.as_slice() {
         [mode] if mode == SERVE_ARGUMENT => {
-            if !definition.has_child_process {
-                platform::disable_address_randomization();
-                platform::move_thread_locals();
+            // An embedded engine sees the addresses of this process too.
+            platform::disable_address_randomization();
+            match definition.has_child_process {
+                true => platform::randomize_child_addresses(),
+                false => platform::move_thread_locals(),
             }
             server::serve_requests(definition)
         }

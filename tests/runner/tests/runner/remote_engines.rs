@@ -101,6 +101,7 @@ fn observations_are_equal_in_every_fork_server_with_and_without_a_trace() {
         "read_environment",
         "read_addresses",
         "read_thread_local_address",
+        "read_library_address",
         "use_c_heap",
         "use_startup_clocks",
     ] {

@@ -1,7 +1,7 @@
 //! Records the edits, the engine's answers to them, and the circumstances of each read.
 
 use super::Checkers;
-use super::oracle::view::{DISPLAY_TIMEOUT, REFRESH_TIMEOUT};
+use super::oracle::view::DISPLAY_TIMEOUT;
 use crate::contract::AcknowledgementLevel;
 use crate::id::EditId;
 use crate::index::ProcessIndex;
@@ -78,27 +78,15 @@ impl Checkers {
         self.view_log.record_waiting_edit(record, index);
     }
 
-    /// Returns true if `process`, whose inputs are held from `held_since` on, need not yet show an
-    /// input or its own latest edit.
+    /// Returns true if `process`, whose inputs are held from `held_since` on, need not yet show one of them.
     pub(in crate::execution) fn may_have_undisplayed_input(
         &self,
         process: ProcessIndex,
         held_since: VirtualTime,
         now: VirtualTime,
     ) -> bool {
-        let has_run_for = |start, timeout| self.activity.has_run_for(process, start, now, timeout);
         let input_time = (self.activity).get_last_input_time(self.get_client_id(process));
-        let mut records = self.ledger.get_records().iter();
-        let is_edit_due = records
-            .rfind(|record| record.process == process)
-            .is_none_or(|record| {
-                let acknowledged_at = record
-                    .acknowledged_local_at
-                    .or(record.acknowledged_backend_at);
-                has_run_for(record.time, DISPLAY_TIMEOUT)
-                    || acknowledged_at.is_some_and(|time| has_run_for(time, REFRESH_TIMEOUT))
-            });
-        !is_edit_due || !has_run_for(input_time.min(held_since), DISPLAY_TIMEOUT)
+        !(self.activity).has_run_for(process, input_time.min(held_since), now, DISPLAY_TIMEOUT)
     }
 
     /// Describes a read of `replica` that has just returned.

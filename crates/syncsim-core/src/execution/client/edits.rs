@@ -12,6 +12,7 @@ use super::continuation::Continuation;
 use super::reader::{ClientReader, CurrentState};
 use crate::boundary::Context;
 use crate::contract::EditKind;
+use crate::contract::schema::{SchemaEditKind, SchemaOperation};
 use crate::engine::{Client, Engine, EngineResult};
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{EditId, ItemId, NotebookId};
@@ -80,15 +81,17 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
 impl<'a, E: Engine> Simulation<'a, E> {
     /// Returns the edit of an `Input::Edit`. A `step_index` beyond the plan stands for a repetition of
     /// `repeated_edit`, under a new ID.
-    fn get_edit(&self, step_index: u32) -> (EditId, &'a EditIntent) {
+    fn get_edit(&self, step_index: u32) -> (EditId, Cow<'a, EditIntent>) {
         let steps = &self.plan.steps;
         let edit = match steps.get(step_index as usize) {
-            Some(step) => (step.action.get_edit()).map(|intent| (EditId(step.id.0), intent)),
-            None => self.repeated_edit.map(|intent| {
+            Some(step) => {
+                (step.action.get_edit()).map(|intent| (EditId(step.id.0), Cow::Borrowed(intent)))
+            }
+            None => self.repeated_edit.clone().map(|intent| {
                 let last_id = steps.iter().map(|step| step.id.0).max().unwrap_or(0);
                 (
                     EditId(last_id + 1 + step_index - steps.len() as u32),
-                    intent,
+                    Cow::Owned(intent),
                 )
             }),
         };
@@ -112,8 +115,8 @@ impl<'a, E: Engine> Simulation<'a, E> {
         snapshot: Option<&NotebookState<E::Model>>,
     ) -> Result<(), Abort> {
         let (id, planned_intent) = self.get_edit(step_index);
-        let substitute = self.find_substitute_intent(process, planned_intent);
-        let intent = substitute.as_ref().unwrap_or(planned_intent);
+        let substitute = self.find_substitute_intent(process, &planned_intent);
+        let intent = substitute.as_ref().unwrap_or(&planned_intent);
         let notebook = intent.notebook;
         // No user can edit a notebook that the app does not show, or shows read-only.
         if !self.access.is_accessible(process, notebook)
@@ -144,9 +147,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
         };
 
         let is_substitute = substitute.is_some() || self.model.is_last_edit_substitute();
-        let kind =
-            (!is_substitute && self.is_planned_edit(step_index)).then_some(&planned_intent.kind);
-        self.edit_kinds.push(kind);
+        self.edit_kinds.push(match planned_intent {
+            Cow::Borrowed(intent) if !is_substitute => Some(&intent.kind),
+            Cow::Borrowed(_) | Cow::Owned(_) => None,
+        });
         let world = &mut self.world;
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
@@ -215,10 +219,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
         Ok(())
     }
 
-    /// Returns true if a timer may yet change the state of `process`, whose operation holds its inputs.
+    /// Returns true if a timer may yet change the offsets in the state of `process`, whose operation holds its inputs.
     fn may_have_pending_change(&mut self, process: ProcessIndex) -> bool {
         let held_since = self.world.get_operation(process).held_since;
-        (self.checkers).may_have_undisplayed_input(process, held_since, self.world.now)
+        self.contract.edit_kinds.iter().any(has_offsets)
+            && (self.checkers).may_have_undisplayed_input(process, held_since, self.world.now)
     }
 
     /// Call it before a handler of `process`, in which a deferred edit may get its timestamp.
@@ -282,4 +287,12 @@ impl<'a, E: Engine> Simulation<'a, E> {
             .map(|(kind, count)| (kind.to_string(), count))
             .collect()
     }
+}
+
+/// Returns true if `kind` inserts into a text or a list, whose edits have offsets or indexes.
+fn has_offsets(kind: &EditKind) -> bool {
+    use SchemaOperation::{InsertElement, InsertText};
+    *kind == EditKind::InsertText
+        || SchemaEditKind::from_edit_kind(kind)
+            .is_some_and(|kind| matches!(kind.operation, InsertText | InsertElement))
 }

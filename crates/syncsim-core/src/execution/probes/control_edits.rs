@@ -8,30 +8,34 @@ use std::collections::BTreeSet;
 use crate::contract::ItemEffect;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
-use crate::id::NotebookId;
+use crate::id::{ClientId, NotebookId};
 use crate::plan::EditIntent;
 
 /// The number of edits of each round. A correct engine may reject some.
 const ROUND_EDIT_COUNTS: [usize; 2] = [1, 19];
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Repeats edits of the plan under new IDs. Returns whether they change the settled state of a
-    /// member of their notebook, or `None` if no author may still edit.
+    /// Repeats edits of the plan under new IDs. Returns whether they change the settled state of one of
+    /// their authors, or `None` if no author may still edit.
     pub(in crate::execution) fn run_control_edits(&mut self) -> Result<Option<bool>, Abort> {
-        let mut intents: Vec<&EditIntent> = (self.plan.steps.iter())
+        let intents: Vec<EditIntent> = (self.plan.steps.iter())
             .filter_map(|step| step.action.get_edit())
             .filter(|intent| {
                 intent.kind.get_properties().effect != ItemEffect::Delete
                     && self.access.is_member(intent.client, intent.notebook)
                     && !(self.world.read_only_members).contains(&(intent.client, intent.notebook))
             })
+            .flat_map(|intent| [simplify_intent(intent), intent.clone()])
+            .take(ROUND_EDIT_COUNTS.iter().sum())
             .collect();
-        let Some(notebook) = intents.first().map(|intent| intent.notebook) else {
+        if intents.is_empty() {
             return Ok(None);
-        };
-        intents.retain(|intent| intent.notebook == notebook);
+        }
+        let authors = Vec::from_iter(BTreeSet::from_iter(
+            intents.iter().map(|intent| intent.client),
+        ));
         self.resume_idle_system("control_edits");
-        let initial_digests = self.read_digests(notebook)?;
+        let initial_digests = self.read_digests(&authors)?;
         let mut intents = intents.into_iter().cycle();
         for edit_count in ROUND_EDIT_COUNTS {
             for intent in intents.by_ref().take(edit_count) {
@@ -39,16 +43,31 @@ impl<E: Engine> Simulation<'_, E> {
                 self.repeat_edit()?;
             }
             self.run_until(self.world.now + self.get_settlement_timeout())?;
-            if !self.read_digests(notebook)?.is_subset(&initial_digests) {
+            if !self.read_digests(&authors)?.is_subset(&initial_digests) {
                 return Ok(Some(true));
             }
         }
         Ok(Some(false))
     }
 
-    fn read_digests(&mut self, notebook: NotebookId) -> Result<BTreeSet<u128>, Abort> {
-        let states = self.observe_clients(&self.groups[&notebook].clone())?;
-        let variants = states.variants.get(&notebook).into_iter().flatten();
-        Ok(variants.map(|variant| variant.digest.0).collect())
+    fn read_digests(
+        &mut self,
+        clients: &[ClientId],
+    ) -> Result<BTreeSet<(NotebookId, u128)>, Abort> {
+        let states = self.observe_clients(clients)?;
+        let variants = states.list_variants();
+        Ok(variants
+            .map(|(notebook, variant)| (notebook, variant.digest.0))
+            .collect())
+    }
+}
+
+/// An engine that validates content would reject the plan's own content again.
+fn simplify_intent(intent: &EditIntent) -> EditIntent {
+    EditIntent {
+        selector: 0,
+        size_bytes: 1,
+        non_ascii: false,
+        ..intent.clone()
     }
 }

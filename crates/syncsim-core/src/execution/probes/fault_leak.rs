@@ -3,6 +3,8 @@
 //! Such a leak stops growing during quiescence. So one client gets the same faults or edits repeatedly,
 //! on a system that is otherwise idle.
 
+use std::collections::BTreeMap;
+
 use super::fresh_start::EmptyDisks;
 use crate::contract::{Check, FaultKind};
 use crate::engine::Engine;
@@ -28,6 +30,8 @@ const RECONNECTION_TIME: VirtualDuration = VirtualDuration::from_secs(90);
 /// A pool may open more connections after a fault, up to this many.
 const MAX_POOL_GROWTH: usize = 256;
 const MIN_LEAKED_TIMER_COUNT: usize = 4;
+/// A process with this many timers of one name may start one for each edit.
+const MIN_SUSPECT_TIMER_COUNT: usize = 8;
 /// Only timers with a delay below about 72 minutes are counted. Those that are still pending after
 /// `TIMER_EXPIRY` have been set again.
 const MAX_TIMER_MAGNITUDE: u8 = 32;
@@ -43,6 +47,22 @@ enum Fault {
     Resets,
     Stall,
     Edits,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resource {
+    Connections,
+    Timers,
+}
+
+impl Resource {
+    /// Returns by how much the count of an idle process may rise without a leak.
+    fn get_fluctuation(self) -> usize {
+        match self {
+            Self::Connections => 0,
+            Self::Timers => MIN_LEAKED_TIMER_COUNT,
+        }
+    }
 }
 
 type Counts = IndexedVec<ProcessIndex, usize>;
@@ -73,7 +93,7 @@ impl<E: Engine> Simulation<'_, E> {
             self.run_fault_round(device, fault)?;
             let has_more_timers = find_growth(&timer_counts, &self.count_timers())
                 .is_some_and(|(_, growth)| growth >= MIN_LEAKED_TIMER_COUNT);
-            self.check_abandoned_connections(device, fault, &connection_counts)?;
+            self.check_growth(Resource::Connections, device, fault, &connection_counts)?;
             if has_more_timers && self.survives_all_crashes() {
                 self.check_abandoned_timers(device, fault)?;
             }
@@ -81,43 +101,67 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
-    /// Repeats one update, because a correct engine may need a connection for each item.
-    pub(in crate::execution) fn check_edit_leaks(&mut self) -> Result<(), Abort> {
+    fn is_edit_check_due(&self) -> bool {
         let key = self.world.seed_key.derive_named("edit leak check");
-        let Some(suspect) = self.connection_suspect.filter(|_| {
-            key.draw_below(EDIT_CHECK_INTERVAL) == 0
-                && self.plan.clients.len() <= MAX_CLIENT_COUNT
-                && self.contract.is_check_enabled(Check::EndlessActivity)
-        }) else {
-            return Ok(());
-        };
+        key.draw_below(EDIT_CHECK_INTERVAL) == 0
+            && self.plan.clients.len() <= MAX_CLIENT_COUNT
+            && self.contract.is_check_enabled(Check::EndlessActivity)
+    }
+
+    /// Call it at the settlement timeout, while timers still run.
+    pub(in crate::execution) fn record_timer_suspect(&mut self) {
+        if !self.is_edit_check_due() {
+            return;
+        }
+        let mut counts = BTreeMap::<_, usize>::new();
+        (self.list_timers()).for_each(|timer| *counts.entry(timer).or_default() += 1);
+        self.timer_suspect = (counts.into_iter())
+            .filter(|&(_, count)| count >= MIN_SUSPECT_TIMER_COUNT)
+            .max_by_key(|&(_, count)| count)
+            .map(|((process, _), _)| process);
+    }
+
+    pub(in crate::execution) fn check_edit_leaks(&mut self) -> Result<(), Abort> {
+        for (resource, suspect) in [
+            (Resource::Connections, self.connection_suspect),
+            (Resource::Timers, self.timer_suspect),
+        ] {
+            if let Some(suspect) = suspect.filter(|_| self.is_edit_check_due()) {
+                self.check_edit_leak(resource, suspect)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats one update, because a correct engine may need a connection or a timer for each item.
+    fn check_edit_leak(&mut self, resource: Resource, suspect: ProcessIndex) -> Result<(), Abort> {
         let node = self.world.get_node_id(suspect);
         let mut intents = (self.plan.steps.iter()).filter_map(|step| step.action.get_edit());
-        self.repeated_edit = intents.rfind(|intent| {
+        let update = intents.rfind(|intent| {
             // Only the update of a field certainly creates no item. A custom kind may do anything.
             intent.kind.get_properties().field.is_some()
                 && [NodeId::Backend, intent.client.into()].contains(&node)
         });
-        let Some(intent) = self.repeated_edit else {
+        let Some(intent) = update else {
             return Ok(());
         };
+        self.repeated_edit = Some(intent.clone());
         let author = self.find_author(intent);
         self.begin_leak_check();
         self.run_until(self.world.now + RECONNECTION_TIME)?;
-        let connection_counts = self.count_connections();
+        let initial_counts = self.count_resources(resource);
         self.run_fault_round(author, Fault::Edits)?;
-        self.check_abandoned_connections(author, Fault::Edits, &connection_counts)
+        self.check_growth(resource, author, Fault::Edits, &initial_counts)
     }
 
     /// Has its author make `repeated_edit` under a new ID, and waits for `RESET_INTERVAL`.
     pub(super) fn repeat_edit(&mut self) -> Result<(), Abort> {
-        let intent = self.repeated_edit.expect("an edit was selected");
+        let author = self.find_author(self.repeated_edit.as_ref().expect("an edit was selected"));
         let step_index = self.plan.steps.len() as u32 + self.repeated_edit_count;
         self.repeated_edit_count += 1;
         let key = self.world.seed_key.derive_named("repeated edit");
         let cause = Cause::from_edit(key.derive(step_index.into()));
         let now = self.world.now;
-        let author = self.find_author(intent);
         (self.world).schedule_input(now, author, cause, Input::Edit(step_index));
         self.begin_idle_period(now);
         self.run_until(now + RESET_INTERVAL)
@@ -153,42 +197,48 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(self.world.now + RECONNECTION_TIME)
     }
 
-    /// Fails if a process gains connections in every round, and none between two rounds.
-    fn check_abandoned_connections(
+    /// Fails if a process gains some of `resource` in every round, and none between two rounds.
+    fn check_growth(
         &mut self,
+        resource: Resource,
         device: ProcessIndex,
         fault: Fault,
         initial_counts: &Counts,
     ) -> Result<(), Abort> {
-        let Some((process, _)) = find_growth(initial_counts, &self.count_connections()) else {
+        let Some((process, _)) = find_growth(initial_counts, &self.count_resources(resource))
+        else {
             return Ok(());
         };
         let initial_count = initial_counts[process];
         let max_event_count = self.world.event_count + self.count_spare_events();
-        let mut count = self.count_connections()[process];
+        let mut count = self.count_resources(resource)[process];
         let mut round_count = 1;
         while count <= initial_count + MAX_POOL_GROWTH {
             self.run_until(self.world.now + self.get_settlement_timeout())?;
-            if self.count_connections()[process] > count {
+            if self.count_resources(resource)[process] > count + resource.get_fluctuation() {
                 return Ok(());
             }
             self.run_fault_round(device, fault)?;
             round_count += 1;
-            let previous_count = std::mem::replace(&mut count, self.count_connections()[process]);
+            let previous_count =
+                std::mem::replace(&mut count, self.count_resources(resource)[process]);
             if count <= previous_count || self.world.event_count > max_event_count {
                 return Ok(());
             }
         }
         for _ in 0..CLEANUP_PERIOD_COUNT {
             self.run_until(self.world.now + TIMER_EXPIRY)?;
-            if self.count_connections()[process] <= initial_count + MAX_POOL_GROWTH / 2 {
+            if self.count_resources(resource)[process] <= initial_count + MAX_POOL_GROWTH / 2
+                || (resource == Resource::Timers && self.world.event_count > max_event_count)
+            {
                 return Ok(());
             }
         }
         let node = self.world.get_node_id(process);
-        let report_leak = match fault {
-            Fault::Resets | Fault::Stall => settlement::report_abandoned_connections,
-            Fault::Edits => settlement::report_edit_connections,
+        let report_leak = match (resource, fault) {
+            (Resource::Timers, _) => settlement::report_edit_timers,
+            (_, Fault::Resets | Fault::Stall) => settlement::report_abandoned_connections,
+            (_, Fault::Edits) => settlement::report_edit_connections,
         };
         Err(report_leak(node, round_count, initial_count..count).into())
     }
@@ -233,6 +283,13 @@ impl<E: Engine> Simulation<'_, E> {
             }
         }
         Ok(counts)
+    }
+
+    fn count_resources(&self, resource: Resource) -> Counts {
+        match resource {
+            Resource::Connections => self.count_connections(),
+            Resource::Timers => self.count_timers(),
+        }
     }
 
     /// Counts both the connections that each process has opened and those that it has accepted.

@@ -250,7 +250,7 @@ impl ListHistory {
         for (element, index, content) in self.list_histories(list) {
             let history = &self.elements[index as usize];
             // A replica may have dropped the updates that it got while the element was deleted.
-            if history.may_be_deleted(report) {
+            if self.may_outlive_deletion(history, report) {
                 report.excused_edits.extend(&history.updates);
             }
             let name = format!("{name} element {}", element.id);
@@ -268,6 +268,16 @@ impl ListHistory {
                 Content::Counter(counter) => counter.check_counter(&name, element.counter, report),
             }
         }
+    }
+
+    /// Returns true if `element` may be present after a deletion of it has taken effect. Otherwise its
+    /// presence proves that an optional deletion was lost as a whole.
+    fn may_outlive_deletion(&self, element: &ElementHistory, report: &Report<'_>) -> bool {
+        element.may_be_deleted(report)
+            && (self.update_may_win
+                || self.may_be_replaced
+                || self.policy.uses_wall_clock()
+                || (element.deletions.iter()).any(|&edit| report.may_be_retracted(edit)))
     }
 
     /// Returns true if `deletion` of `element` may lose to a concurrent update.

@@ -116,6 +116,17 @@ pub fn disable_address_randomization() {
     }
 }
 
+/// Makes the programs that this process executes have random addresses again.
+pub fn randomize_child_addresses() {
+    // SAFETY: both calls affect only later `exec`s.
+    unsafe {
+        let personality = libc::personality(QUERY_PERSONALITY);
+        if personality >= 0 {
+            libc::personality((personality & !libc::ADDR_NO_RANDOMIZE) as _);
+        }
+    }
+}
+
 /// Thread-local variables keep the addresses that the dynamic loader chose.
 #[cfg(not(target_arch = "x86_64"))]
 pub fn move_thread_locals() {}

@@ -17,6 +17,7 @@ use crate::time::{VirtualDuration, VirtualTime};
 /// One kind for all limits, because shrinking changes which of them a loop reaches first.
 const ENDLESS_MESSAGES: &str = "endless_messages";
 const CONNECTION_LEAK: &str = "connection_leak";
+const TIMER_LEAK: &str = "timer_leak";
 /// For what no finite execution can tell from a design with a very high bound.
 const DISABLING_ADVICE: &str = "add `endless_activity` to the contract's `disabled_checks`";
 
@@ -233,6 +234,19 @@ pub(crate) fn report_edit_connections(
     create_node_violation(node, CONNECTION_LEAK, message)
 }
 
+pub(crate) fn report_edit_timers(
+    node: NodeId,
+    round_count: u32,
+    timer_counts: Range<usize>,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} does not cancel the periodic timers that edits start: it had {}, and {} after \
+         {round_count} rounds of updates on one client, and kept them for a day",
+        timer_counts.start, timer_counts.end
+    );
+    create_node_violation(node, TIMER_LEAK, message)
+}
+
 pub(crate) fn report_stale_sends(
     node: NodeId,
     peer: NodeId,
@@ -260,7 +274,7 @@ pub(crate) fn report_timer_leak(
          a day after several reconnections of one client; {name_count} are named `{name}`",
         timer_counts.start, timer_counts.end
     );
-    create_node_violation(node, "timer_leak", message)
+    create_node_violation(node, TIMER_LEAK, message)
 }
 
 pub(crate) fn report_storage_leak(

@@ -183,7 +183,11 @@ impl<'a> ItemRules<'a> {
 
     /// A replica may drop the updates that it gets while the element is deleted.
     fn allows_element_content(&self, element: &Element) -> bool {
-        let binding = if self.select_element_deletions(element.id) == 0 {
+        let may_undo_deletion = self.history.field.policy == Some(FieldPolicy::UpdateMayWin)
+            || self.history.uses_wall_clock()
+            || self.history.policy.scope != ConflictScope::PerField
+            || self.is_recreated();
+        let binding = if self.select_element_deletions(element.id) == 0 || !may_undo_deletion {
             self.binding
         } else {
             0

@@ -15,7 +15,6 @@ mod resync;
 use std::collections::BTreeMap;
 
 use self::expectation::{Expectation, ShownWrite};
-pub(crate) use self::own_edits::REFRESH_TIMEOUT;
 pub(crate) use self::report::report_surviving_state;
 use self::resync::ReplicaExcuse;
 use super::classification::BackendRestore;

@@ -12,7 +12,7 @@ use crate::time::{VirtualDuration, VirtualTime};
 
 /// The time that a client may take to show an edit after it has acknowledged it, as with a view that
 /// is refreshed once a frame.
-pub(crate) const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
+const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
 
 impl Evidence<'_> {
     /// Returns true if the contract obliges a client to show an edit that the backend lacks. One
