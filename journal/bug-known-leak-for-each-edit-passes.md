@@ -16,7 +16,8 @@ connection for each item.
 **Other options and limits.** A limit on the count after settlement would fail pools.
 
 **Timers.** A process with 8 timers of one name after settlement gets the same rounds, and fails `timer_leak` by the same criteria. The test is
-`leaks::timer_for_each_edit_fails_unless_it_ends`; the same defect in a stdio engine passed 64 seeds before. Storage that grows a little with each edit is no bug of syncsim. Every
+`leaks::timer_for_each_edit_fails_unless_it_ends`, which was not run without the fix. A leak for each creation equals a timer for each item, and
+still passes in [oracles_timer_leak_for_each_edit_passes](../tests/known-issues/bugs/oracles_timer_leak_for_each_edit_passes). Storage that grows a little with each edit is no bug of syncsim. Every
 log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.
 
 **Custom kinds.** An independent test of the oracles showed a false alarm of this fix. Every custom kind counted as an update, so the probe

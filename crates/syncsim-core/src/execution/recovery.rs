@@ -54,10 +54,11 @@ impl<E: Engine> Simulation<'_, E> {
             }
             let has_lost_writes =
                 self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
-            // Clients that upload again would hide what the power loss has destroyed.
+            // Clients that upload again would hide what the power loss has destroyed. The other seeds
+            // restart the wiped clients on their own disks.
             wipes_first |= has_lost_writes
                 && is_acknowledged
-                && self.draw_wipe_form() != 0
+                && self.draw_wipe_form() % 2 == 1
                 && self.may_wipe_beside_backend()
                 && self.survives_fault(FaultKind::ClientCrash);
         }

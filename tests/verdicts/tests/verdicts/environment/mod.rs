@@ -109,7 +109,7 @@ fn answer_without_sync_fails_without_faults_although_clients_refill_the_backend(
                 failure_count += 1;
             }
         }
-        assert!(failure_count >= 48, "{failure_count} failed: {scenario}");
+        assert!(failure_count >= 24, "{failure_count} failed: {scenario}");
     }
 }
 
@@ -122,7 +122,7 @@ fn recovery_without_sync_fails_although_clients_refill_the_backend() {
         assert!(!is_failing(SetEngine::Correct, plan));
     }
     let failure_count = failing_plans.len();
-    assert!(failure_count >= 25, "only {failure_count} seeds failed");
+    assert!(failure_count >= 15, "only {failure_count} seeds failed");
 }
 
 #[test]
