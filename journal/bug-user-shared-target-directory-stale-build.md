@@ -18,3 +18,5 @@ Touching the file would be cheaper, but changes the user's tree, and `-Z checksu
 Test: `source_with_an_older_modification_time_is_compiled`, which we did not run without the fix.
 
 A build script without `rerun-if-changed` depends on its whole package, which no dep-info file lists, so an older input of it is still missed. Hashing that directory would include output directories and `node_modules`.
+
+**Not fixed** for that input: [cargo_build_script_input_is_stale](../tests/known-issues/bugs/cargo_build_script_input_is_stale).
