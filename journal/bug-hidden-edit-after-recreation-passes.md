@@ -6,6 +6,4 @@ client 0 sets its title, which the backend acknowledges, and its own reads keep 
 **Cause.** Not confirmed. By reading, the excuse `deletion` does not end, because `follows_last_creation` cannot show that the re-creation
 has won over every earlier write of the item's presence.
 
-**Not fixed.** No fix was tried. This command fails:
-
-    CORRUPTION_SEEDS=940244..940245 cargo nextest run -p syncsim-verdict-tests --test corruption of_a_schema
+**Not fixed.** No fix was tried. `hidden_edit_after_a_recreation_is_reported` in tests/verdicts/tests/corruption is expected to fail.
