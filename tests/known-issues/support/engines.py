@@ -10,7 +10,6 @@ from support.outcome import SetupError
 
 CONFORMANCE = CHECKOUT / "tests/conformance"
 SMALL_SCENARIO = CHECKOUT / "scenarios/small.toml"
-SET_ENGINE = CHECKOUT / "tests/known-issues/fixtures/set_engine"
 TYPESCRIPT_SOURCE = Path("engine/src/engine.ts")
 
 
@@ -21,12 +20,6 @@ def run_engine(
     shutil.rmtree("output", ignore_errors=True)
     options = f"--engine engine --scenario {scenario} --seed-count {seed_count} --execution-count 1"
     return run_campaign(options, *arguments)
-
-
-def run_set_engine(members: str) -> Result:
-    """Runs one seed of fixtures/set_engine, whose states contain the JSON text `members`."""
-    shutil.copytree(SET_ENGINE, "engine")
-    return run_engine(1, f"--engine-option members={members}")
 
 
 def check_saved_failures(environment: dict[str, str] | None = None) -> None:

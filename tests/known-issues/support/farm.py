@@ -2,7 +2,6 @@
 
 import random
 import socket
-import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -64,9 +63,6 @@ class Farm:
 
     def run_command(self, *arguments: object, **options: Any) -> Result:
         return run_syncsim(*arguments, "--farm", self.get_client_config(), **options)
-
-    def start_command(self, *arguments: object) -> subprocess.Popen[str]:
-        return start_syncsim(*arguments, "--farm", self.get_client_config())
 
     def submit_campaign(self, *arguments: object) -> int:
         return int(self.run_command("campaign submit", *arguments).stdout)

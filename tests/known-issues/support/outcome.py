@@ -1,11 +1,5 @@
 """Separates the symptom of a known bug from every other failure of a test."""
 
-import time
-from collections.abc import Callable
-from typing import TypeVar
-
-Value = TypeVar("Value")
-
 
 class KnownFailure(Exception):
     """The test has observed the symptom of its bug."""
@@ -31,20 +25,3 @@ def check_outcome(description: str, *, is_correct: bool, has_symptom: bool) -> N
 def check_symptom(description: str, has_symptom: bool) -> None:
     """For an observation that has only two possible values."""
     check_outcome(description, is_correct=not has_symptom, has_symptom=has_symptom)
-
-
-def poll_until(get_value: Callable[[], Value | None], timeout_seconds: float) -> Value | None:
-    """Returns the first true result of `get_value`, or None after `timeout_seconds`."""
-    deadline = time.monotonic() + timeout_seconds
-    while not (value := get_value()):
-        if time.monotonic() > deadline:
-            return None
-        time.sleep(0.05)
-    return value
-
-
-def wait_until(get_value: Callable[[], Value | None], description: str) -> Value:
-    value = poll_until(get_value, 300)
-    if value is None:
-        raise TimingError(f"timeout of 300 s while waiting for {description}")
-    return value
