@@ -16,6 +16,7 @@ use syncsim_farm::http::{TlsContext, bind_listener, create_rpc_router, serve_rou
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
+use syncsim_farm::message::{FarmError, Reply};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -141,12 +142,23 @@ async fn wait_for_peer_request(
     let listener = open_listener(listener, &config.listen_address).await?;
     let received = Arc::new(Notify::new());
     let notifier = received.clone();
-    let router = Router::new().fallback(move |Extension(identity)| async move {
-        if matches!(identity, Identity::Store(_)) {
-            notifier.notify_one();
+    let cluster_id = config.farm.cluster_id;
+    let refuse_request = move |_, _| async move {
+        let message = "another process may have started as this store node".to_owned();
+        Reply {
+            cluster_id,
+            log_id: None,
+            result: Err(FarmError::Unavailable(message)),
         }
-        StatusCode::SERVICE_UNAVAILABLE
-    });
+    };
+    let router = create_rpc_router(cluster_id, refuse_request).fallback(
+        move |Extension(identity)| async move {
+            if matches!(identity, Identity::Store(_)) {
+                notifier.notify_one();
+            }
+            StatusCode::SERVICE_UNAVAILABLE
+        },
+    );
     tokio::select! {
         () = serve_router(listener, tls.clone(), router) => {}
         () = received.notified() => {}
@@ -270,5 +282,44 @@ async fn handle_metrics_request(
     match node.render_metrics(&tls, &identity).await {
         Ok(text) => Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_farm::config::{ClientConfig, FarmDirectory, FarmOptions};
+    use syncsim_farm::http::Connection;
+    use syncsim_farm::identity::TeamName;
+    use syncsim_farm::message::Request;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn node_that_waits_for_a_peer_answers_a_client_with_a_reply() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let root = tempfile::tempdir().unwrap();
+        let directory = FarmDirectory::new(root.path());
+        let options = FarmOptions {
+            store_addresses: vec![address.clone()],
+            teams: vec![TeamName::default()],
+            worker_port: 0,
+        };
+        directory.generate(&options).unwrap();
+        let config = StoreConfig::load(&directory.get_store_config_path(1)).unwrap();
+        let tls = TlsContext::load(&config.farm).unwrap();
+        let client_path = directory.get_client_config_path(&TeamName::default());
+        let client_tls = TlsContext::load(&ClientConfig::load(&client_path).unwrap().farm).unwrap();
+        let connection = Connection::new(&client_tls, &address, Identity::Store(1));
+
+        let reply = tokio::select! {
+            result = wait_for_peer_request(&config, &tls, Some(&listener)) => panic!("no peer has called: {result:?}"),
+            reply = connection.send_request(&Request::GetNodeStatus) => reply.unwrap(),
+        };
+        assert!(
+            matches!(reply.result, Err(FarmError::Unavailable(_))),
+            "{reply:?}"
+        );
     }
 }
