@@ -37,6 +37,12 @@ async function patchDuringLostResponse() {
   await row.patch({ name: "second" });
 }
 
+async function compareAfterReconnect() {
+  await sleep(40_000);
+  const names = JSON.stringify((await rows.find().exec()).map((row) => row.name));
+  return `client: expected ${await readBackend()}, got ${names}`;
+}
+
 /** @type {Record<string, () => Promise<string | undefined>>} */
 const DEFECTS = {
   async error_event() {
@@ -69,9 +75,11 @@ const DEFECTS = {
     };
     extendTransaction();
     await fetch("/insert-around-reconnect");
-    await sleep(40_000);
-    const names = JSON.stringify((await rows.find().exec()).map((row) => row.name));
-    return `client: expected ${await readBackend()}, got ${names}`;
+    return compareAfterReconnect();
+  },
+  async server_clock_rollback() {
+    await fetch("/insert-while-disconnected");
+    return compareAfterReconnect();
   },
   async clock_rollback() {
     // The clock is a minute ahead until the reload.
