@@ -21,11 +21,34 @@ const INTERNALS_MODULE = [
   ].map((name) => `export { default as ${name} } from "./lib/${name}.js";`),
 ].join("\n");
 
+/** @typedef {Record<string, [original: string, replacement: string][]>} Replacements By file name. */
+
 /**
- * Fast paths for the pinned library, which each node runs as unoptimized code. They change no result.
- * @type {Record<string, [original: string, replacement: string][]>}
+ * Where the pinned library differs from Chromium.
+ * @type {Replacements}
  */
-const REPLACEMENTS = {
+const CORRECTIONS = {
+  "ObjectStore.js": [
+    // A failed request does not advance the key generator.
+    [
+      "this.keyGenerator.setIfLarger(newRecord.key);",
+      "const { keyGenerator } = this, { num } = keyGenerator; rollbackLogForThisOperation.unshift(() => { keyGenerator.num = num; }); $&",
+    ],
+  ],
+  "FDBObjectStore.js": [
+    // A deleted index stays in `rawIndexes` until the earlier requests have run.
+    ["if (rawIndex === undefined) {", "if (rawIndex === undefined || rawIndex.deleted) {"],
+    ["rawIndex.deleted = true;", "this._indexesCache.delete(name); $&"],
+    // After a rename, the scope still has the stores that the upgrade has deleted.
+    ["...Array.from(transaction._scope).sort()", "...transaction.db.objectStoreNames"],
+  ],
+};
+
+/**
+ * Fast paths for the library, which each node runs as unoptimized code. They change no result.
+ * @type {Replacements}
+ */
+const FAST_PATHS = {
   "cmp.js": [
     [
       "const t1 = getType(first);",
@@ -57,7 +80,10 @@ const REPLACEMENTS = {
 /** @param {string} file */
 function readPatchedSource(file) {
   let source = readFileSync(file, "utf8");
-  for (const [original, replacement] of REPLACEMENTS[path.basename(file)] ?? []) {
+  const name = path.basename(file);
+  for (const [original, replacement] of [CORRECTIONS, FAST_PATHS].flatMap(
+    (table) => table[name] ?? [],
+  )) {
     if (!source.includes(original)) throw new Error(`${file} does not contain \`${original}\``);
     source = source.replace(original, replacement);
   }

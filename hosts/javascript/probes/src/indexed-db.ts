@@ -65,6 +65,35 @@ export const INDEXED_DB_PROBES: Probes = {
     await writeItems(database, (store) => store.put(""));
     return waitForRequest(getItems(database).getAllKeys());
   },
+  async indexed_db_failed_request_keeps_the_key_generator() {
+    const database = await openDatabase("failed generator", 1, (created) =>
+      created
+        .createObjectStore("items", { autoIncrement: true })
+        .createIndex("name", "name", { unique: true }),
+    );
+    await writeItems(database, (store) => {
+      store.put({ name: "first" });
+      store.put({ name: "first" }, 10).onerror = (event) => event.preventDefault();
+      store.put({ name: "second" });
+    });
+    return waitForRequest(getItems(database).getAllKeys());
+  },
+  async indexed_db_upgrade_replaces_an_index_and_renames_a_store() {
+    const results: unknown[] = [];
+    await openDatabase("replacements", 1, (database, transaction) => {
+      const store = database.createObjectStore("new");
+      store.createIndex("index", "first");
+      results.push(store.index("index").keyPath);
+      store.deleteIndex("index");
+      results.push(captureOutcome(() => store.deleteIndex("index")));
+      store.createIndex("index", "second");
+      results.push(store.index("index").keyPath);
+      database.deleteObjectStore(database.createObjectStore("old").name);
+      store.name = "items";
+      results.push(Array.from(transaction.objectStoreNames));
+    });
+    return Promise.all(results);
+  },
   async indexed_db_converts_names_and_key_paths_to_strings() {
     const keyPath = [{ toString: () => "id" }] as string[];
     const database = await reopenDatabase(

@@ -55,6 +55,8 @@ export interface Peer {
 }
 
 const createPeers = () => new Set<Peer>();
+/** The strict commits of a device that are written, and whose sync has not ended. */
+const createPendingCommits = () => new Set<{ host: IndexedDbHost }>();
 
 function createStorageException(errno: number | undefined): DOMException {
   return errno === constants.errno.ENOSPC
@@ -72,6 +74,9 @@ export class IndexedDbHost {
   readonly locks: LockClient;
   readonly files: RecordFiles;
   readonly #peers: Set<Peer>;
+  readonly #pendingCommits: Set<{ host: IndexedDbHost }>;
+  /** The pending commits of others that this realm has synced. */
+  readonly #adoptedCommits = new WeakSet<object>();
   #ownPeer: Peer | undefined;
   #isWritebackScheduled = false;
 
@@ -79,6 +84,7 @@ export class IndexedDbHost {
     this.locks = getLockClient(realm);
     this.files = new RecordFiles(realm, (call) => this.#makeCall(call));
     this.#peers = this.locks.tab.profile.getShared(createPeers);
+    this.#pendingCommits = this.locks.tab.profile.getShared(createPendingCommits);
   }
 
   addPeer(peer: Peer): void {
@@ -180,13 +186,42 @@ export class IndexedDbHost {
     this.#scheduleWriteback();
   }
 
-  /** Calls `onEnd` as a task, with an error if the sync has failed. */
-  syncWrites(onEnd?: (error?: DOMException) => void): void {
+  /** Makes a strict commit durable. Calls `onEnd` as a task, with an error if the sync has failed. */
+  syncCommit(onEnd: (error?: DOMException) => void): void {
+    const commit = { host: this };
+    this.#pendingCommits.add(commit);
+    this.#syncWrites((error) => {
+      this.#pendingCommits.delete(commit);
+      onEnd(error);
+    });
+  }
+
+  /**
+   * Call it before a transaction reads. Chromium writes and syncs a strict commit in its storage process, which
+   * goes on if the tab or the worker ends, so no later transaction sees the commit before it is durable.
+   */
+  syncAbandonedCommits(): void {
+    if (this.#pendingCommits.size === 0) return;
+    const { tabs } = this.locks.tab.profile;
+    const commits = [...this.#pendingCommits]
+      .filter(({ host }) => !tabs.has(host.locks.tab) || host.realm.lifetime.hasEnded)
+      .filter((commit) => !this.#adoptedCommits.has(commit));
+    if (commits.length === 0) return;
+    for (const commit of commits) this.#adoptedCommits.add(commit);
+    try {
+      this.#makeCall({ type: "sync_blocking", scope: "values" });
+    } catch (error) {
+      this.queueTask(() => this.#reloadDatabases());
+      throw error;
+    }
+    // Until that sync has ended in virtual time, another tab needs its own.
+    this.#syncWrites(() => commits.forEach((commit) => this.#pendingCommits.delete(commit)));
+  }
+
+  #syncWrites(onEnd?: (error?: DOMException) => void): void {
     const handleFailure = (error: NodeJS.ErrnoException): void => {
       onEnd?.(createStorageException(-(error.errno ?? 0)));
-      for (const peer of this.listPeers()) {
-        if (peer.host.locks.tab === this.locks.tab) peer.reloadDatabases();
-      }
+      this.#reloadDatabases();
     };
     this.realm.disk.startSync("values").then(
       () => this.queueTask(() => onEnd?.()),
@@ -194,12 +229,19 @@ export class IndexedDbHost {
     );
   }
 
+  /** A failed sync may have undone writes. */
+  #reloadDatabases(): void {
+    for (const peer of this.listPeers()) {
+      if (peer.host.locks.tab === this.locks.tab) peer.reloadDatabases();
+    }
+  }
+
   #scheduleWriteback(): void {
     if (this.#isWritebackScheduled) return;
     this.#isWritebackScheduled = true;
     const writeBack = (): void => {
       this.#isWritebackScheduled = false;
-      this.syncWrites();
+      this.#syncWrites();
     };
     this.realm.page.timers.startNamedTimer(
       "IndexedDB writeback",

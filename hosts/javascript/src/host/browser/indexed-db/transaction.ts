@@ -155,6 +155,7 @@ export class TransactionDriver {
       ? this.#database.listAllCaches()
       : this.#database.listCaches(this.#transaction._scope);
     try {
+      syncsimHost.syncAbandonedCommits();
       for (const cache of caches) cache.refreshRecords();
     } catch (error) {
       return this.#abort(error);
@@ -193,7 +194,7 @@ export class TransactionDriver {
       syncsimHost.files.removeFiles(replacedRecords.values());
       return queueTask(() => this.#complete());
     }
-    syncsimHost.syncWrites((error) => {
+    syncsimHost.syncCommit((error) => {
       if (!error) {
         syncsimHost.files.removeFiles(replacedRecords.values());
         this.#complete();
