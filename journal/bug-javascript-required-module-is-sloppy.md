@@ -10,5 +10,12 @@
 
 **Test.** `typescript_node_defects::es_module_is_strict_if_a_commonjs_module_imports_it`. The expected-failure test showed the bug before the fix.
 
-**Other options and limits.** A directive in each function is a syntax error beside default parameters. esbuild resolves a computed path such as `require("./plugins/" + name)` without plugins, so an ES module that is reached in that way stays sloppy.
-That is **not fixed**: `tests/known-issues/bugs/javascript_computed_import_is_sloppy` is expected to fail.
+**Other options.** A directive in each function is a syntax error beside default parameters.
+
+## Computed paths
+
+esbuild resolves a path such as `require("./plugins/" + name)` without plugins, so that module gets no stub and stays in the sloppy part.
+
+**Fix.** esbuild prints it as function declarations and one initializer. The bundler assigns each of them inside a strict function, on the same lines. Only a bundle with such a module is parsed once more.
+
+**Test.** `typescript_node_defects::es_module_is_strict_if_its_path_is_computed`, which failed without the fix.

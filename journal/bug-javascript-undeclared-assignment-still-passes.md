@@ -19,5 +19,16 @@ The bundler now removes those directives. On the main thread's stack, the parser
 **Other options.** Without the proxy, V8 would check by itself, but a caught use of a missing global would go unnoticed. The column of the call site does not identify the target, because V8 may report
 the start of the statement. Accessors for the missing globals would make `"caches" in window` true.
 
-**Limits.** Code from `eval` or `new Function` is not checked, nor is a CommonJS dependency in a browser, which some bundlers leave sloppy.
-The former is **not fixed**: `tests/known-issues/bugs/javascript_evaluated_assignment_passes` is expected to fail.
+**Limits.** A CommonJS dependency in a browser is not checked, because some bundlers leave it sloppy.
+
+## Code from `eval` and `new Function`
+
+**Fix.** The creation of a global reaches the `set` trap of the proxy. If the caller is strict evaluated code, the host gets its source from the inspector, and throws if the target at the call site's position is a variable.
+If V8 reports the start of the statement instead, that is the target too. In a comparison with plain Node, 36 of 38 forms agreed under 20.18, 20.20, 22 and 24.
+The other two, a rest element and a comment before the operator, were then corrected.
+
+**Cost.** One call site for each new global. The debugger starts only when strict evaluated code creates one.
+
+**Test.** `typescript_node_defects::evaluated_code_cannot_assign_to_an_undeclared_variable_if_it_is_strict`, which failed without the fix.
+
+**Other options.** A wrapper of `Function` would see the source, but a direct `eval` cannot be wrapped.

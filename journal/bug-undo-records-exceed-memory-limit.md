@@ -2,9 +2,17 @@
 
 **Found by** a review of the journal and the history. Evolu's `release` seeds 29, 65, 88 and 198 exceeded the limit.
 
-**Cause.** Each write of a handler keeps an undo record until its sync completes. Only a WebSocket yields after 32 blocking syncs; a stream of `node:net` does not.
+**Cause.** Each write of a handler keeps an undo record until its sync completes. A server that is slower than its clients gets ever larger chunks, and handles each in one callback.
+Only a [WebSocket of a client](web-stack-campaigns.md) yielded after 32 blocking syncs.
 
-**Not fixed.** In [javascript_undo_records_exceed_memory_limit](../tests/known-issues/bugs/javascript_undo_records_exceed_memory_limit), 400 rewrites of 1 MiB in one handler exceed 256 MiB.
-A yield in `node:net` would not help, because the engine handles all messages of one chunk in one callback. The handler ends before the virtual time of its syncs has passed, and a fault can
-fall between any two of them, so each version of the file is needed until then. The records would have to be left out of the measured memory.
-See [Campaigns on the web stacks](web-stack-campaigns.md).
+**Fix, in part.** Once a chunk of `node:net` has caused 32 blocking syncs, that process gets chunks of 1 KiB, and yields between them. Its stream is paused meanwhile.
+A `ws` server that rewrites 1 MiB for each of 2,000 messages exceeded 256 MiB at 1 and at 10 messages a millisecond. It now passes with 130 and 70 MiB.
+
+**Cost.** Such a process gets new trace hashes, and no longer sees two large messages in one chunk. Splitting every chunk would hide that from all engines.
+
+**Test.** `typescript_node_defects::handler_does_not_take_the_whole_backlog_of_a_socket`, which failed without the fix.
+
+**Not fixed for one callback.** With the fix, a first chunk of 1,000 such messages still exceeded the limit, and so does
+[javascript_undo_records_exceed_memory_limit](../tests/known-issues/bugs/javascript_undo_records_exceed_memory_limit), with 400 rewrites in one callback. The host cannot suspend a callback, so it ends before the virtual time
+of its syncs has passed. A fault can fall between any two of them, so each version of the file is needed until then. Merging the versions would remove crash points that the real platform has, and leaving them out of
+the limit would leave a worker's memory unbounded.

@@ -61,9 +61,7 @@ execution. The inspector pauses the main thread in both cases, and its thread st
 
 ## Not fixed
 
-Objects that Node's modules create have the prototypes of the host's realm. A few methods now convert their results.
-Making `Array.prototype.constructor` of the host follow the running node would cover all, but it is expected to switch
-off V8's fast paths for arrays in the whole process, and was not tried.
+Objects that Node's modules create have [the prototypes of the host's realm](bug-javascript-objects-of-host-realm.md).
 
 ## What the stricter reads found
 

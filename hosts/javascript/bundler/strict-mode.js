@@ -3,19 +3,22 @@
  * cannot be in. So a bundle for Node starts with its CommonJS modules, and the rest is one strict function.
  *
  * esbuild prints a module after those that it imports. A CommonJS module therefore imports a stub in place of
- * an ES module, which calls a loader that the strict function has registered.
+ * an ES module, which calls a loader that the strict function has registered. No plugin sees a computed path, so a
+ * module that is reached by one stays in the sloppy part, where each of its functions gets a strict wrapper.
  */
 
 import { readFileSync } from "node:fs";
 import path from "node:path";
 
-import { tokenizer } from "acorn";
+import { parse, tokenizer } from "acorn";
 
 /** A generated module. esbuild prints it after the modules that it names, although it evaluates none. */
 const SLOPPY_MODULES_NAME = "sloppy-modules";
 /** The generated module that registers the loaders. */
 const LOADERS_NAME = "module-loaders";
 const SLOPPY_END_PATTERN = new RegExp(`^// syncsim:${SLOPPY_MODULES_NAME}\\n[^]*?^\\}\\);$`, "m");
+/** The first line of the statement in which esbuild prints the top-level code of a lazily evaluated ES module. */
+const INITIALIZER_PATTERN = /^var (\S+) = __esm\(\{$/m;
 const NAMESPACE = "syncsim";
 
 /** Returns the paths of the CommonJS modules in a bundle. @param {import("esbuild").Metafile} metafile */
@@ -104,10 +107,44 @@ export function removeAddedDirectives(code, sloppyModules, directory) {
 }
 
 /**
- * Makes the code after the sloppy modules strict. The lines keep their numbers.
+ * Wraps the code of ES modules in strict functions. esbuild prints such a module as its function declarations and one
+ * initializer. Nothing calls them before the sloppy part has ended, so they need no hoisting.
+ * @param {string} code The sloppy part of a bundle, which leaves the banner's function open.
+ */
+function wrapEsModules(code) {
+  if (!INITIALIZER_PATTERN.test(code)) return code;
+  const [bundle] = parse(`${code}})`, { ecmaVersion: "latest" }).body;
+  const { expression } = /** @type {import("acorn").ExpressionStatement} */ (bundle);
+  let output = "";
+  let copiedLength = 0;
+  for (const statement of /** @type {import("acorn").FunctionExpression} */ (expression).body
+    .body) {
+    const text = code.slice(statement.start, statement.end);
+    let name = INITIALIZER_PATTERN.exec(text.split("\n", 1)[0] ?? "")?.[1];
+    let value = text.slice(text.indexOf("=") + 1);
+    if (statement.type === "FunctionDeclaration") {
+      name = statement.id.name;
+      // A function expression could not assign to its own name.
+      value =
+        code.slice(statement.start, statement.id.start) +
+        code.slice(statement.id.end, statement.end);
+    }
+    if (!name) continue;
+    output += code.slice(copiedLength, statement.start);
+    output += `var ${name}; (function () { "use strict"; ${name} = ${value} })();`;
+    copiedLength = statement.end;
+  }
+  return output + code.slice(copiedLength);
+}
+
+/**
+ * Makes all code but the sloppy modules strict. The lines keep their numbers.
  * @param {string} code A bundle whose footer closes one function.
  */
 export function insertStrictFunction(code) {
-  if (!SLOPPY_END_PATTERN.test(code)) throw new Error("the bundle has no list of sloppy modules");
-  return `${code.replace(SLOPPY_END_PATTERN, '$& await (async function () { "use strict";').trimEnd()}() })\n`;
+  const match = SLOPPY_END_PATTERN.exec(code);
+  if (!match) throw new Error("the bundle has no list of sloppy modules");
+  const sloppyLength = match.index + match[0].length;
+  const strictCode = `await (async function () { "use strict";${code.slice(sloppyLength).trimEnd()}()`;
+  return `${wrapEsModules(code.slice(0, sloppyLength))} ${strictCode} })\n`;
 }

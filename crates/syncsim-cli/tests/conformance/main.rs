@@ -39,6 +39,7 @@ mod typescript_node_version;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;
+mod typescript_stored_state;
 mod typescript_tabs;
 #[path = "../end_to_end/workspace.rs"]
 #[expect(dead_code, reason = "the end-to-end tests use the rest")]

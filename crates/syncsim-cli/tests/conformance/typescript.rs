@@ -149,6 +149,7 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
             "caught_member",
             "`navigator.serviceWorker` cannot be simulated",
         ),
+        ("caught_member_without_failure", "`navigator.serviceWorker`"),
         ("synchronous_request", "a synchronous `XMLHttpRequest`"),
         ("integrity", "the option `integrity`"),
     ] {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_executor::{BuildTarget, Executor, build_project, combine_versions};
+use syncsim_executor::{Build, BuildTarget, Executor, build_project, combine_versions};
 use syncsim_generator::scenario::Scenario;
 
 use crate::project::{
@@ -21,7 +21,7 @@ const BURST_SCENARIO: &str = r#"
     duration = "1s"
     notebooks = [{ notebook_count = 1, member_count = 8 }]
 "#;
-const IDLE_CLIENT: &str = r#"export default {
+pub const IDLE_CLIENT: &str = r#"export default {
     name: "idle",
     model: "custom",
     contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
@@ -60,13 +60,16 @@ fn read_backend_log(files: &[(&str, &str)]) -> Vec<String> {
 }
 
 /// The first of `files` is the backend's entry point.
-fn start_backend(files: &[(&str, &str)]) -> Executor {
+pub fn start_backend(files: &[(&str, &str)]) -> Executor {
+    start_executor(&build_backend(files), &[]).unwrap()
+}
+
+fn build_backend(files: &[(&str, &str)]) -> Build {
     let parent_directory = tempfile::tempdir().unwrap();
     let directory = parent_directory.path().join("project");
     let settings = format!(r#"{{"backend": "{}"}}"#, files[0].0);
     write_project(&directory, &settings, files);
-    let build = build_project(&directory, BuildTarget::Native, &Default::default()).unwrap();
-    start_executor(&build, &[]).unwrap()
+    build_project(&directory, BuildTarget::Native, &Default::default()).unwrap()
 }
 
 #[test]
@@ -150,10 +153,140 @@ fn es_module_is_strict_if_a_commonjs_module_imports_it() {
 }
 
 #[test]
+fn es_module_is_strict_if_its_path_is_computed() {
+    let entry = "const describe = (module) => [module.isStrict, module.checkMode?.()].join();
+        for (const name of ['first.js', 'second.cjs']) console.log(describe(require('./sync/' + name)));
+        import(`./async/${['third'][0]}.js`).then((module) => console.log(describe(module)));";
+    let mode = "(function () { return !this; })()";
+    let module = format!(
+        "export const isStrict = {mode} && checkMode();
+        export function checkMode(unused = 1) {{ checkMode = checkMode.bind(); return {mode}; }}"
+    );
+    let log = read_backend_log(&[
+        ("src/backend.cjs", entry),
+        ("src/sync/first.js", &module),
+        (
+            "src/sync/second.cjs",
+            &format!("exports.isStrict = {mode};"),
+        ),
+        ("src/async/third.js", &format!("await 0; {module}")),
+    ]);
+    assert_eq!(log, ["true,true", "false,", "true,true"]);
+}
+
+#[test]
+fn evaluated_code_cannot_assign_to_an_undeclared_variable_if_it_is_strict() {
+    let entry = r#"const compile = (source) => new Function("self", `"use strict"; ${source}`);
+        const run = (code) => { try { code(globalThis); return "-"; } catch (error) { return error.message[0]; } };
+        console.log([
+            ...["a = 1", "for (b of [1]);", "[...c] = []", "({ d } = {})", "e /* comment */ = 1"].map(compile),
+            () => eval("f = 1"),
+            () => (0, eval)("'use strict'; g = 1"),
+        ].map(run).join(""));
+        console.log([
+            ...["self.h = 1", "self['i'] = 1", "[self.j] = []", "let k; k = self. k = 1"].map(compile),
+            compile("l = Object.assign(self, { l: 1 }); h = 2; debugger"),
+            new Function("m = 1"),
+            () => (0, eval)("n = 1"),
+        ].map(run).join(""), h, i, k, m, n);"#;
+    let log = read_backend_log(&[("src/backend.js", entry)]);
+    assert_eq!(log, ["abcdefg", "------- 2 1 1 1 1"]);
+}
+
+#[test]
+fn caught_use_of_a_missing_member_of_process_is_unsupported() {
+    for (call, expected) in [
+        ("process.chdir('/')", "`process.chdir`"),
+        ("alias.stdin.resume()", "`process.stdin`"),
+        ("resourceUsage()", "`process.resourceUsage`"),
+    ] {
+        let entry = format!(
+            "import {{ resourceUsage }} from 'node:process';
+            function run(alias) {{ try {{ {call}; }} catch {{}} }}
+            run(process);"
+        );
+        assert_unsupported(start_backend(&[("src/backend.js", &entry)]), expected);
+    }
+    let entry = "try { process.binding('buffer'); } catch {}
+        process.chdir?.('/');
+        const { stdin } = process, other = { stdin: { fd: 0 } }, descriptor = other.stdin.fd;
+        console.log(String(process.stdin).length, stdin, descriptor);";
+    let log = read_backend_log(&[("src/backend.js", entry)]);
+    assert_eq!(log, ["9 undefined 0"]);
+}
+
+#[test]
+fn kind_of_a_stack_overflow_does_not_depend_on_the_remaining_stack() {
+    // Another build of Node leaves another number of bytes, for which the unused arguments stand.
+    let entry = "function getParent(node) { return node.parent; }
+        function visitNode(node) {
+            return visitParent(node) + 1;
+        }
+        function visitParent(node) {
+            return visitNode(getParent(node)) + 1;
+        }
+        export function startBackend({ options }) {
+            const node = {};
+            node.parent = node;
+            visitNode(node, ...Array(Number(options.padding)));
+        }";
+    let engine = IDLE_CLIENT.replace("model:", r#"options: { padding: "0" }, model:"#);
+    let build = build_backend(&[("src/backend.js", entry), ("src/engine.ts", &engine)]);
+    for padding in (0..24).step_by(3) {
+        let mut executor = start_executor(&build, &[("padding", &padding.to_string())]).unwrap();
+        let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
+        let expected = "RangeError at visitNode in src/backend.js:3";
+        assert_eq!(violation.kind, expected, "padding {padding}");
+    }
+}
+
+#[test]
+fn handler_does_not_take_the_whole_backlog_of_a_socket() {
+    // The disk keeps an undo record of each write until the virtual time of its handler has passed.
+    let entry = "const { fsyncSync, openSync, writeSync } = require('node:fs');
+        const descriptor = openSync('state', 'w');
+        const [syncCounts, indexes] = [new Map(), []];
+        let text = '';
+        function saveLines(chunk) {
+            const lines = (text + chunk).split(';');
+            text = lines.pop();
+            for (const line of lines) {
+                writeSync(descriptor, line, 0);
+                fsyncSync(descriptor);
+                indexes.push(Number(line));
+                syncCounts.set(performance.now(), (syncCounts.get(performance.now()) ?? 0) + 1);
+            }
+        }
+        const logResult = () => console.log(
+            Math.max(...syncCounts.values()) < 100, indexes.length, indexes.every((value, index) => value === index));
+        require('node:net').createServer((socket) => socket.on('data', saveLines).on('end', logResult)).listen(80);";
+    let client = "import { connect } from 'node:net';
+        const formatLines = (start, length) => Array.from({ length }, (_, index) => `${start + index};`.padStart(64)).join('');
+        function sendLines() {
+            const socket = connect(80, 'backend').on('error', () => {});
+            socket.write(formatLines(0, 40));
+            setTimeout(() => socket.end(formatLines(40, 2000)), 1000);
+        }
+        function startClient({ id }) {
+            if (id === 0) setTimeout(sendLines, 1000);
+            return idleEngine.startClient();
+        }
+        export default { ...idleEngine, startClient };";
+    let engine = IDLE_CLIENT.replace("export default", "const idleEngine =") + client;
+    let log = read_backend_log(&[("src/backend.cjs", entry), ("src/engine.ts", &engine)]);
+    assert_eq!(log[0], "true 2040 true");
+}
+
+#[test]
 fn write_to_a_leftover_file_of_the_project_is_unsupported() {
     let entry = "import { appendFileSync } from 'node:fs';
         appendFileSync(new URL('journal', import.meta.url), 'start');";
     let executor = start_backend(&[("src/backend.js", entry), ("src/journal", "start")]);
+    assert_unsupported(executor, "/src/journal, which is part of the build");
+    // A server that handles the error may fail later because of it.
+    let entry = "try { require('node:fs').appendFileSync(`${__dirname}/journal`, 'start'); }
+        catch { setTimeout(() => JSON.parse('['), 5); }";
+    let executor = start_backend(&[("src/backend.cjs", entry), ("src/journal", "start")]);
     assert_unsupported(executor, "/src/journal, which is part of the build");
 }
 

@@ -1,7 +1,7 @@
 /** Ports, broadcasts and workers. */
 
 import { getItems, openDatabase, waitForRequest } from "./indexed-db.js";
-import { captureOutcome, type Probes, waitForEvent } from "./probe.js";
+import { describeReturnedClasses, captureOutcome, type Probes, waitForEvent } from "./probe.js";
 import { callWorker, connectSharedWorker, receiveMessage, startWorker } from "./worker-client.js";
 
 /** Repeats `runStep` until a timer of 20 ms fires, and returns whether it has within `maxStepCount`. */
@@ -104,6 +104,8 @@ export const MESSAGING_PROBES: Probes = {
       await broadcast,
     ];
   },
+  worker_and_page_get_their_own_classes: () =>
+    Promise.all([callWorker(startWorker(), "describeReturnedClasses"), describeReturnedClasses()]),
   async worker_reports_an_exception_to_its_owner() {
     const worker = startWorker();
     worker.onerror = (event) => event.preventDefault();

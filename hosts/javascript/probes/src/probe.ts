@@ -18,6 +18,26 @@ export async function captureOutcome(operation: () => unknown): Promise<unknown>
   }
 }
 
+/** Returns the indexes of the classes that `constructor`, the prototype and `instanceof` give for `value`. */
+export function describeClass(value: object): number[] {
+  const classes = [Promise, Array, Function, TypeError, Object];
+  return [
+    classes.findIndex((candidate) => value.constructor === candidate),
+    classes.findIndex((candidate) => Object.getPrototypeOf(value) === candidate.prototype),
+    classes.findIndex((candidate) => value instanceof candidate),
+  ];
+}
+
+/** Describes the objects that the platform's APIs return. */
+export async function describeReturnedClasses(): Promise<number[][]> {
+  const digest = crypto.subtle.digest("SHA-256", new Uint8Array(1));
+  const classes = [digest, digest.then(String), atob].map(describeClass);
+  await digest;
+  const parsed = (await new Response('{"list":[]}').json()) as { list: unknown[] };
+  const [entry = []] = new URLSearchParams("a=1");
+  return [...classes, ...[parsed, parsed.list, entry].map(describeClass)];
+}
+
 /** Returns one line for each probe. Every probe waits for events, and none for a real duration. */
 export async function runProbes(probes: Probes, host: string): Promise<string[]> {
   const lines: string[] = [];

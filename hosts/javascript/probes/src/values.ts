@@ -12,7 +12,7 @@ import { json, text } from "node:stream/consumers";
 import { isDeepStrictEqual, parseArgs, promisify } from "node:util";
 import { deflateRawSync, gunzip, gzip, inflateRawSync } from "node:zlib";
 
-import { captureOutcome, type Probes } from "./probe.js";
+import { captureOutcome, describeClass, describeReturnedClasses, type Probes } from "./probe.js";
 
 const isPooled = (buffer: Buffer): boolean => buffer.buffer.byteLength > buffer.length;
 
@@ -71,6 +71,16 @@ export const VALUE_PROBES: Probes = {
       process.memoryUsage().constructor === Object,
       errorClasses,
     ];
+  },
+  returned_classes: describeReturnedClasses,
+  async returned_promise_is_awaited_in_one_microtask() {
+    const promise = promisify(queueMicrotask)();
+    await promise;
+    const order: string[] = [];
+    const waiting = (async () => order.push(String(await promise)))();
+    queueMicrotask(() => order.push("microtask"));
+    await waiting;
+    return [order, describeClass(promise), Promise.resolve(promise) === promise];
   },
   environment_has_strings() {
     Object.assign(process.env, { PROBE_PORT: 80 });

@@ -1,7 +1,7 @@
 /** The script of the dedicated and the shared workers of the probes. */
 
 import { getItems, openDatabase, waitForRequest, writeItems } from "./indexed-db.js";
-import { captureOutcome } from "./probe.js";
+import { captureOutcome, describeReturnedClasses } from "./probe.js";
 
 /** The types of the DOM lack what only a worker has. */
 interface AccessHandle {
@@ -27,6 +27,7 @@ const COMMANDS = {
     self.name,
   ],
   describeValue: (value: unknown) => [value instanceof Map, value instanceof Object],
+  describeReturnedClasses,
   holdLock: (name: unknown) =>
     new Promise<void>((resolve) => {
       void navigator.locks.request(String(name), () => new Promise(() => resolve()));

@@ -20,6 +20,7 @@ export interface Cookies {
 export interface RealmServices {
   readonly runtime: Runtime;
   readonly global: typeof globalThis;
+  readonly bundle: Bundle;
   readonly identity: ProcessIdentity;
   readonly lifetime: Lifetime;
   /** The realm that the process started with, which is this one unless it is a worker's. */

@@ -1,17 +1,20 @@
 /**
  * Reports each use of a missing global or member, also if the engine catches the exception. That of a browser's
- * global ends the execution. Common libraries try others, such as `process.binding`, so those only affect a failure.
+ * global, or of a portable member of `navigator` or `process`, ends the execution. Common libraries try others,
+ * such as `process.binding`, so those only affect a failure.
  *
  * A lookup that finds nothing reaches the prototype, which is a proxy here. The proxy cannot tell a
  * use from feature detection, so the line of the bundle decides.
  */
 
 import type { RealmServices } from "./active-realm.js";
+import { createAssignmentTrap } from "./evaluated-assignments.js";
 import {
   findBrowserGlobal,
   findMissingGlobal,
   findMissingMember,
   isMissingGlobal,
+  isPortableMember,
   type MissingApi,
 } from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
@@ -49,13 +52,26 @@ function isThrowingLookup(name: string, isUnguarded: typeof isUnguardedMember): 
   return isThrowing;
 }
 
-/** `isFatal` tells for which APIs a use as a member of `owner` ends the execution. */
-function watchObject(
+/**
+ * Returns true if the engine calls or dereferences the result of the running lookup of the member `name`. V8 gives
+ * the column of the name, or that of the statement if the lookup is its first operation.
+ */
+function isDereferencingLookup(name: string): boolean {
+  const [bundle, line = 0, column = 1] = findCallerLine(isDereferencingLookup) ?? [];
+  const text = bundle?.readLine(line) ?? "";
+  const start = String.raw`(?:(?:return|await|if|void) \(?)*(?:[\w$]+\.)?`;
+  const importedCall = String.raw`(?<=\(0, [\w$]+\.)${name}\)\(`;
+  const pattern = new RegExp(String.raw`${start}${name}[.([]|${importedCall}`, "y");
+  pattern.lastIndex = column - 1;
+  return pattern.test(text);
+}
+
+/** Returns the traps for a prototype. `isFatal` tells for which APIs a use as a member ends the execution. */
+function createLookupTraps(
   runtime: Runtime,
-  owner: object,
   findApi: (name: string) => MissingApi | undefined,
   isFatal: (name: string) => boolean = () => false,
-): void {
+): Required<Pick<ProxyHandler<object>, "has" | "get">> {
   function checkLookup(name: string, isUnguarded: typeof isUnguardedMember): void {
     const api = (isFatal(name) || !reportingRuntimes.has(runtime)) && findApi(name);
     if (!api || !isThrowingLookup(name, isUnguarded)) return;
@@ -63,7 +79,7 @@ function watchObject(
     reportingRuntimes.add(runtime);
     runtime.reportMissingApi(`\`${api.name}\``, api.advice);
   }
-  const handler: ProxyHandler<object> = {
+  return {
     has(prototype, name) {
       // The bundler has added an exact check to each read of a fatal name as a variable.
       if (typeof name === "string" && !(name in prototype) && !isFatal(name))
@@ -75,12 +91,28 @@ function watchObject(
       return Reflect.get(prototype, name, receiver);
     },
   };
-  Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, handler));
+}
+
+function watchObject(owner: object, traps: ProxyHandler<object>): void {
+  Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, traps));
 }
 
 /** `owner` is the value of the global `ownerName`. */
-export function watchMembers({ runtime }: RealmServices, owner: object, ownerName: string): void {
-  watchObject(runtime, owner, (name) => findMissingMember(ownerName, name));
+export function watchMembers(realm: RealmServices, owner: object, ownerName: string): void {
+  const traps = createLookupTraps(realm.runtime, (name) => findMissingMember(ownerName, name));
+  // In a bundle for the browser, `process` is what bundlers provide.
+  const isReal = ownerName !== "process" || realm.bundle.platform === "node";
+  function getMember(prototype: object, name: string | symbol, receiver: unknown): unknown {
+    const isFatal =
+      isReal &&
+      typeof name === "string" &&
+      isPortableMember(ownerName, name, realm.page !== realm) &&
+      isDereferencingLookup(name);
+    const api = isFatal && findMissingMember(ownerName, name);
+    if (api) realm.runtime.rejectUnsupported(`\`${api.name}\``, api.advice);
+    return traps.get(prototype, name, receiver);
+  }
+  watchObject(owner, { ...traps, get: getMember });
 }
 
 /** Call it after the simulated globals of a node or a worker are installed. */
@@ -92,10 +124,7 @@ export function watchMissingApis(realm: RealmServices): void {
   }
   const findGlobal = (name: string) =>
     isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
-  watchObject(
-    runtime,
-    global,
-    findGlobal,
-    (name) => isBrowser && findBrowserGlobal(name) !== undefined,
-  );
+  const isFatal = (name: string) => isBrowser && findBrowserGlobal(name) !== undefined;
+  const traps = createLookupTraps(runtime, findGlobal, isFatal);
+  watchObject(global, { ...traps, set: createAssignmentTrap(realm) });
 }

@@ -13,14 +13,20 @@ export function checkGlobalRead({ global, isBrowser, runtime }: RealmServices, n
   if (api) runtime.rejectUnsupported(`\`${name}\``, api.advice);
 }
 
-/** Returns the object through which strict code assigns. */
-export function createCheckedGlobals({ global, isBrowser }: RealmServices): object {
-  const isDeclared = (name: string): boolean =>
+/** Throws as a strict assignment to the variable `name` does, unless the real platform has that global. */
+export function checkGlobalWrite({ global, isBrowser }: RealmServices, name: string): void {
+  const isDeclared =
     name in global ||
     isMissingGlobal(name, isBrowser) ||
     (isBrowser && WRITABLE_BROWSER_GLOBALS.test(name));
+  if (!isDeclared) throw new global.ReferenceError(`${name} is not defined`);
+}
+
+/** Returns the object through which strict code assigns. */
+export function createCheckedGlobals(realm: RealmServices): object {
+  const { global } = realm;
   function setGlobal(_: object, name: string, value: unknown): true {
-    if (!isDeclared(name)) throw new global.ReferenceError(`${name} is not defined`);
+    checkGlobalWrite(realm, name);
     if (Reflect.set(global, name, value)) return true;
     throw new global.TypeError(
       `Cannot assign to read only property '${name}' of the global object`,

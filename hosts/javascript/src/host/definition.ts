@@ -58,7 +58,7 @@ function convertSystemState({
 
 export class Definition {
   configuration: Configuration = { options: {}, contract: {} };
-  readonly #runtime = new Runtime("node");
+  readonly #runtime = Object.assign(new Runtime("node"), { isDetached: true });
   readonly #realm = new Realm(this.#runtime, getEngineBundle(), {
     node: 0,
     name: "",

@@ -5,7 +5,9 @@ import { inspect } from "node:util";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { findMissingApi, type MissingApi } from "./missing-api.js";
 import type { Failure } from "./protocol.js";
-import { describeFrame, mapStack } from "./stack.js";
+import { describeFrame, findRecursion, mapStack } from "./stack.js";
+
+const STACK_OVERFLOW_MESSAGE = "Maximum call stack size exceeded";
 
 /** The use of an API that the simulation does not have. */
 export class UnsupportedError extends Error {
@@ -37,7 +39,9 @@ export function isUnsupported(thrown: unknown): boolean {
 
 export function describeFailure(thrown: unknown): Failure {
   const error = Object(thrown) as Partial<Error>;
-  const frames = mapStack(getStack(error));
+  const stackFrames = mapStack(getStack(error));
+  const frames =
+    error.message === STACK_OVERFLOW_MESSAGE ? findRecursion(stackFrames) : stackFrames;
   const name = error.name ?? "exception";
   const api = findApiOfError(error);
   const message = api

@@ -14,8 +14,13 @@ const DEFAULT_ADVICE = "replace it in the adapter";
 const MISSING_GLOBALS = Object.entries(ADVICE_BY_PATTERN).map(
   ([pattern, advice]) => [new RegExp(`^(${pattern})$`), advice] as const,
 );
-const MISSING_NAVIGATOR_MEMBERS =
-  /^(serviceWorker|storageBuckets|connection|permissions|languages|platform)$/;
+const MISSING_NAVIGATOR_MEMBERS = /^(serviceWorker|storageBuckets|connection|permissions)$/;
+/**
+ * Every supported version of Node has these. The list omits `loadEnvFile` and the members by which packages
+ * look for a native addon, such as `binding` and `report`, because those also fail on Node.
+ */
+const PORTABLE_PROCESS_MEMBERS =
+  /^(abort|allowedNodeEnvironmentFlags|argv0|(available|constrained)Memory|chdir|features|[gs]ete?[gu]id|([gs]et|init)groups|getActiveResourcesInfo|resourceUsage|setSourceMapsEnabled|(has|set)UncaughtExceptionCaptureCallback|stdin)$/;
 const MISSING_DOCUMENT_MEMBERS =
   /^(create[A-Z]\w+|getElements?By\w+|querySelector(All)?|body|head|documentElement|title|referrer|URL)$/;
 const RECENT_REGEXP_SYNTAX =
@@ -55,6 +60,15 @@ export function findMissingMember(owner = "", member = ""): MissingApi | undefin
       ? MISSING_NAVIGATOR_MEMBERS.test(member)
       : Object.hasOwn(realOwners, owner) && member in (realOwners[owner] as object);
   return isReal ? { name: `${owner}.${member}`, advice: DEFAULT_ADVICE } : undefined;
+}
+
+/** Returns true if the real platform has `owner.member` in every version, provided that the simulation lacks it. */
+export function isPortableMember(owner: string, member: string, isWorker: boolean): boolean {
+  if (owner === "process") return PORTABLE_PROCESS_MEMBERS.test(member);
+  const isPageOnly = member === "serviceWorker";
+  return (
+    owner === "navigator" && MISSING_NAVIGATOR_MEMBERS.test(member) && !(isWorker && isPageOnly)
+  );
 }
 
 /** `readThrowingLine` returns the line of the bundle at which the exception was thrown. */

@@ -71,6 +71,7 @@ export class Realm implements RealmServices {
   ) {
     this.page = page ?? this;
     if (!page) registerRealm(this);
+    runtime.pageGlobal = this.page.global;
     this.isBrowser = runtime.platform === "browser";
     this.timers = new Timers(runtime, this.lifetime, page?.timers);
     this.completionDelays = page?.completionDelays ?? new CompletionDelays(runtime, this.timers);

@@ -22,7 +22,6 @@ import type {
 } from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
-import { shareConstructors } from "./web/language.js";
 import { fireEvent } from "./web/listeners.js";
 
 export interface Configuration {
@@ -75,7 +74,6 @@ export class RunningNode {
     const runtime = this.#runtime;
     const { timers, disk, network } = this.#realm;
     runtime.setFrame(request);
-    shareConstructors(this.#realm.global);
     runtime.mayDelayCompletions = !UNDELAYED_REQUESTS.has(request.type);
     switch (request.type) {
       case "message":
@@ -117,7 +115,7 @@ export class RunningNode {
       case "report_state":
         return runtime.startQuery(id, {
           subject: "the function of `exposeState`",
-          run: () => copyAsJson("the exposed state", this.#getState?.()),
+          run: () => copyAsJson("the exposed state", this.#readExposedState()),
         });
       case "apply_edit":
         return this.#applyEdit(id, request);
@@ -151,6 +149,20 @@ export class RunningNode {
       run: () => this.#driver.read(request),
       describe: () => this.#driver.describeLastCall(),
     });
+  }
+
+  /** The real engine never makes this call, so a storage error in it is no defect. */
+  #readExposedState(): unknown {
+    try {
+      return this.#getState?.();
+    } catch (error) {
+      if ((Object(error) as NodeJS.ErrnoException).code !== "EIO") throw error;
+      const advice = "catch the error, or answer from memory";
+      return this.#runtime.rejectUnsupported(
+        "a storage error in the function of `exposeState`",
+        advice,
+      );
+    }
   }
 
   #applyEdit(id: number, request: EditRequest): Handler {

@@ -15,6 +15,7 @@ import { pendingRequestId } from "./hang.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
+import { enterRealm } from "./shared-classes.js";
 import { mapLoggedFrames, mapStack } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
 
@@ -27,6 +28,8 @@ export interface Query {
 
 /** The effects whose answer comes in a later handler. */
 const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "connect_stream"]);
+
+const MAX_BLOCKING_SYNC_COUNT = 32;
 
 const { EIO, ENOENT, ENOSPC } = constants.errno;
 /** The answers of an empty disk that discards writes, for module-level code that runs on no node. */
@@ -74,10 +77,14 @@ export class Runtime implements Handler {
   handlerCount = 0;
   /** The number of tasks that the current handler has run. */
   handlerTaskCount = 0;
-  /** The number of blocking syncs of a file handle in the current handler. */
-  handlerSyncCount = 0;
+  /** Whether the current handler has passed data to a socket of `node:net`. */
+  hasReadSocket = false;
+  /** Whether such a handler has ever reached the limit of blocking syncs. See `ReadQueue`. */
+  hasSyncBacklog = false;
   /** The number of tasks that this node start has begun. */
   totalTaskCount = 0;
+  /** The global object of the realm that the process started with. */
+  pageGlobal = globalThis;
   /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
   /** Each returns the targets of an `error` or `unhandledrejection` event if it is its worker's. */
@@ -92,11 +99,15 @@ export class Runtime implements Handler {
   }>();
   /** Whether this start has met a storage error or an eviction. */
   hasMetStorageFault = false;
+  /** Whether it runs the module-level code and the checks of the engine's definition, and so has no device. */
+  isDetached = false;
   /** The permissions that a new file or directory does not get. */
   umask = 0o22;
 
   #startMicros: number | undefined;
   #requestId = 0;
+  /** The number of blocking syncs of a file handle in the current handler. */
+  #handlerSyncCount = 0;
   /** A task that has left the queue and has not begun. */
   #nextTask: Task | undefined;
   #failure: Failure | undefined;
@@ -116,6 +127,11 @@ export class Runtime implements Handler {
     return this.monotonicMicros - (this.#startMicros ?? 0);
   }
 
+  /** Whether the current handler should leave further messages to a later one. See `EventQueue`. */
+  get isAtSyncLimit(): boolean {
+    return this.#handlerSyncCount >= MAX_BLOCKING_SYNC_COUNT;
+  }
+
   setFrame(frame: Frame): void {
     this.#startMicros ??= frame.monotonic_micros;
     this.monotonicMicros = frame.monotonic_micros;
@@ -132,7 +148,8 @@ export class Runtime implements Handler {
     this.#requestId = pendingRequestId[0] = requestId;
     this.handlerCount++;
     this.handlerTaskCount = -1;
-    this.handlerSyncCount = 0;
+    this.#handlerSyncCount = 0;
+    this.hasReadSocket = false;
     this.#nextTask = { run: firstTask };
     return this;
   }
@@ -167,6 +184,7 @@ export class Runtime implements Handler {
       this.#nextTask = undefined;
       this.handlerTaskCount++;
       if (!task.isContinuation) this.totalTaskCount++;
+      enterRealm(task.global ?? this.pageGlobal);
       try {
         // `AsyncLocalStorage.enterWith` must not affect later tasks.
         bindAsyncContext(task.run)();
@@ -198,8 +216,9 @@ export class Runtime implements Handler {
 
   /** Costs an additional round trip. */
   makeCall(call: Call): CallAnswer {
-    if (this.#query) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
-    if (call.type === "sync_handle_blocking") this.handlerSyncCount++;
+    if (this.isDetached) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
+    if (call.type === "sync_handle_blocking") this.#handlerSyncCount++;
+    this.hasSyncBacklog ||= this.hasReadSocket && this.isAtSyncLimit;
     const answer = channel.makeCall(call);
     this.hasMetStorageFault ||= answer.errno === EIO || answer.errno === ENOSPC;
     return answer;

@@ -53,31 +53,33 @@ export function filterCallSites(errorClass: ErrorConstructor): void {
   });
 }
 
-type BundleLine = [bundle: Bundle, line: number];
+type BundleLine = [bundle: Bundle, line: number, column: number];
 
 /** Each captured frame costs time, and the engine's is usually among this many. */
 const NEAR_FRAME_COUNT = 4;
 /** The frames of the host between an engine's call and `findCaller`, and one more. */
 const CALLER_FRAME_COUNT = 9;
 
-function findFirstLine(_: Error, callSites: NodeJS.CallSite[]): BundleLine | undefined {
-  for (const callSite of callSites) {
-    const bundle = findBundle(callSite.getFileName());
-    if (bundle) return [bundle, callSite.getLineNumber() ?? 1];
-  }
-  return undefined;
+/** Returns up to `frameCount` callers of the running function `innermost`. */
+export function captureCallSites(innermost: object, frameCount: number): NodeJS.CallSite[] {
+  const { stackTraceLimit } = Error;
+  const holder: { stack?: NodeJS.CallSite[] } = {};
+  Error.stackTraceLimit = frameCount;
+  Error.prepareStackTrace = (_, callSites) => callSites;
+  Error.captureStackTrace(holder, innermost as () => void);
+  const callSites = holder.stack;
+  Error.prepareStackTrace = formatStack;
+  Error.stackTraceLimit = stackTraceLimit;
+  // V8 calls no formatter within another one.
+  return Array.isArray(callSites) ? callSites : [];
 }
 
 function captureBundleLine(innermost: object, frameCount: number): BundleLine | undefined {
-  const { stackTraceLimit } = Error;
-  const holder: { stack?: BundleLine } = {};
-  Error.stackTraceLimit = frameCount;
-  Error.prepareStackTrace = findFirstLine;
-  Error.captureStackTrace(holder, innermost as () => void);
-  const line = holder.stack;
-  Error.prepareStackTrace = formatStack;
-  Error.stackTraceLimit = stackTraceLimit;
-  return line;
+  for (const callSite of captureCallSites(innermost, frameCount)) {
+    const bundle = findBundle(callSite.getFileName());
+    if (bundle) return [bundle, callSite.getLineNumber() ?? 1, callSite.getColumnNumber() ?? 1];
+  }
+  return undefined;
 }
 
 /** Returns the engine's innermost frame among the callers of the running function `innermost`. */
@@ -135,6 +137,21 @@ export function findDefinition(engineFunction: { name: string }): SourceFrame | 
 /** Returns the frames of `stack` that are in the project's sources or dependencies. */
 export function mapStack(stack: string): SourceFrame[] {
   return stack.split("\n").flatMap((text) => mapFrame(text) ?? []);
+}
+
+/**
+ * Returns one cycle of the recursion in the `frames` of a stack overflow, or all frames if there is none. Which
+ * call exceeds the stack depends on the build of Node, so the cycle starts at its lowest line.
+ */
+export function findRecursion(frames: SourceFrame[]): SourceFrame[] {
+  const lines = frames.map(({ bundleLine }) => bundleLine);
+  // The innermost frames may be those of a call that does not recurse.
+  const outerLines = lines.slice(lines.length >> 1);
+  const isRepeated = (line: number) => lines.indexOf(line, 1) < lines.lastIndexOf(line);
+  if (lines.length < 2 || !outerLines.every(isRepeated)) return frames;
+  const firstLine = Math.min(...outerLines);
+  const start = lines.indexOf(firstLine, 1);
+  return frames.slice(start, lines.indexOf(firstLine, start + 1));
 }
 
 export function describeFrame(frame: SourceFrame): string {

@@ -1,6 +1,7 @@
 /** The tasks of one node that are ready without virtual time passing, in a repeatable order. */
 
 import { bindAsyncContext } from "./async-context.js";
+import { getRunningGlobal } from "./shared-classes.js";
 
 export interface Task {
   run: () => void;
@@ -8,13 +9,15 @@ export interface Task {
   prerequisite?: Promise<unknown>;
   /** Whether the engine must see it as a part of the previous task. */
   isContinuation?: boolean;
+  /** That of the realm which waits for the task, if known. */
+  global?: typeof globalThis;
 }
 
 export class TaskQueue {
   readonly #continuations: Task[] = [];
   readonly #tasks: Task[] = [];
   readonly #finalTasks: Task[] = [];
-  readonly #settledOperations: { index: number; run: () => void }[] = [];
+  readonly #settledOperations: (Task & { index: number })[] = [];
   #operationCount = 0;
 
   /** Runs `callback` in the current handler, after the pending microtasks and the earlier tasks. */
@@ -38,6 +41,7 @@ export class TaskQueue {
       (isContinuation ? this.#continuations : this.#tasks).push({
         prerequisite,
         isContinuation,
+        global: getRunningGlobal(),
         run: () => resolve(operation),
       });
     });
@@ -48,6 +52,7 @@ export class TaskQueue {
     return new Promise((resolve) => {
       (isContinuation ? this.#continuations : this.#tasks).push({
         isContinuation,
+        global: getRunningGlobal(),
         run: () => resolve(Promise.resolve(value)),
       });
     });
@@ -60,7 +65,8 @@ export class TaskQueue {
   deferOperation<Value>(operation: Promise<Value>): Promise<Value> {
     const index = this.#operationCount++;
     return new Promise((resolve) => {
-      const enqueue = () => this.#settledOperations.push({ index, run: () => resolve(operation) });
+      const task = { index, global: getRunningGlobal(), run: () => resolve(operation) };
+      const enqueue = () => this.#settledOperations.push(task);
       operation.then(enqueue, enqueue);
     });
   }

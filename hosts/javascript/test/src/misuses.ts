@@ -73,7 +73,8 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   caught_window_member: () => failAfter(() => new window.RTCPeerConnection()),
   caught_member: () => failAfter(() => navigator.serviceWorker.getRegistrations()),
   caught_global_without_failure: () => ignoreError(() => screen.width),
-  harmless_caught_member: () => ignoreError(() => navigator.serviceWorker.controller),
+  caught_member_without_failure: () => ignoreError(() => navigator.serviceWorker.controller),
+  harmless_caught_member: () => ignoreError(() => process.memoryUsage()),
   detected_on_a_later_line: () =>
     failAfter(() => {
       const parser =

@@ -1,4 +1,4 @@
-"""A seed passes after the engine has caught the absence of a member that the real platform has."""
+"""A seed passes after the engine has caught the use of a missing member through a variable."""
 
 import json
 
@@ -11,7 +11,8 @@ from support.files import (
 def test_behavior(is_control: bool) -> None:
     create_typescript_template()
     # Chromium has this member, so the engine fails there at its start.
-    defect = "try { navigator.serviceWorker.controller; isAvailable = true; } catch {} "
+    defect = "const container = navigator.serviceWorker; "
+    defect += "try { container.controller; isAvailable = true; } catch {} "
     defect += 'if (isAvailable) throw new Error("defect");'
     insert_line_after(
         TYPESCRIPT_SOURCE,

@@ -1,4 +1,4 @@
-"""The simulator's undo records give `memory_limit` to a server with many syncs in one handler."""
+"""The simulator's undo records give `memory_limit` to a server with many syncs in one callback."""
 
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import insert_line_after, prepend_text, write_file

@@ -63,7 +63,9 @@ function defineMembers(realm: RealmServices, target: object, members: LazyMember
 function createNavigator(realm: RealmServices): object {
   const prototype = {
     userAgent: "syncsim",
+    platform: "Linux x86_64",
     language: "en-US",
+    languages: Object.freeze(realm.global.Array.of("en-US")),
     hardwareConcurrency: 1,
     get onLine(): boolean {
       return realm.runtime.isOnline;

@@ -8,6 +8,7 @@ import { type Bundle, findWorkerBundle } from "../bundle.js";
 import { watchMissingApis } from "../caught-missing-api.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
+import { enterRealm } from "../shared-classes.js";
 import { findBundleLine } from "../stack.js";
 import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { defineLazily } from "../web/shared.js";
@@ -102,14 +103,15 @@ class RunningWorker {
 
   /** `onLoad` runs when the script has returned or awaits. `owner` gets its uncaught exceptions. */
   loadScript(bundle: Bundle, owner: EventTarget | undefined, onLoad: () => void): void {
-    const { lifetime, runtime } = this.realm;
+    const { global, lifetime, runtime } = this.realm;
     const findTargets = (type: string, error: unknown): EventTarget[] | undefined => {
       const stack = String((Object(error) as Partial<Error>).stack);
       if (findBundleLine(stack)[0] !== bundle) return undefined;
       return type === "error" && owner ? [this.events, owner, runtime.globalEvents] : [this.events];
     };
-    // Of several workers with one script, an error belongs to the one that has run last.
     lifetime.onActivity = () => {
+      enterRealm(global);
+      // Of several workers with one script, an error belongs to the one that has run last.
       runtime.errorRoutes.delete(findTargets);
       runtime.errorRoutes.add(findTargets);
     };

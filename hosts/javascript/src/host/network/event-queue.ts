@@ -1,12 +1,10 @@
 /**
- * The events of one WebSocket, in order. All messages that arrive during a blocking sync reach the
+ * The events of one connection, in order. All messages that arrive during a blocking sync reach the
  * next handler together, and the disk keeps an undo record of each write until its sync completes.
  * So a handler that has made many such syncs leaves the remaining events to a later one.
  */
 
 import type { RealmServices } from "../active-realm.js";
-
-const MAX_BLOCKING_SYNC_COUNT = 32;
 
 export class EventQueue {
   readonly #realm: RealmServices;
@@ -18,18 +16,14 @@ export class EventQueue {
 
   queueEvent(dispatchEvent: () => void): void {
     this.#realm.runtime.tasks.queueTask(() => {
-      if (this.#backlog.length === 0 && !this.#isAtSyncLimit()) dispatchEvent();
+      if (this.#backlog.length === 0 && !this.#realm.runtime.isAtSyncLimit) dispatchEvent();
       else if (this.#backlog.push(dispatchEvent) === 1) this.#drainBacklog();
     });
   }
 
-  #isAtSyncLimit(): boolean {
-    return this.#realm.runtime.handlerSyncCount >= MAX_BLOCKING_SYNC_COUNT;
-  }
-
   #drainBacklog(): void {
-    if (this.#isAtSyncLimit()) {
-      this.#realm.timers.startNamedTimer("backlog of a WebSocket", () => this.#drainBacklog(), 1);
+    if (this.#realm.runtime.isAtSyncLimit) {
+      this.#realm.timers.startNamedTimer("backlog of a connection", () => this.#drainBacklog(), 1);
       return;
     }
     const dispatchEvent = this.#backlog.shift();

@@ -1,5 +1,7 @@
 /** `fetch`. A reset between the request and the response gives "committed, but the response was lost". */
 
+import { types } from "node:util";
+
 import type { RealmServices } from "../active-realm.js";
 import { toBuffer } from "../bytes.js";
 import { checkGlobalReceiver } from "../browser/global-functions.js";
@@ -74,7 +76,7 @@ export function createFetch(realm: RealmServices): Fetch {
     }
     if (/^(data|blob|file):/.test(url.protocol)) return fetchLocalContent(realm, url, networkError);
     const upload = body?.hasKnownLength ? body.readAll() : body?.getStream();
-    const content = upload instanceof Promise ? await upload : upload;
+    const content = types.isPromise(upload) ? await upload : upload;
     const call = new FetchCall(realm, request, networkError);
     if (!realm.isBrowser || !options.keepalive || !isContent(content)) return call.run(content);
     const response = sendWithinQuota(realm, toBuffer(content).length, () => call.run(content));

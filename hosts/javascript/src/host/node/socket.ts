@@ -6,6 +6,7 @@ import { getActiveRealm } from "../active-realm.js";
 import type { ByteStream } from "../network/byte-stream.js";
 import { MAX_DELAY_MILLIS, type Timeout } from "../timers.js";
 import { prepareStreams } from "../web/shared.js";
+import { ReadQueue } from "./read-queue.js";
 import { createNodeError, createSystemError } from "./system-error.js";
 
 type Callback = (error?: Error | null) => void;
@@ -56,6 +57,7 @@ export class Socket extends Duplex {
   onReceive: (() => void) | undefined;
   readonly #realm = getActiveRealm();
   #stream: ByteStream | undefined;
+  #reads: ReadQueue | undefined;
   #onDrain: Callback | undefined;
   #idleTimer: Timeout | undefined;
   #lastActivityMicros = 0;
@@ -127,7 +129,7 @@ export class Socket extends Duplex {
   attachStream(stream: ByteStream): void {
     this.#stream = stream;
     if (this.#keepaliveMillis !== undefined) stream.setKeepalive(this.#keepaliveMillis);
-    stream.listener = {
+    const reads = new ReadQueue(this.#realm, stream, {
       onConnect: () => {
         this.connecting = false;
         this.#recordActivity();
@@ -138,7 +140,7 @@ export class Socket extends Duplex {
         this.bytesRead += chunk.length;
         this.onReceive?.();
         this.#recordActivity();
-        if (!this.push(chunk)) stream.setPaused(true);
+        if (!this.push(chunk)) reads.setPaused(true);
       },
       onEnd: () => {
         this.push(null);
@@ -146,7 +148,8 @@ export class Socket extends Duplex {
       },
       onDrain: () => this.#completeWrite(),
       onError: (errno) => void this.destroy(this.#createError(errno, stream)),
-    };
+    });
+    this.#reads = reads;
   }
 
   setTimeout(millis: number, onTimeout?: () => void): this {
@@ -196,7 +199,7 @@ export class Socket extends Duplex {
   }
 
   override _read(): void {
-    this.#stream?.setPaused(false);
+    this.#reads?.setPaused(false);
   }
 
   override _write(chunk: Buffer, encoding: BufferEncoding, callback: Callback): void {

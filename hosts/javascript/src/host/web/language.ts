@@ -1,24 +1,15 @@
 /** Replaces the built-ins of a context that expose the garbage collector, threads or realms. */
 
+import { types } from "node:util";
+
 import { toBuffer } from "../bytes.js";
-import { getActiveRealm } from "../active-realm.js";
 import type { Runtime } from "../runtime.js";
+import { acceptForeignInstances, getRunningGlobal } from "../shared-classes.js";
 import { installRecentBuiltins } from "./recent-builtins.js";
 import { cloneValue } from "./structured-clone.js";
 
 type Global = typeof globalThis;
 
-/** The classes of which the host creates instances for the engine. */
-const DATA_CLASSES = [
-  "Error",
-  "TypeError",
-  "RangeError",
-  "SyntaxError",
-  "URIError",
-  "Object",
-] as const;
-/** For these, V8 leaves its fast paths in all realms if `prototype.constructor` changes. */
-const CROSS_REALM_CLASSES = [...DATA_CLASSES, "Promise", "Array", "Function"] as const;
 const CLONED_CLASSES = ["Object", "Array", "Map", "Set", "Date", "RegExp", "Error"] as const;
 
 /** Never releases its target, as the specification permits. */
@@ -45,28 +36,6 @@ class InertFinalizationRegistry {
   }
 }
 
-/** Makes `instanceof Error` and the like true for the host's instances too. */
-function acceptHostInstances(global: Global): void {
-  const hasInstance = Function.prototype[Symbol.hasInstance];
-  for (const name of CROSS_REALM_CLASSES) {
-    const guestClass = global[name];
-    Object.defineProperty(guestClass, Symbol.hasInstance, {
-      value(this: unknown, value: unknown): boolean {
-        return (
-          hasInstance.call(this, value) ||
-          (this === guestClass && value instanceof globalThis[name])
-        );
-      },
-    });
-  }
-}
-
-/** Makes `constructor` of the host's plain objects and errors a class of `global`, until the next call. */
-export function shareConstructors(global: Global): void {
-  if (Object.prototype.constructor === global.Object) return;
-  for (const name of DATA_CLASSES) globalThis[name].prototype.constructor = global[name];
-}
-
 /** Gives the host's objects in `value` the prototypes of `global`. */
 export function adoptClone<Value>(global: Global, value: Value): Value {
   if (typeof value !== "object" || value === null) return value;
@@ -84,10 +53,10 @@ export function adoptClone<Value>(global: Global, value: Value): Value {
 }
 
 function adoptResult(result: unknown): unknown {
-  if (result instanceof Promise) return result.then(adoptResult);
+  if (types.isPromise(result)) return result.then(adoptResult);
   const hasPrototype = Object.getPrototypeOf(result ?? {}) !== null;
   for (const value of hasPrototype ? [result] : Object.values(result as object)) {
-    adoptClone(getActiveRealm().global, value);
+    adoptClone(getRunningGlobal(), value);
   }
   return result;
 }
@@ -135,7 +104,7 @@ function createWebAssembly(): object {
 /** Installs the replacements that depend on no node. */
 export function installPortableBuiltins(global: Global): void {
   installRecentBuiltins(global);
-  acceptHostInstances(global);
+  acceptForeignInstances(global);
   global.Error.stackTraceLimit = Error.stackTraceLimit;
   Object.assign(global, {
     WeakRef: StrongWeakRef,

@@ -1,8 +1,8 @@
 /** The members with which the engine reads the body of a `Request` or a `Response`. */
 
-import { getActiveRealm } from "../../active-realm.js";
 import { copyBytes, toBuffer } from "../../bytes.js";
 import { getActiveRuntime } from "../../runtime.js";
+import { getRunningGlobal } from "../../shared-classes.js";
 import { Body, type Content, decodeContent } from "./body.js";
 import { decodeFormData } from "./form-data.js";
 import type { HeaderTable } from "./headers.js";
@@ -18,7 +18,7 @@ const getContentType = ({ headers }: Message) => headers.values.get("content-typ
 const convertToBytes = (content: Content) => copyBytes(toBuffer(content));
 const convertToArrayBuffer = (content: Content) => convertToBytes(content).buffer;
 const parseJson = (content: Content): unknown =>
-  getActiveRealm().global.JSON.parse(decodeContent(content));
+  getRunningGlobal().JSON.parse(decodeContent(content));
 const convertToBlob = (content: Content, message: Message) =>
   new Blob([content], { type: getContentType(message).replace(/\s*;\s*/g, ";") });
 const convertToFormData = (content: Content, message: Message) =>
