@@ -1,4 +1,4 @@
-//! What `exposeState` and a reloaded tab read from the disk.
+//! Reads of the disk by `exposeState`, by a reloaded tab and under storage errors.
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_generator::scenario::Scenario;
@@ -91,5 +91,47 @@ fn strict_commit_that_a_reloaded_tab_has_read_survives_a_power_loss() {
     for seed in 0..4 {
         let outcome = execute_seed(&mut executor, &scenario, seed).outcome;
         assert_eq!(outcome, Outcome::Pass, "seed {seed}");
+    }
+}
+
+/// Its state needs a read of a file, whose error it passes on. `DELAY` and `DEFECT` are placeholders.
+const READING_CLIENT: &str = r#"export default {
+    name: "reading",
+    model: "custom",
+    contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: ["storage_error"] },
+    startClient(node) {
+        node.files.write("settings", 0, "{}");
+        let [isEdited, hasFailed] = [false, false];
+        return {
+            applyEdit: () => void (isEdited = true),
+            async readState() {
+                DELAY;
+                if (hasFailed) DEFECT;
+                try { node.files.read("settings"); } catch (error) { hasFailed = true; throw error; }
+                return isEdited;
+            },
+        };
+    },
+};"#;
+
+#[test]
+fn read_that_throws_a_storage_error_is_repeated() {
+    let scenario = Scenario::parse(
+        "client_count = 1
+        edit_count = 40
+        duration = '3m'
+        storage = { client_error_count = 8, error_duration = '20s' }",
+    )
+    .unwrap();
+    for delay in ["", "await new Promise((resolve) => setTimeout(resolve, 1))"] {
+        let start_client = |defect| {
+            let engine = (READING_CLIENT.replace("DELAY", delay)).replace("DEFECT", defect);
+            start_backend(&[("src/backend.js", ""), ("src/engine.ts", &engine)])
+        };
+        let mut defective = start_client("throw new Error('defect')");
+        let (seed, violation) = find_failure(&mut defective, &scenario, 20);
+        assert_contains(&violation.message, "defect");
+        let outcome = execute_seed(&mut start_client(""), &scenario, seed.0).outcome;
+        assert_eq!(outcome, Outcome::Pass, "{delay}");
     }
 }

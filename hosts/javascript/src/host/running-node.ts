@@ -146,6 +146,7 @@ export class RunningNode {
     const item = request.type === "read_item" ? request.item : "";
     return this.#operations.startOperation(id, {
       key: `${request.type} ${request.notebook} ${item}`,
+      isRead: true,
       run: () => this.#driver.read(request),
       describe: () => this.#driver.describeLastCall(),
     });
@@ -168,6 +169,7 @@ export class RunningNode {
   #applyEdit(id: number, request: EditRequest): Handler {
     return this.#operations.startOperation(id, {
       key: `${request.type} ${request.edit}`,
+      isRead: false,
       run: () => {
         if (this.#isTab) loadPage().focusTab(this.#realm);
         this.#realm.completionDelays.completeAll();
