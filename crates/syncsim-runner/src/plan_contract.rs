@@ -4,7 +4,8 @@
 
 use syncsim_core::contract::{Contract, EditKind, FaultKind};
 use syncsim_core::id::{NodeId, StepId};
-use syncsim_core::plan::{Action, NetworkCondition, Plan, Step, UnsyncedWrites};
+use syncsim_core::index::ProcessIndex;
+use syncsim_core::plan::{Action, NetworkCondition, Plan, Step, Topology, UnsyncedWrites};
 use syncsim_core::result::{HarnessError, HarnessErrorReason};
 
 /// What a plan uses although the contract does not declare it.
@@ -18,6 +19,8 @@ pub enum ContractMismatch {
     FaultPoint(StepId, String),
     #[error("the plan has the service {0:?}, which is not in the contract's `services`")]
     Service(String),
+    #[error("{0} has {1} processes, but the contract's `max_client_process_count` is {2}")]
+    ProcessCount(NodeId, usize, u32),
 }
 
 impl From<ContractMismatch> for HarnessError {
@@ -37,7 +40,26 @@ pub fn check_plan_contract(plan: &Plan, contract: &Contract) -> Result<(), Contr
     if let Some(name) = plan.list_services().find(is_undeclared) {
         return Err(ContractMismatch::Service(name.to_owned()));
     }
-    (plan.steps.iter()).try_for_each(|step| check_step(step, contract))
+    (plan.steps.iter()).try_for_each(|step| check_step(step, contract))?;
+    (plan.topology.iter()).try_for_each(|topology| check_process_counts(topology, contract))
+}
+
+fn check_process_counts(topology: &Topology, contract: &Contract) -> Result<(), ContractMismatch> {
+    let max_count = contract.max_client_process_count;
+    for device in (topology.devices.iter()).filter(|device| device.node != NodeId::Backend) {
+        let processes = (0..).map(ProcessIndex).take(topology.processes.len());
+        let process_count = processes
+            .filter(|&process| topology.find_node(process) == Some(device.node))
+            .count();
+        if process_count > max_count.max(1) as usize {
+            return Err(ContractMismatch::ProcessCount(
+                device.node,
+                process_count,
+                max_count,
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn check_step(step: &Step, contract: &Contract) -> Result<(), ContractMismatch> {

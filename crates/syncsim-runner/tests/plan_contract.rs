@@ -81,6 +81,10 @@ fn each_undeclared_step_is_a_mismatch() {
         find_mismatch(&|contract| contract.fault_points = ["postpone_sync".to_owned()].into()),
         Some(ContractMismatch::FaultPoint(_, name)) if name == "defer_sync"
     ));
+    assert!(matches!(
+        find_mismatch(&|contract| contract.max_client_process_count = 2),
+        Some(ContractMismatch::ProcessCount(_, 3, 2))
+    ));
     assert_eq!(
         find_mismatch(&|contract| contract.services[1].name = "store".to_owned()),
         Some(ContractMismatch::Service("database".to_owned()))
