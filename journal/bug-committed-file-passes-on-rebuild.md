@@ -7,6 +7,22 @@
 **Fix of "fixed".** The gate already searched the plan's variants, and kept this file failing. `compare` now does so too if the protocol has changed, at up to 400 executions for a problem that is fixed.
 Test: `saved_plan_that_a_change_of_timing_makes_pass_has_a_failing_variant`, written after the fix.
 
-**Not fixed** for `replay` and `TestRunner`, which execute the one plan and print PASS. We tried the seed's whole plan as a second test, and it passed too. Searching variants there would multiply the time of every regression test by up
-to 400, and a variant can meet another, known bug of the same symptom, for which those two have no baseline.
-[replay_committed_file_passes_on_rebuild](../tests/known-issues/bugs/replay_committed_file_passes_on_rebuild) replays that file.
+**Fix of `replay`, `shrink` and `TestRunner`.** If another build passes the shrunk plan, they execute up to 64 of the gate's variants that keep all steps, and take the first with the saved symptom. The seed's whole plan had been tried before, and passed too.
+
+We had feared that a variant would meet another bug of the same symptom. That was a wrong guess for variants that keep all steps. These are 114 files of 15 reference bugs, with up to 400 variants:
+
+| Replayed on | The plan fails | A variant fails | Passes |
+| --- | --- | --- | --- |
+| The same bug, with each of two changes of the protocol | 220 | 6 | 2 |
+| The correct engine | 0 | 0 | 114 |
+| Two other bugs | 7 | 0 | 107 |
+
+The failing variants had the indexes 0, 0, 8, 19, 20 and 24, and that of the template's file 24. Hence the limit of 64.
+
+**Cost.** A file whose bug is fixed takes up to 67 executions instead of 2, or 200,000 events.
+
+**Tests.** `committed_file_fails_until_the_fix_although_its_plan_passes` and `saved_failure_still_fails_after_a_change_of_the_protocol`, written after the fix. The second one's file passes `replay` on the earlier program,
+and the template's file now fails.
+
+**Not fixed** if no such variant fails, as for those 2 files. A fixed bug and one whose trigger has moved beyond all tried plans give the same results, so no finite search closes this. Campaigns find the bug again.
+[replay_committed_file_passes_on_rebuild](../tests/known-issues/bugs/replay_committed_file_passes_on_rebuild) replays one of the two.

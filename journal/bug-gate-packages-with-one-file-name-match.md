@@ -8,6 +8,6 @@ Found by an independent test of the gate, which passed a commit that moved a `Ty
 Comparing the node's role was rejected: two packages can run on one node, and shared code can crash on either.
 
 **Cost.** The gate fails closed. A known crash of a crate at the repository's root is a regression again in a checkout of another name,
-if its function has no qualified name, as when it is inlined.
+if its function has no qualified name, as when it is inlined. Relative paths in kinds have since removed that cost.
 
 **Test.** `directory_above_src_may_differ_only_within_one_crate`.

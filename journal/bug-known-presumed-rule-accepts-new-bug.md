@@ -8,5 +8,9 @@ All three rules are gone; [The gate fails closed](gate-fails-closed.md) has the 
 Tests: `without_a_baseline_a_file_of_another_build_covers_only_its_own_seed_or_plan`, `without_a_baseline_another_build_knows_only_the_seeds_of_the_files`,
 `symptom_without_a_file_is_new_although_its_plan_contains_a_known_failure` and `presumptions_of_an_earlier_release_are_not_accepted`.
 
-**Not fixed** if one commit moves the known bug's timing and adds a bug with its symptom. The moved trigger is then taken as evidence for
-the new bug's seeds too: [gate_timing_change_hides_new_bug](../tests/known-issues/bugs/gate_timing_change_hides_new_bug).
+**A moved trigger** was taken as evidence even for a plan on which the timing had not changed at all. One commit could thus move the known bug and add one with its symptom. That part is decidable:
+the gate now executes the plan on both builds up to the input at which it fails, by a lower `event_limit`. If the trace hashes are equal there, no change of timing explains the difference, and the failure is undecided.
+A first version stopped one event early, which is within an edit, where no limit applies. Test: `moved_failure_is_no_evidence_for_a_plan_with_one_trace_until_it_fails`; the earlier expected-failure test failed without the fix and passed with it.
+
+**Not fixed** if the commit also changes that plan's trace before the failure: [gate_timing_change_hides_new_bug](../tests/known-issues/bugs/gate_timing_change_hides_new_bug) now changes a timer too.
+[The gate fails closed](gate-fails-closed.md) shows that executions cannot tell this from a harmless change.

@@ -14,4 +14,10 @@ We ran it on workspaces that Yarn 1.22, Yarn 4 and pnpm 9 had installed: each wa
 **Test.** `changed_specifier_or_lock_file_of_another_manager_needs_an_installation`. The earlier expected-failure test showed the bug; the regular test was written after the fix.
 
 A test of this fix found that a changed catalog or `resolutions` was still missed, and that `npm ls` refused every tag such as `latest` in another manager's installation. Both are fixed, and were rerun with Yarn 1, Yarn 4 and pnpm 10.
-Tests: `changed_catalog_or_resolution_needs_an_installation` and `tag_of_another_manager_needs_no_installation`. After `pnpm --filter NAME remove`, the build still asks for one plain `pnpm install`.
+Tests: `changed_catalog_or_resolution_needs_an_installation` and `tag_of_another_manager_needs_no_installation`.
+
+**`pnpm --filter NAME remove`** leaves the removed packages in pnpm's record, so the build was refused until a plain `pnpm install`. An entry that the lock file lacks now counts only through the package or importer that depends on it.
+Test: `removed_package_of_pnpm_needs_an_installation_only_while_it_is_linked`. The earlier test's `ms` had no dependent, which no installation has except as such a leftover; it now has one, and the same expectations.
+
+**Bun** was a lead of that test, and reproduced: after a changed `bun.lock` the outdated packages were built. Bun keeps no record, so `bun_lock.rs` resolves each direct and indirect dependency and compares its version. The binary `bun.lockb`, which Bun 1.2 replaced, is not read.
+Test: `changed_lock_file_of_bun_needs_an_installation`. Both tests were written after the fixes. We ran the programs before and after on real workspaces of pnpm 9, pnpm 10 and both linkers of Bun 1.3.

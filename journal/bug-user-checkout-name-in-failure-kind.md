@@ -2,12 +2,16 @@
 
 Found by an independent test of a user's workflow. A path outside the workspace keeps the directory above `src` as its package's name, and for a crate at a repository's root that is the checkout.
 
-Builds are now compared without that directory. We did not remove it from the kind: it names the crate of a dependency, and saved builds shorten their own paths. So the kind and the problem's ID still
-have the name. That equated `client/src/lib.rs` and `server/src/lib.rs`, so [a later fix](bug-gate-packages-with-one-file-name-match.md) limits it to kinds with one qualified function name.
+The first fix compared builds without that directory. That equated `client/src/lib.rs` and `server/src/lib.rs`, so [a later fix](bug-gate-packages-with-one-file-name-match.md) limited it to kinds with one qualified function name.
+The problem's ID, and any kind without such a name, still depended on the checkout.
 
-Test: `directory_above_src_may_differ_only_within_one_crate`.
+**Fix.** Only a directory that contains the project can be the checkout. A build records each such directory whose absolute path its files contain, and the executor replaces that name in a kind by the relative path: `../src/log.rs`.
+A package beside the project keeps its name. A checkout below a directory `src`, as in `~/src/notes/log.go`, gave the user's name too; such a file now has only its name, as elsewhere.
+The gate applies the current build's replacements to committed files and to the baseline, so those of an earlier release stay valid in a checkout of the same name.
 
-**Not fixed** for the ID, and for a kind without a function: [problem_id_contains_checkout_name](../tests/known-issues/bugs/problem_id_contains_checkout_name) and
-[gate_checkout_name_makes_regression](../tests/known-issues/bugs/gate_checkout_name_makes_regression).
-Two designs were rejected without being built. `--remap-path-prefix` gives the package's name, but also changes the paths of the line tables, from which
-coverage and debuggers read the source. A map from directories to packages in the build's metadata would outdate every committed file of a checkout that is not named after its crate.
+**Rejected.** `--remap-path-prefix` changes the paths from which coverage and debuggers read the source, and does not reach a program that another tool has compiled. The record is a file of the build, because empty metadata marks a linked engine.
+
+**Cost.** The ID of such a problem changes once. A build is scanned if an ancestor of its project has a directory `src`. A bare runner that is passed to `--engine` has no project directory, and keeps the name.
+
+**Tests.** `panic_has_one_kind_and_problem_in_checkouts_of_any_name` and `kind_is_independent_of_the_checkout_and_differs_between_packages`. They were written after the fix; the two expected-failure tests
+that the first replaces failed without it and passed with it. `directory_above_src_may_differ_only_within_one_crate` covers builds without a record.

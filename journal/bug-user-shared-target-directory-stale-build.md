@@ -17,6 +17,7 @@ a failed build. If one has changed in a way that Cargo would miss, the checkout'
 Touching the file would be cheaper, but changes the user's tree, and `-Z checksum-freshness` is unstable.
 Test: `source_with_an_older_modification_time_is_compiled`, which we did not run without the fix.
 
-A build script without `rerun-if-changed` depends on its whole package, which no dep-info file lists, so an older input of it is still missed. Hashing that directory would include output directories and `node_modules`.
-
-**Not fixed** for that input: [cargo_build_script_input_is_stale](../tests/known-issues/bugs/cargo_build_script_input_is_stale).
+**Build scripts.** One without `rerun-if` instructions depends on its whole package, which no dep-info file lists. Cargo compares only the latest modification time there, so it missed an older file, a deletion and a rename.
+`build_scripts.rs` lists the package's files as Cargo does, through `git ls-files` if it can, and without output directories, `node_modules` and nested packages. If their digest has changed, the script's executable is deleted.
+Cargo then runs it again and recompiles that package and its dependents. `cargo package --list` was rejected, because it refuses packages that compile. The cost is hashing such a package in each build.
+Test: `build_script_without_instructions_runs_after_each_change_of_its_package`. It was written after the fix; the earlier expected-failure test of the older file failed without it and passed with it.

@@ -126,9 +126,12 @@ impl Executor {
         let abort_handle = AbortHandle::default();
         let (runner, report) = start_runner(build, containment_level, &abort_handle)?;
         let platform = build.get_platform().into();
+        let mut session =
+            Session::start(runner, build.get_configuration(), platform, report.level)?;
+        session.set_checkout_paths(build.load_checkout_paths()?);
         Ok(Self {
             build: build.clone(),
-            session: Session::start(runner, build.get_configuration(), platform, report.level)?,
+            session,
             prefetch_cpu_micros: 0,
             mechanisms: report.mechanisms,
             shows_output: false,

@@ -2,6 +2,7 @@
 
 mod build;
 mod change_detector;
+mod checkout_paths;
 mod composition;
 mod confinement;
 mod coverage;

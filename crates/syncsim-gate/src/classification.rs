@@ -3,7 +3,7 @@
 //! | The plan on the baseline | Evidence |
 //! | --- | --- |
 //! | fails alike | present |
-//! | does not, but a close variant fails alike there and passes on the current build | present |
+//! | does not, has another trace before the failure, and a close variant fails alike there and passes on the current build | present |
 //! | does not, and many variants fail only on the current build | absent |
 //! | has no result, or none of these | undecided |
 //!
@@ -14,11 +14,12 @@ use std::cell::RefCell;
 
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::{ExecutionResult, Violation};
+use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Violation};
 
 use crate::conclusion::UndecidedReason;
 use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_harness_error,
+    find_violation,
 };
 use crate::trigger::shorten_gaps;
 use crate::variants::VariantSearch;
@@ -35,6 +36,8 @@ const MAX_SHARED_FAILURE_COUNT: u32 = 10;
 const TIMING_COUNT: usize = 48;
 /// If both builds fail equally often, so many timings fail only on the current build with a probability of 2 to the -16.
 const CONCLUSIVE_TIMING_COUNT: u32 = 16;
+/// An `event_limit` ends an execution only between two inputs, and an input such as an edit has several events.
+const MAX_INPUT_EVENT_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BaselineEvidence {
@@ -115,7 +118,7 @@ pub(crate) fn search_baseline(
             .is_some()
         {
             match round_index {
-                0 => return Ok(BaselineEvidence::Present),
+                0 if !has_same_history(executor, &plan)? => return Ok(BaselineEvidence::Present),
                 _ => break,
             }
         }
@@ -177,6 +180,32 @@ pub(crate) fn has_protocol_changed(
     let current = executor.execute_plan(BuildRole::Current, &plan, None)?;
     let baseline = executor.execute_plan(BuildRole::Baseline, &plan, None)?;
     Ok(current.map(|result| result.trace_hash) != baseline.map(|result| result.trace_hash))
+}
+
+/// Returns true if both builds have one trace up to the input at which `plan` fails on the current build. No change of
+/// timing then explains why the baseline passes it.
+pub(crate) fn has_same_history(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+) -> Result<bool, GateError> {
+    let result = executor.execute_plan(BuildRole::Current, plan, None)?;
+    let event_count = result.map_or(0, |result| result.event_count);
+    let mut compute_hash = |build, event_limit| {
+        let plan = Plan {
+            event_limit,
+            ..plan.clone()
+        };
+        let result = executor.execute_plan(build, &plan, None)?;
+        let is_truncated = find_harness_error(result.as_ref())
+            .is_some_and(|error| error.reason == HarnessErrorReason::EventLimit);
+        Ok::<_, GateError>(result.filter(|_| is_truncated).map(|it| it.trace_hash))
+    };
+    for event_limit in (1..event_count).rev().take(MAX_INPUT_EVENT_COUNT) {
+        if let Some(hash) = compute_hash(BuildRole::Current, event_limit)? {
+            return Ok(compute_hash(BuildRole::Baseline, event_limit)? == Some(hash));
+        }
+    }
+    Ok(false)
 }
 
 /// Executes other timings of `plan`, which fails with `violation` only on the current build, on both builds. Unlike a

@@ -174,6 +174,18 @@ fn plans_of_former_false_alarms_pass() {
         .assert_saved_failures_pass("regressions");
 }
 
+/// The plan crashes the backend after a count of effects, which the heartbeat shifts.
+#[test]
+fn saved_failure_still_fails_after_a_change_of_the_protocol() {
+    let runner_path = env!("CARGO_BIN_EXE_syncsim-reference");
+    let path = "tests/fixtures/counted-backend-crash.json";
+    let mut runner = TestRunner::start(runner_path, &[("protocol_change", "initial_heartbeat")]);
+    runner.assert_saved_failures_fail(path);
+    runner
+        .ignore_saved_options()
+        .assert_saved_failures_pass(path);
+}
+
 #[test]
 fn duplicate_of_an_unsynced_push_starts_no_busy_loop() {
     let text = "edit_count = 20\nstorage.sync_latency = \"1500ms\"\n\

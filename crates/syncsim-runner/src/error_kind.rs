@@ -168,7 +168,7 @@ fn list_native_frames(details: &[String]) -> impl Iterator<Item = SourceFrame> {
     })
 }
 
-fn get_file_name(location: &str) -> &str {
+pub(crate) fn get_file_name(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or(location)
 }
 

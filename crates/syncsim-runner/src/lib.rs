@@ -1,6 +1,7 @@
 //! What an executor and a runner share: their messages, the session that exchanges them, the
 //! classification of a termination, and the failure file. This crate does no I/O.
 
+pub mod checkout_paths;
 pub mod composition;
 mod digest;
 mod divergence;

@@ -15,6 +15,7 @@ use super::protocol::{
     TaskOutput, TaskRequest, TaskSettings,
 };
 use super::{Attempt, ContainmentLevel, EngineDescription};
+use crate::checkout_paths::CheckoutPaths;
 use crate::error_kind::add_error_frame;
 use crate::source_path::SourceFrame;
 use crate::termination::{Termination, TerminationCause};
@@ -125,6 +126,7 @@ pub struct Session {
     configuration: Vec<u8>,
     description: EngineDescription,
     total_cpu_micros: u64,
+    checkout_paths: CheckoutPaths,
 }
 
 impl Session {
@@ -177,7 +179,13 @@ impl Session {
             configuration,
             description,
             total_cpu_micros: 0,
+            checkout_paths: CheckoutPaths::default(),
         })
+    }
+
+    /// Applies `paths` to the kind of each later failure.
+    pub fn set_checkout_paths(&mut self, paths: CheckoutPaths) {
+        self.checkout_paths = paths;
     }
 
     pub fn get_description(&self) -> &EngineDescription {
@@ -250,7 +258,12 @@ impl Session {
     ) -> Result<Option<Attempt>, RunnerError> {
         let ended_task =
             self.run_until_result(source, &mut settings, breakpoints, visit_message)?;
-        Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
+        let mut attempt =
+            (!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner));
+        if let Some(Attempt::Completed(report)) = &mut attempt {
+            (self.checkout_paths).rewrite_outcome(&mut report.result.outcome);
+        }
+        Ok(attempt)
     }
 
     /// Runs a new task after each idle probe that passes, and after a fatal panic in the destructor of a

@@ -19,7 +19,6 @@ use syncsim_runner::failure::ShrunkFailure;
 
 use self::driver::Driver;
 pub use self::recording::{ExecutedEdit, Recording};
-pub use self::search::depends_on_event_limit;
 pub use self::state::{ShrinkState, hash_plan};
 
 /// Executes candidate plans for the shrinker.

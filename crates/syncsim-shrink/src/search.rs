@@ -9,6 +9,7 @@ use syncsim_core::plan::{Plan, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Witness;
 use syncsim_core::trace::FiredFault;
+use syncsim_runner::failure::variants::depends_on_event_limit;
 
 use super::ShrinkOptions;
 use super::candidate::{has_permitted_edit, sort_edit_ids};
@@ -367,12 +368,6 @@ impl<'a, 'e> Search<'a, 'e> {
     pub fn into_best(self) -> FailingPlan {
         Rc::unwrap_or_clone(self.best)
     }
-}
-
-/// Returns whether a lower `event_limit` can add or remove a failure of `kind`, instead of only ending
-/// the execution. The searches for these leaks size themselves by the limit.
-pub fn depends_on_event_limit(kind: &str) -> bool {
-    matches!(kind, "connection_leak" | "storage_leak")
 }
 
 fn find_unused_step_id(plan: &Plan) -> u32 {

@@ -155,6 +155,10 @@ impl TaskQueue {
         }
     }
 
+    pub fn get_build(&self) -> &Build {
+        &self.shared.build
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         self.deadline
     }

@@ -17,16 +17,18 @@ use std::path::{Path, PathBuf};
 
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::{HarnessError, Oracle, Outcome};
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, HarnessError, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
-use syncsim_runner::Attempt;
-use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
+use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES, ShrunkFailure};
+use syncsim_runner::hang::HANG_KIND;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
 use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::server_pair::ServerPair;
 use syncsim_runner::session::{PlanSource, Session};
 use syncsim_runner::text_file::read_text_file;
+use syncsim_runner::{Attempt, create_error_result};
 use syncsim_sandbox::RunnerProcess;
 
 /// A started runner. Its methods panic when their assertion does not hold or an input is invalid.
@@ -109,22 +111,23 @@ impl TestRunner {
                 "--seed {seed} --scenario {}",
                 quote_argument(path.display())
             );
-            let outcome = self.execute_twice(PlanSource::Seed(&scenario, Seed(seed)));
-            self.assert_outcome(outcome, None, &replay_arguments);
+            let result = self.execute_twice(PlanSource::Seed(&scenario, Seed(seed)));
+            self.assert_outcome(result, None, &replay_arguments);
         }
     }
 
     /// Asserts that the plan of a failure file, or of every `*.json` in a directory, now passes.
     ///
-    /// It executes the shrunk plan, or the seed's whole plan if the failure was not shrunk. The
+    /// It executes the shrunk plan, or the seed's whole plan if the failure was not shrunk. No variant
+    /// of a shrunk plan may have the saved failure either, because a rebuild can change the timing. The
     /// directory may be empty, as it is in a new project.
     #[track_caller]
     pub fn assert_saved_failures_pass(&mut self, path: impl AsRef<Path>) {
         self.assert_saved_failures(path.as_ref(), false);
     }
 
-    /// Asserts that the same plans still fail their saved oracle, as those of a known bug do.
-    /// There must be at least one.
+    /// Asserts that the same plans, or their variants, still fail their saved oracle, as those of a
+    /// known bug do. There must be at least one.
     #[track_caller]
     pub fn assert_saved_failures_fail(&mut self, path: impl AsRef<Path>) {
         self.assert_saved_failures(path.as_ref(), true);
@@ -151,34 +154,50 @@ impl TestRunner {
                 &mut Self::start_with_options(&self.runner_path, options)
             };
             // The whole plan of a masked failure's seed has another failure than its shrunk plan.
-            let (source, violation) = match &failure.shrunk_failure {
-                Some(shrunk) => (PlanSource::Plan(&shrunk.plan), &shrunk.violation),
+            let (result, violation) = match &failure.shrunk_failure {
+                Some(shrunk) => (runner.execute_shrunk_plan(shrunk), &shrunk.violation),
                 None => (
-                    PlanSource::Seed(&failure.scenario, failure.seed),
+                    runner.execute_twice(PlanSource::Seed(&failure.scenario, failure.seed)),
                     &failure.violation,
                 ),
             };
-            let outcome = runner.execute_twice(source);
             let expected_oracle = expects_failure.then_some(violation.oracle);
-            runner.assert_outcome(outcome, expected_oracle, &replay_arguments);
+            runner.assert_outcome(result, expected_oracle, &replay_arguments);
         }
     }
 
-    fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, NoVerdict> {
-        if let PlanSource::Plan(plan) = source
-            && let Err(mismatch) =
-                check_plan_contract(plan, &self.session.get_description().contract)
-        {
-            return Ok(Outcome::HarnessError(mismatch.into()));
+    /// If the plan of `saved` passes, returns the result of a variant that fails alike, if there is one.
+    fn execute_shrunk_plan(&mut self, saved: &ShrunkFailure) -> Result<ExecutionResult, NoVerdict> {
+        let result = self.execute_twice(PlanSource::Plan(&saved.plan))?;
+        if result.outcome != Outcome::Pass || saved.violation.kind == HANG_KIND {
+            return Ok(result);
         }
-        let mut execute_within = |limits| {
+        let contract = self.session.get_description().contract.clone();
+        let execute_plan = |plan: &Plan| self.execute_once(PlanSource::Plan(plan));
+        match saved.find_failing_variant(&contract, result.event_count, execute_plan)? {
+            Some(variant) => self.execute_twice(PlanSource::Plan(&variant)),
+            None => Ok(result),
+        }
+    }
+
+    fn execute_once(&mut self, source: PlanSource<'_>) -> Result<Attempt, RunnerError> {
+        repeat_attempts(Default::default(), |limits| {
             let settings = TaskSettings {
                 limits,
                 ..TaskSettings::default()
             };
             self.session.execute_to_end(source, settings, |_| {})
-        };
-        let mut execute = || match repeat_attempts(Default::default(), &mut execute_within)? {
+        })
+    }
+
+    fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<ExecutionResult, NoVerdict> {
+        if let PlanSource::Plan(plan) = source
+            && let Err(mismatch) =
+                check_plan_contract(plan, &self.session.get_description().contract)
+        {
+            return Ok(create_error_result(mismatch.into()));
+        }
+        let mut execute = || match self.execute_once(source)? {
             Attempt::Completed(report) => Ok(report.result),
             Attempt::Failed(attempt) => Err(NoVerdict::FailedAttempt(attempt.into())),
         };
@@ -187,17 +206,17 @@ impl TestRunner {
         if first.get_fingerprint() != second.get_fingerprint() {
             return Err(NoVerdict::Mismatch(first.trace_hash, second.trace_hash));
         }
-        Ok(first.outcome)
+        Ok(first)
     }
 
     #[track_caller]
     fn assert_outcome(
         &self,
-        outcome: Result<Outcome, NoVerdict>,
+        result: Result<ExecutionResult, NoVerdict>,
         expected_oracle: Option<Oracle>,
         replay_arguments: &str,
     ) {
-        let actual = match outcome {
+        let actual = match result.map(|result| result.outcome) {
             Ok(Outcome::Pass) if expected_oracle.is_none() => return,
             Ok(Outcome::Fail(violation)) if expected_oracle == Some(violation.oracle) => return,
             Ok(Outcome::Pass) => "a pass".into(),

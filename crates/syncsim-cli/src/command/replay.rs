@@ -53,7 +53,8 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
     {
         return replay_directory(directory, arguments);
     }
-    let subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    subject.select_failing_variant()?;
     if let Some(event_index) = arguments.debug_event {
         return print_debugger_commands(&subject, event_index);
     }
@@ -106,7 +107,8 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
     }
     let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
     let replay_file = |path: &PathBuf| {
-        let subject = loader.create_subject(path, load_failure(path)?)?;
+        let mut subject = loader.create_subject(path, load_failure(path)?)?;
+        subject.select_failing_variant()?;
         let replay = Replay::execute(&subject, false)?;
         Ok((
             replay.get_exit_status(),

@@ -54,6 +54,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
                 .to_owned(),
         ));
     }
+    subject.select_failing_variant()?;
     let (outcome, result) = find_failing_plan(&mut subject)?;
     let shrunk = match (&outcome, &result) {
         (Outcome::Fail(_), Some(result)) => {

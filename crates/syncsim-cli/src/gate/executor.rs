@@ -11,6 +11,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::PlanSource;
 use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor, retry_failed_attempts};
+use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
@@ -20,6 +21,8 @@ pub struct QueueExecutor {
     contract: Contract,
     current: CandidateRunner,
     baseline: Option<(CandidateRunner, Contract)>,
+    /// Those of the current build. A baseline or a worker of an earlier release has none.
+    checkout_paths: CheckoutPaths,
 }
 
 impl QueueExecutor {
@@ -30,6 +33,11 @@ impl QueueExecutor {
         baseline: Option<(TaskQueue, Contract)>,
     ) -> Self {
         Self {
+            checkout_paths: current
+                .0
+                .get_build()
+                .load_checkout_paths()
+                .unwrap_or_default(),
             contract: current.1,
             current: CandidateRunner::new(current.0, limits),
             baseline: baseline
@@ -91,10 +99,12 @@ impl PlanExecutor for QueueExecutor {
             return Ok(None);
         }
         let limits = runner.limits;
-        match runner.start_attempts(plan, recording) {
-            Some(make_attempt) => retry_failed_attempts(limits, make_attempt).map(Some),
-            None => Ok(None),
-        }
+        let mut result = match runner.start_attempts(plan, recording) {
+            Some(make_attempt) => retry_failed_attempts(limits, make_attempt)?,
+            None => return Ok(None),
+        };
+        self.checkout_paths.rewrite_outcome(&mut result.outcome);
+        Ok(Some(result))
     }
 
     fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {

@@ -54,7 +54,7 @@ impl Gate {
         let Some(directory) = &arguments.known_failures else {
             return Ok(None);
         };
-        let saved_failures = load_known_failures(directory, input.build.get_digest())?;
+        let saved_failures = load_known_failures(directory, &input.build)?;
         let baseline = (arguments.baseline.as_deref())
             .map(|path| Baseline::load(path, input, cargo_options))
             .transpose()?;

@@ -6,12 +6,14 @@ use std::sync::{Arc, Mutex};
 
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::Violation;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{Outcome, Violation};
 use syncsim_executor::{Build, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::join_items;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
-use syncsim_runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
+use syncsim_runner::retry::repeat_attempts;
+use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, ExecutionLimits};
 
 use super::engine::SubjectEngine;
 use crate::arguments::PlanArguments;
@@ -35,9 +37,36 @@ pub struct ReplaySubject {
     /// The seed's verdict, if the failure file is in the output directory of its campaign.
     pub saved_verdict: Option<SavedVerdict>,
     is_original: bool,
+    /// Whether a variant has replaced the shrunk plan of `saved_failure`.
+    pub is_variant: bool,
 }
 
 impl ReplaySubject {
+    /// If another build passes the file's shrunk plan, selects a variant of it that fails alike there.
+    pub fn select_failing_variant(&mut self) -> CliResult<()> {
+        let is_other_build = self.is_saved_build() == Some(false) && !self.is_hang();
+        let Some(saved) = self.get_shrunk_failure().filter(|_| is_other_build) else {
+            return Ok(());
+        };
+        let execute_plan = |plan: &Plan| {
+            repeat_attempts(self.limits, |limits| {
+                (self.engine).execute_plan(PlanSource::Plan(plan), limits, false)
+            })
+        };
+        let contract = &self.engine.description.contract;
+        if let Attempt::Completed(report) = execute_plan(&saved.plan)?
+            && report.result.outcome == Outcome::Pass
+            && let Some(variant) =
+                saved.find_failing_variant(contract, report.result.event_count, execute_plan)?
+            && let Some(saved) = (self.saved_failure.as_mut())
+                .and_then(|(_, failure)| failure.shrunk_failure.as_mut())
+        {
+            saved.plan = variant;
+            self.is_variant = true;
+        }
+        Ok(())
+    }
+
     /// Returns `None` if the subject is the seed's whole plan.
     pub fn get_shrunk_failure(&self) -> Option<&ShrunkFailure> {
         let (_, failure) = self.saved_failure.as_ref().filter(|_| !self.is_original)?;
@@ -73,6 +102,7 @@ impl ReplaySubject {
             saved_failure: Some((path, failure)),
             saved_verdict: None,
             is_original: false,
+            is_variant: false,
             ..self
         }
     }
@@ -140,6 +170,7 @@ impl<'a> SubjectLoader<'a> {
             saved_failure: None,
             saved_verdict: None,
             is_original,
+            is_variant: false,
         })
     }
 
@@ -187,6 +218,7 @@ impl<'a> SubjectLoader<'a> {
             saved_failure: Some((path.to_owned(), failure)),
             saved_verdict,
             is_original: self.is_original,
+            is_variant: false,
         })
     }
 

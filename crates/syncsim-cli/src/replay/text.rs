@@ -47,7 +47,9 @@ pub fn format_replay_line(replay: &Replay<'_>) -> String {
         .map(|(path, _)| path.to_string_lossy())
         .unwrap_or_default();
     let title = format_title(&replay.outcome, &subject.engine.description);
-    let label = if subject.is_saved_build() == Some(false) {
+    let label = if subject.is_variant {
+        " (different build, other timing)"
+    } else if subject.is_saved_build() == Some(false) {
         " (different build)"
     } else {
         ""
@@ -188,6 +190,10 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
         ));
     }
     let conclusion = match &replay.outcome {
+        Outcome::Fail(_) if replay.subject.is_variant => {
+            "Same failure, different build and timing: the file's own plan passes, and the plan above is a variant of it.\n\
+             `syncsim shrink` with the same arguments and --output FILE saves it.".to_owned()
+        }
         Outcome::Fail(violation) if violation.oracle == saved_violation.oracle => {
             "Same oracle, different build.".to_owned()
         }

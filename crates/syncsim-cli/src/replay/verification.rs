@@ -175,13 +175,23 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     if matches!(result.outcome, Outcome::HarnessError(_)) {
         return result.outcome.clone();
     }
+    // A worker of an earlier release leaves the name of the checkout in a kind.
+    let mut symptom = Symptom::from(violation);
+    let checkout_paths = subject
+        .engine
+        .build
+        .load_checkout_paths()
+        .unwrap_or_default();
+    checkout_paths.rewrite_kind(symptom.oracle, &mut symptom.kind);
     if let Outcome::Fail(replayed) = &result.outcome
         && saved == actual
-        && !Symptom::from(violation).matches_same_build(&Symptom::from(&**replayed))
+        && !symptom.matches_same_build(&Symptom::from(&**replayed))
     {
         let message = format!(
-            "The failure file was edited: its kind is {:?}, and the same execution has {:?}.",
-            violation.kind, replayed.kind
+            "The failure file's kind is {:?}, and the same execution has {:?}.\n{}",
+            violation.kind,
+            replayed.kind,
+            describe_mismatch_cause(subject)
         );
         return create_error(HarnessErrorReason::Nondeterminism, message);
     }
@@ -261,7 +271,7 @@ pub struct ReplayJson {
     message: Option<String>,
     details: Vec<String>,
     seed: Seed,
-    /// `shrunk` or `original`.
+    /// `shrunk`, `variant` or `original`.
     plan: &'static str,
     event_count: Option<u64>,
     build: BuildDigest,
@@ -297,7 +307,9 @@ impl From<&Replay<'_>> for ReplayJson {
                 .map(|violation| violation.details.clone())
                 .unwrap_or_default(),
             seed: subject.seed,
-            plan: if subject.get_shrunk_failure().is_some() {
+            plan: if subject.is_variant {
+                "variant"
+            } else if subject.get_shrunk_failure().is_some() {
                 "shrunk"
             } else {
                 "original"

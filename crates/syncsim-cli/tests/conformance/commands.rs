@@ -157,3 +157,81 @@ fn interrupted_shrink_leaves_no_temporary_file() {
     command.wait_for_exit(Some(4));
     assert_eq!(workspace.list_directory("saved"), [""; 0]);
 }
+
+/// The client crashes in the seconds whose remainder of a division by 3 is one of `phases`.
+fn write_periodic_defect(workspace: &Workspace, phases: &[u64]) {
+    let condition = format!("{phases:?}.includes(Math.floor(performance.now() / 1000) % 3)");
+    let body = format!("if ({condition}) throw new Error('the row is locked');");
+    write_typescript_project(workspace, "", &body);
+    // A plan passes only if its edit is visible.
+    let engine = (ENGINE.replace("validateEdit();", "validateEdit(); count++;"))
+        .replace("() => 0", "() => count");
+    workspace.write_file("engine/src/engine.ts", format!("let count = 0;\n{engine}"));
+}
+
+#[test]
+fn committed_file_fails_until_the_fix_although_its_plan_passes() {
+    let workspace = Workspace::new();
+    write_periodic_defect(&workspace, &[0, 1, 2]);
+    workspace.run_command(&format!("{RUN} --output-directory out"), 1);
+    let replay = "replay out/failures/0.json --engine engine";
+    let plans = [[0], [1]].map(|phases| {
+        write_periodic_defect(&workspace, &phases);
+        workspace.run_json_command(replay, 1)["plan"].clone()
+    });
+    assert!(plans.contains(&"variant".into()), "{plans:?}");
+    workspace.run_command(
+        "shrink out/failures/0.json --engine engine --output moved.json",
+        0,
+    );
+    workspace.run_command("replay moved.json", 1);
+    write_periodic_defect(&workspace, &[]);
+    workspace.run_command(replay, 0);
+}
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+#[test]
+fn panic_has_one_kind_and_problem_in_checkouts_of_any_name() {
+    let workspace = Workspace::new();
+    workspace.write_file("scenario.toml", SCENARIO);
+    let run_checkout = |directory: &str, options: &str| {
+        let manifest = "version = 1\nhost = 'process'\nmodel = 'rows'\nfiles = ['journal.py', 'client.py']\n\
+            backend.command = ['./server']\nclient.command = ['python3', 'client.py']";
+        workspace.write_file(&format!("{directory}/engine/syncsim.toml"), manifest);
+        for name in ["journal.py", "client.py"] {
+            let path = resolve_path(&format!("tests/conformance/process/python/{name}"));
+            workspace.write_file(
+                &format!("{directory}/engine/{name}"),
+                fs::read(path).unwrap(),
+            );
+        }
+        let source_path = format!("{directory}/src/main.rs");
+        workspace.write_file(&source_path, r#"fn main() { panic!("defect") }"#);
+        // Cargo passes an absolute path too, for a dependency outside the workspace.
+        let status = std::process::Command::new("rustc")
+            .args(["-Cstrip=symbols", "-o"])
+            .arg(workspace.get_path(&format!("{directory}/engine/server")))
+            .arg(workspace.get_path(&source_path))
+            .status();
+        assert!(status.unwrap().success());
+        let run = RUN.replace("--engine engine", &format!("--engine {directory}/engine"));
+        let command = format!("{run} --output-directory {directory}/out {options}");
+        workspace.query_json(&command)["problems"][0].clone()
+    };
+    let first = run_checkout("notes", "");
+    let text = workspace.read_text("notes/out/failures/0.json");
+    assert_contains(&text, "at ../src/main.rs:1");
+    let second = run_checkout(
+        "ci/workspace",
+        "--known-failures notes/out --baseline notes/out",
+    );
+    assert_eq!(
+        (&second["id"], &second["status"]),
+        (&first["id"], &"known".into())
+    );
+
+    // An earlier release has saved the name of the checkout.
+    workspace.write_file("known/panic.json", text.replace("../src/", "notes/src/"));
+    let third = run_checkout("ci/notes", "--known-failures known --baseline notes/out");
+    assert_eq!(third["status"], "known");
+}

@@ -216,6 +216,16 @@ impl Build {
         Self::from_layout(layout)
     }
 
+    pub(crate) fn add_file(
+        &self,
+        path: String,
+        content: FileContent,
+    ) -> Result<Self, ExecutorError> {
+        let mut layout = self.0.layout.clone();
+        layout.files.insert(path, content);
+        Self::from_layout(layout)
+    }
+
     pub fn get_options(&self) -> &EngineOptions {
         &self.get_configuration().options
     }

@@ -409,6 +409,49 @@ mod tests {
     }
 
     #[test]
+    fn build_script_without_instructions_runs_after_each_change_of_its_package() {
+        const SCRIPT_SOURCE: &str = r#"fn main() {
+            let read_file = |name| std::fs::read_to_string(name).unwrap_or_default();
+            println!("cargo:rustc-env=SCHEMA={}{}", read_file("1.sql"), read_file("2.sql"));
+        }"#;
+        for has_repository in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let write_file = |path: &str, text: &str, seconds| {
+                let path = root.path().join(path);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(&path, text).unwrap();
+                let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+                fs::File::open(path).unwrap().set_modified(time).unwrap();
+            };
+            let build_engine = || build_executables(root.path(), &Default::default()).unwrap();
+            let read_schema = || Command::new(&build_engine()[0]).output().unwrap().stdout;
+            if has_repository {
+                let mut command = Command::new("git");
+                command.args(["init", "--quiet"]).arg(root.path());
+                assert!(command.status().unwrap().success());
+            }
+            let main_source = r#"fn main() { print!("{}", env!("SCHEMA")) }"#;
+            write_file(".gitignore", "target\nsyncsim-output", 2);
+            write_file("Cargo.toml", "package.name = 'notes'\n[workspace]", 3);
+            write_file("build.rs", SCRIPT_SOURCE, 2);
+            write_file("src/main.rs", main_source, 2);
+            write_file("1.sql", "a", 2);
+            assert_eq!(read_schema(), b"a");
+            write_file("1.sql", "b", 1);
+            assert_eq!(read_schema(), b"b");
+            write_file("2.sql", "c", 1);
+            assert_eq!(read_schema(), b"bc");
+            fs::remove_file(root.path().join("1.sql")).unwrap();
+            assert_eq!(read_schema(), b"c");
+
+            let read_link_time = || build_engine()[0].metadata().unwrap().modified().unwrap();
+            let link_time = read_link_time();
+            write_file("syncsim-output/summary.json", "{}", 1);
+            assert_eq!(read_link_time(), link_time);
+        }
+    }
+
+    #[test]
     fn wasm_build_keeps_the_configured_flags() {
         for setting in [
             "build.rustflags = ['--own-flag']",

@@ -16,7 +16,7 @@ pub const PNPM_RECORD_PATH: &str = "node_modules/.modules.yaml";
 pub const YARN_1_RECORD_PATH: &str = "node_modules/.yarn-integrity";
 pub const YARN_2_RECORD_PATH: &str = "node_modules/.yarn-state.yml";
 pub const YARN_LOCK_NAME: &str = "yarn.lock";
-const PNPM_DEPENDENCY_KEYS: [&str; 3] = ["dependencies", "devDependencies", "optionalDependencies"];
+pub const DEPENDENCY_KEYS: [&str; 3] = ["dependencies", "devDependencies", "optionalDependencies"];
 
 /// A dependency of package.json that Node can resolve.
 pub struct InstalledDependency<'a> {
@@ -223,17 +223,30 @@ impl Installation<'_> {
                 || find_pnpm_dependency(&installed, &directory, name)
                     .is_some_and(|(_, installed_version)| installed_version != version)
         };
+        // `pnpm --filter NAME remove` leaves entries that `lock` lacks. If a package depends on one, its own entry differs.
         let has_stale_entry = |section: &str| {
             list_entries(&installed[section]).any(|(key, entry)| {
                 let locked = &lock[section][key];
-                locked.is_null()
-                    || ["resolution", "dependencies"]
+                !locked.is_null()
+                    && ["resolution", "dependencies", "optionalDependencies"]
                         .iter()
                         .any(|field| locked[field] != entry[field])
             })
         };
+        let has_stale_dependency = |(directory, importer): (&str, &Value)| {
+            let mut entries = (DEPENDENCY_KEYS.iter()).flat_map(|key| list_entries(&importer[key]));
+            entries.any(|(name, _)| {
+                let find_version = |lock| Some(find_pnpm_dependency(lock, directory, name)?.1);
+                find_version(lock) != find_version(&installed)
+            })
+        };
+        let mut importers = list_entries(&installed["importers"])
+            .filter(|(directory, _)| !lock["importers"][directory].is_null())
+            .map(|(directory, importer)| (directory.as_str(), importer))
+            .chain([(".", &installed)]);
         self.dependencies.iter().any(is_outdated)
             || self.has_other_pnpm_settings(lock)
+            || importers.any(has_stale_dependency)
             || ["packages", "snapshots"].into_iter().any(has_stale_entry)
     }
 }
@@ -258,15 +271,16 @@ fn has_other_version<'a>(
     entries: impl Iterator<Item = &'a YarnEntry>,
 ) -> bool {
     let versions = Vec::from_iter(entries.map(|entry| &entry.version));
-    // A manifest's version may have a prefix `v` or build metadata, which a registry removes.
-    let normalize_version = |text: &str| {
-        let core = text.split('+').next().unwrap_or_default();
-        core.trim_start_matches(['v', '=']).to_owned()
-    };
     dependency.version.as_ref().is_some_and(|installed| {
         !versions.is_empty()
             && (versions.iter()).all(|it| normalize_version(it) != normalize_version(installed))
     })
+}
+
+/// A manifest's version may have a prefix `v` or build metadata, which a registry removes.
+pub fn normalize_version(text: &str) -> &str {
+    let core = text.split('+').next().unwrap_or_default();
+    core.trim_start_matches(['v', '='])
 }
 
 /// Returns the specifier and the version of the dependency `name` of the package in `directory`.
@@ -280,14 +294,14 @@ fn find_pnpm_dependency<'a>(
         true => lock,
         false => &lock["importers"][directory],
     };
-    let entry = (PNPM_DEPENDENCY_KEYS.iter()).find_map(|key| importer[key].get(name))?;
+    let entry = (DEPENDENCY_KEYS.iter()).find_map(|key| importer[key].get(name))?;
     Some(match entry.is_object() {
         true => (&entry["specifier"], &entry["version"]),
         false => (&importer["specifiers"][name], entry),
     })
 }
 
-fn list_entries(value: &Value) -> impl Iterator<Item = (&String, &Value)> {
+pub fn list_entries(value: &Value) -> impl Iterator<Item = (&String, &Value)> {
     value.as_object().into_iter().flatten()
 }
 

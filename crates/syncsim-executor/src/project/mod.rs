@@ -1,5 +1,7 @@
 //! Turns a project directory into a build.
 
+mod build_scripts;
+mod bun_lock;
 mod cargo;
 mod command;
 mod lock_files;
@@ -14,6 +16,7 @@ use std::path::Path;
 
 pub use self::cargo::CargoOptions;
 pub use self::typescript::{find_node_version_change, write_typescript_sdk};
+use crate::checkout_paths::add_checkout_paths;
 use crate::{Build, ExecutorError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,16 +35,18 @@ pub fn build_project(
 ) -> Result<Build, ExecutorError> {
     manifest::check_manifest_form(directory)?;
     if !services::has_services(directory) {
-        return build_engine_project(directory, target, cargo_options);
+        let build = build_engine_project(directory, target, cargo_options)?;
+        return add_checkout_paths(build, directory);
     }
-    services::build_service_project(directory, |directory| {
+    let build = services::build_service_project(directory, |directory| {
         manifest::check_manifest_form(directory)?;
         let options = match directory.join("Cargo.toml").is_file() {
             true => cargo_options,
             false => &CargoOptions::default(),
         };
         build_engine_project(directory, target, options)
-    })
+    })?;
+    add_checkout_paths(build, directory)
 }
 
 /// Like [`build_project`], but ignores a manifest that names other projects.

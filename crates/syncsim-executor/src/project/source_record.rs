@@ -13,6 +13,8 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
+use super::build_scripts::BuildScript;
+
 /// Cargo never changes a downloaded package, whose path has one of these parts.
 const IMMUTABLE_PATH_PARTS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
 /// An editor may rename a file this long after it has written it.
@@ -32,6 +34,9 @@ struct SourceRecord {
     end_time: Option<SystemTime>,
     /// The sources of all builds so far, as they were at `start_time`.
     files: BTreeMap<PathBuf, FileVersion>,
+    /// By the executable of a [`BuildScript`], the digest of its inputs at `start_time`.
+    #[serde(default)]
+    script_digests: BTreeMap<PathBuf, String>,
 }
 
 /// The directories into which Cargo writes for one workspace, and which nothing else uses.
@@ -56,8 +61,19 @@ impl ArtifactDirectories<'_> {
             start_time: SystemTime::now(),
             end_time: None,
             files: BTreeMap::new(),
+            script_digests: BTreeMap::new(),
         };
-        self.add_sources(&mut record);
+        for script in self.add_sources(&mut record) {
+            let digest = compute_digest(&script.list_inputs());
+            let path = script.executable_path;
+            let previous_digest = previous
+                .as_ref()
+                .and_then(|it| it.script_digests.get(&path));
+            if previous_digest != Some(&digest) && path.exists() {
+                fs::remove_file(&path)?;
+            }
+            record.script_digests.insert(path, digest);
+        }
         let is_stale = match previous {
             Some(previous) => previous.has_undetected_change(&record),
             None => !text.is_empty(),
@@ -70,19 +86,30 @@ impl ArtifactDirectories<'_> {
         record.save_to_file(&mut file)?;
         let result = build();
         record.end_time = Some(SystemTime::now());
-        self.add_sources(&mut record);
+        for script in self.add_sources(&mut record) {
+            if record.script_digests.contains_key(&script.executable_path) {
+                continue;
+            }
+            // A new script may have run before a change during this build.
+            let paths = script.list_inputs();
+            if (paths.iter()).all(|path| read_change_time(path) < Some(record.start_time)) {
+                (record.script_digests).insert(script.executable_path, compute_digest(&paths));
+            }
+        }
         record.save_to_file(&mut file)?;
         Ok(result)
     }
 
-    /// Adds the files that the dep-info files of rustc and Cargo name, unless `record` has them.
-    fn add_sources(&self, record: &mut SourceRecord) {
+    /// Adds the files that the dep-info files of rustc and Cargo name, unless `record` has them. Returns the build scripts
+    /// of local packages whose inputs no such file names.
+    fn add_sources(&self, record: &mut SourceRecord) -> Vec<BuildScript> {
         let is_source = |path: &Path| {
             let text = path.to_string_lossy();
             !IMMUTABLE_PATH_PARTS.iter().any(|part| text.contains(part))
                 && !self.paths.iter().any(|prefix| path.starts_with(prefix))
         };
         let mut paths = BTreeSet::new();
+        let mut scripts = Vec::new();
         for directory in &self.paths {
             let entries = WalkDir::new(directory).into_iter().filter_entry(|entry| {
                 !["incremental", ".fingerprint", "out"]
@@ -92,7 +119,13 @@ impl ArtifactDirectories<'_> {
             for entry in entries.flatten() {
                 if entry.path().extension().is_some_and(|it| it == "d") {
                     let text = fs::read_to_string(entry.path()).unwrap_or_default();
-                    paths.extend(parse_dep_info(&text).map(|it| self.workspace_root.join(it)));
+                    let sources = Vec::from_iter(
+                        parse_dep_info(&text).map(|it| self.workspace_root.join(it)),
+                    );
+                    let source = sources.first().filter(|path| is_source(path));
+                    scripts
+                        .extend(source.and_then(|it| BuildScript::from_dep_info(entry.path(), it)));
+                    paths.extend(sources);
                 }
             }
         }
@@ -113,6 +146,7 @@ impl ArtifactDirectories<'_> {
                 record.files.insert(path, version);
             }
         }
+        scripts
     }
 }
 
@@ -140,6 +174,15 @@ impl SourceRecord {
         file.write_all(&bytes)?;
         file.set_len(bytes.len() as u64)
     }
+}
+
+fn compute_digest(paths: &[PathBuf]) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for path in paths {
+        let digest = read_version(path).map(|version| version.digest);
+        hasher.update(format!("{path:?} {digest:?}\n").as_bytes());
+    }
+    hasher.finalize().to_string()
 }
 
 fn read_version(path: &Path) -> Option<FileVersion> {

@@ -16,7 +16,7 @@ use syncsim_core::result::{
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom, is_same_failure};
 
 use crate::classification::{
-    BaselineEvidence, compare_timings, find_failing_prefix, has_protocol_changed,
+    BaselineEvidence, compare_timings, find_failing_prefix, has_protocol_changed, has_same_history,
     is_plain_regression, search_baseline,
 };
 use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
@@ -388,7 +388,9 @@ impl Judgement<'_, '_> {
             return self.record_masked_failure(failure, evidence);
         }
         let timing_evidence = compare_timings(self.executor, plan, violation)?;
+        let has_same_history = has_same_history(self.executor, plan)?;
         if timing_evidence == BaselineEvidence::Present
+            && !has_same_history
             && self.difference_shrink_count >= MAX_DIFFERENCE_SHRINK_COUNT
         {
             return Ok(());
@@ -398,7 +400,12 @@ impl Judgement<'_, '_> {
         let mut failure = shrink_difference(self.executor, plan, violation, budget)?;
         let evidence = match timing_evidence {
             BaselineEvidence::Absent => BaselineEvidence::Absent,
-            _ => self.search_variants(&failure)?,
+            _ => match self.search_variants(&failure)? {
+                BaselineEvidence::Present if has_same_history => {
+                    BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
+                }
+                evidence => evidence,
+            },
         };
         if evidence != BaselineEvidence::Present && failure.status == ShrinkStatus::Partial {
             failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;

@@ -2,7 +2,7 @@
 
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
-use syncsim_shrink::depends_on_event_limit;
+use syncsim_runner::failure::variants::depends_on_event_limit;
 
 use super::{Interruption, Judgement, list_actions};
 use crate::conclusion::CheckedEdits;

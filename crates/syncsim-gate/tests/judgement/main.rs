@@ -402,6 +402,26 @@ fn variant_that_fails_on_both_builds_is_no_evidence() {
 }
 
 #[test]
+fn moved_failure_is_no_evidence_for_a_plan_with_one_trace_until_it_fails() {
+    fn is_reset_late(plan: &Plan) -> Option<bool> {
+        let reset = plan.steps.iter().find(|step| step.action == RESET)?;
+        Some(reset.at.0 > 2_000_000)
+    }
+    let mut executor = ScriptedExecutor::new(
+        |plan| (!is_reset_late(plan)?).then_some(KNOWN_KIND),
+        |plan| is_reset_late(plan)?.then_some(KNOWN_KIND),
+    );
+    let plan = create_plan(&[EDIT, RESET]);
+    let conclusion = executor.judge_plan(plan.clone());
+    assert_eq!(
+        conclusion,
+        Conclusion::Undecided(UndecidedReason::ExactTiming, None)
+    );
+    executor.has_protocol_changed = true;
+    assert_eq!(executor.judge_plan(plan), CLEARED);
+}
+
+#[test]
 fn months_of_heartbeats_do_not_make_an_execution_long() {
     let engine: Engine = |plan| has_action(plan, &SUSPEND).then_some(KNOWN_KIND);
     let mut executor = ScriptedExecutor::new(engine, engine);

@@ -3,7 +3,9 @@
 mod crash;
 mod directory;
 mod file;
+mod moved;
 mod signature;
+pub mod variants;
 
 use std::collections::BTreeSet;
 

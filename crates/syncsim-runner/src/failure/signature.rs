@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::result::{Oracle, Violation};
 
 use super::ShrunkFailure;
-use crate::error_kind::{RETURNED_ERROR_PREFIX, list_error_words, refine_error_kind};
+use crate::error_kind::{
+    RETURNED_ERROR_PREFIX, get_file_name, list_error_words, refine_error_kind,
+};
 use crate::source_path::{find_unqualified_name, shorten_locations};
 
 /// The oracle and the failure kind.
@@ -29,6 +31,18 @@ impl From<&Violation> for Symptom {
 /// executions can show whether the rest of two messages is a value.
 pub fn is_same_failure(first: &Violation, second: &Violation) -> bool {
     Symptom::from(first).matches_other_build(&second.into())
+        && list_error_words(first) == list_error_words(second)
+}
+
+/// Like [`is_same_failure`], but compares only the names of the files. `TestRunner` does not know the checkout's directory.
+pub(super) fn is_same_failure_in_any_directory(first: &Violation, second: &Violation) -> bool {
+    let [first_symptom, second_symptom] = [first, second].map(|violation| {
+        let Symptom { oracle, kind } = Symptom::from(violation);
+        let path = KindParts::parse(&kind).path;
+        let kind = kind[..kind.len() - path.len()].to_owned() + get_file_name(path);
+        Symptom { oracle, kind }
+    });
+    first_symptom.matches_other_build(&second_symptom)
         && list_error_words(first) == list_error_words(second)
 }
 
@@ -60,7 +74,9 @@ impl<'a> KindParts<'a> {
     /// only if one qualified Rust function name shows that both files belong to one crate.
     fn has_same_file(&self, other: &Self) -> bool {
         let [first, second] = [self.path, other.path].map(|path| {
-            let (_, file) = path.split_once('/')?;
+            let path = path.trim_start_matches("../");
+            let file = path.split_once('/').map(|(_, file)| file);
+            let file = file.filter(|_| !path.starts_with("src/")).unwrap_or(path);
             (file.starts_with("src/") && file.ends_with(".rs")).then_some(file)
         });
         let is_same_crate = self.function == other.function && self.function.contains("::");

@@ -14,4 +14,8 @@ def test_behavior(is_control: bool) -> None:
     create_baseline()
     # The change of timing moves the known bug to the second third.
     replace_text(TYPESCRIPT_SOURCE, "[0].includes", f"[{0 if is_control else 1}, 2].includes")
+    if not is_control:
+        replace_text(
+            TYPESCRIPT_SOURCE, "SYNC_INTERVAL_MILLIS = 60_000", "SYNC_INTERVAL_MILLIS = 61_000"
+        )
     run_gate().expect_status(1, symptom="only known failures")

@@ -1,21 +1,17 @@
-"""A committed failure file passes on a rebuild of the same defect if the timing has changed.
+"""A committed failure file passes if a change of timing moves its bug beyond all variants.
 
-failure.json is from the TypeScript template of the second release.
+failure.json is from the reference engine with `bug=duplicate_applied`.
 """
 
 from pathlib import Path
 
-from support.commands import run_campaign, run_syncsim
-from support.engines import create_typescript_template
+from support.commands import run_syncsim
 
-ENGINE_OPTIONS = "--engine engine --engine-option bug=ack_before_sync"
+# The plan depends on the timing of retries, which any change of the core or the engine can move.
+IS_INTERMITTENT = True
 
 
 def test_behavior(is_control: bool) -> None:
-    create_typescript_template()
+    change = "" if is_control else "--engine-option protocol_change=initial_heartbeat"
     path = Path(__file__).with_name("failure.json")
-    if is_control:
-        options = "--scenario engine/scenario.toml --seed-count 32"
-        run_campaign(ENGINE_OPTIONS, options, expected=[1])
-        path = min(Path("output/failures").glob("*.json"))
-    run_syncsim("replay", path, ENGINE_OPTIONS, expected=(0, 1)).expect_failure()
+    run_syncsim("replay", path, "--engine reference", change, expected=(0, 1)).expect_failure()

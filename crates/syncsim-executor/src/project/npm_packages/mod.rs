@@ -10,10 +10,12 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 use syncsim_runner::text_file::read_text_file;
 
+use super::bun_lock::{BUN_LOCK_NAME, differs_from_bun_lock};
 use super::command::run_tool;
 use super::lock_files::{
-    Installation, InstalledDependency, MAX_LOCK_FILE_BYTES, PNPM_LOCK_NAME, PNPM_RECORD_PATH,
-    YARN_1_RECORD_PATH, YARN_2_RECORD_PATH, YARN_LOCK_NAME, is_version_range, read_yaml,
+    DEPENDENCY_KEYS, Installation, InstalledDependency, MAX_LOCK_FILE_BYTES, PNPM_LOCK_NAME,
+    PNPM_RECORD_PATH, YARN_1_RECORD_PATH, YARN_2_RECORD_PATH, YARN_LOCK_NAME, is_version_range,
+    read_yaml,
 };
 use super::manifest::MAX_MANIFEST_BYTES;
 use crate::ExecutorError::{self, InvalidInput};
@@ -33,10 +35,9 @@ const OTHER_MANAGER_MARKERS: [(&str, &str); 3] = [
 const OTHER_LOCK_MARKERS: [(&str, &str); 4] = [
     ("pnpm", PNPM_LOCK_NAME),
     ("yarn", ".yarnrc.yml"),
-    ("bun", "bun.lock"),
+    ("bun", BUN_LOCK_NAME),
     ("bun", "bun.lockb"),
 ];
-const DEPENDENCY_KEYS: [&str; 3] = ["dependencies", "devDependencies", "optionalDependencies"];
 /// npm installs these too, and the other managers may not.
 const PEER_DEPENDENCY_KEY: &str = "peerDependencies";
 
@@ -288,9 +289,11 @@ impl Package {
                 return true;
             }
         }
-        if find_other_manager(root).is_some() {
+        if let Some(manager) = find_other_manager(root) {
+            let installation = self.load_installation(root);
             // npm can read such an installation too, except for tags and the manager's own protocols.
-            return self.load_installation(root).is_outdated()
+            return installation.is_outdated()
+                || (manager == "bun" && differs_from_bun_lock(&installation))
                 || (!has_other_overrides(root) && self.has_invalid_dependency(is_version_range));
         }
         let is_outdated = match read_locked_packages(root) {

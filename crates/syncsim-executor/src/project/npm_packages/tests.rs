@@ -171,7 +171,7 @@ fn changed_specifier_or_lock_file_of_another_manager_needs_an_installation() {
         \"library@file:a.tgz\": {version: 2.0.0, resolution: \"library@file:a.tgz#digest1\"}\n\
         \"ms@npm:^2\": {version: 2.1.3, resolution: \"ms@npm:2.1.3\"}\n";
     let pnpm_lock = "importers: {.: {dependencies: {library: {specifier: 'file:a.tgz', version: 'file:a.tgz'}}}}\n\
-        packages:\n  library@file:a.tgz: {resolution: {integrity: digest1}}\n  ms@2.1.3: {}\n";
+        packages:\n  library@file:a.tgz: {resolution: {integrity: digest1}, dependencies: {ms: 2.1.3}}\n  ms@2.1.3: {}\n";
     let pnpm_records = [
         (PNPM_RECORD_PATH, "virtualStoreDir: ."),
         ("node_modules/lock.yaml", pnpm_lock),
@@ -352,5 +352,50 @@ fn changed_catalog_or_resolution_needs_an_installation() {
             tree.write_json("current/package.json", manifest);
             tree.assert_outdated("current", expected);
         }
+    }
+}
+
+/// The files are those of pnpm 9 and 10, without the fields that are not read.
+#[test]
+fn removed_package_of_pnpm_needs_an_installation_only_while_it_is_linked() {
+    let tree = Tree::create();
+    let create_dependencies = |name: &str, version: &str| json!({"dependencies": {name: {"specifier": version, "version": version}}});
+    let importers = json!({".": create_dependencies("library", "2.0.0"), "other": {}});
+    let lock = json!({"importers": importers, "snapshots": {"library@2.0.0": {}}});
+    tree.write_json(&format!("current/{PNPM_LOCK_NAME}"), lock.clone());
+    tree.write_json(&format!("current/{PNPM_RECORD_PATH}"), json!({}));
+    let mut installed = lock;
+    installed["snapshots"]["ms@2.1.3"] = json!({});
+    tree.write_json("current/node_modules/.pnpm/lock.yaml", installed.clone());
+    tree.assert_outdated("current", &[]);
+    installed["importers"]["other"] = create_dependencies("ms", "2.1.3");
+    tree.write_json("current/node_modules/.pnpm/lock.yaml", installed);
+    tree.assert_outdated("current", &["current"]);
+}
+
+/// The lock file is that of Bun 1.3.
+#[test]
+fn changed_lock_file_of_bun_needs_an_installation() {
+    let lock = r#"{
+      "workspaces": {"": {"dependencies": {"library": "^2.0.0",},},},
+      "packages": {
+        "library": ["library@2.0.0", "", { "dependencies": { "ms": "^2" } }, "sha512-a"],
+        "ms": ["ms@1.0.0", "", {}, "sha512-b"],
+        "library/ms": ["ms@2.1.2", "", {}, "sha512-c"],
+      }
+    }"#;
+    let tree = Tree::create();
+    tree.write_project("current", "dependencies", "^2.0.0");
+    let manifest_path = "current/node_modules/library/node_modules/ms/package.json";
+    tree.write_json(manifest_path, json!({"name": "ms", "version": "2.1.2"}));
+    for (old_text, new_text, expected) in [
+        ("", "", &[][..]),
+        ("@2.0.0", "@2.1.0", &["current"]),
+        ("@2.1.2", "@2.1.3", &["current"]),
+        ("^2.0.0", "^1.0.0", &["current"]),
+    ] {
+        let path = tree.0.path().join("current").join(BUN_LOCK_NAME);
+        std::fs::write(path, lock.replace(old_text, new_text)).unwrap();
+        tree.assert_outdated("current", expected);
     }
 }
