@@ -14,10 +14,18 @@ error of a stub. A mutex that is locked twice is `deadlock`, as natively.
 **Test.** `host_access_is_trapped_at_its_source_line` and `crashes_are_engine_errors` in tests/runner/tests/wasm.rs. They were not run
 without the fix.
 
-**Not fixed.** An engine that handles the error of a file or socket call passes. The plan was to replace the stubs with traps when the
-module is loaded. But with Rust 1.94 and `-O`, functions that call `fs::read`, `fs::write`, `File::open`, `File::create`,
-`UdpSocket::bind` or `TcpStream::connect` compiled to no call at all, so nothing is left to trap. Only the target `wasm32-wasip1` calls
-its host there, and it would change each engine's `cfg`. A blocked `recv`, `exit(0)` and a stack overflow with large frames also still get
-other kinds than natively.
+**Handled errors, fixed in part.** When it loads a module, the executor overwrites the stubs for files, sockets and processes with traps. It finds
+them by their symbols, and no address changes. Test: `host_access_is_trapped_at_its_source_line`, which passed `fs::metadata` before the fix. Thread
+creation still returns its error, because libraries such as rayon then run on one thread.
 
-[wasm_handled_file_error_passes](../tests/known-issues/bugs/wasm_handled_file_error_passes) is expected to fail.
+**Not fixed** where the optimizer has inlined the stub: [wasm_handled_file_error_passes](../tests/known-issues/bugs/wasm_handled_file_error_passes).
+Of 13 calls that we compiled with Rust 1.94 at `opt-level=3`, 4 kept a call of their stub. `fs::read`, `read_to_string`, `write`, `read_dir`, `File::open`,
+`File::create`, `TcpStream::connect`, `UdpSocket::bind` and `Command::status` did not. We tried to keep the first eight:
+
+| Flags | Stubs kept |
+| --- | --- |
+| `opt-level=1`, or `opt-level=3` without the MIR inliner | 0 |
+| The latter with LLVM's `-inline-threshold=-100000`, which affects the whole simulator | 5 |
+| No passes before the link, then `--lto-O3` with `--wrap` for each stub | None: the stubs are internal symbols, and rust-lld crashed |
+
+The target `wasm32-wasip1` calls its host for files, but it would change each engine's `cfg`.

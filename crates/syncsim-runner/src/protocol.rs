@@ -226,6 +226,16 @@ pub fn append_message(buffer: &mut Vec<u8>, message: &impl Serialize) {
     buffer[start..start + LENGTH_PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
+/// Writes the same bytes as `append_message`, without holding them in memory.
+pub fn stream_message(mut writer: impl std::io::Write, message: &impl Serialize) {
+    let length = postcard::experimental::serialized_size(message)
+        .expect("protocol types have a postcard encoding");
+    let length = u32::try_from(length).expect("a message is shorter than 4 GiB");
+    (writer.write_all(&length.to_le_bytes()).ok())
+        .and_then(|()| postcard::to_io(message, writer).ok())
+        .expect("the writer does not fail");
+}
+
 /// Reads the encoding of one message into `message`.
 pub fn read_message(reader: &mut impl std::io::Read, message: &mut Vec<u8>) -> std::io::Result<()> {
     let mut prefix = [0; LENGTH_PREFIX_BYTES];

@@ -2,6 +2,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::arch::wasm32::{memory_grow, memory_size};
+use std::io::{BufWriter, Write};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::null_mut;
@@ -11,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use syncsim_core::trace::progress::Progress;
 use syncsim_runner::layout;
 use syncsim_runner::protocol::{
-    LAYOUT_REQUEST, Request, TaskMessage, append_message, decode_value, encode_value,
+    LAYOUT_REQUEST, Request, TaskMessage, decode_value, encode_value, stream_message,
 };
 use syncsim_runner::termination::TerminationCause;
 
@@ -24,6 +25,12 @@ const GROWTH_PAGE_COUNT: usize = 32;
 const OBSERVER_HEAP_BYTES: usize = 64 << 20;
 const REQUEST_INPUT: u32 = 0;
 const PLAN_INPUT: u32 = 1;
+/// The standard library panics with these where a native thread waits for another.
+const DEADLOCK_MESSAGES: [&str; 3] = [
+    "cannot recursively acquire mutex",
+    "condvar wait not supported",
+    "one-time initialization may not be performed recursively",
+];
 
 mod host {
     #[link(wasm_import_module = "syncsim")]
@@ -128,9 +135,21 @@ pub fn enter_handler() {
 
 /// Sends `message` to the executor. It allocates, so an observer calls it on its own heap.
 pub fn write_message(message: &TaskMessage<'_>) {
-    let mut buffer = Vec::new();
-    append_message(&mut buffer, message);
-    write_output(&buffer);
+    // A payload can be larger than the observer's heap.
+    stream_message(BufWriter::new(HostOutput), message);
+}
+
+struct HostOutput;
+
+impl Write for HostOutput {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        write_output(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Ends the running task.
@@ -138,6 +157,12 @@ pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
     let cause = run_on_observer_heap(&mut || encode_value(&get_cause()));
     // SAFETY: the pointer and the length describe `cause`.
     unsafe { host::terminate(cause.as_ptr(), cause.len()) }
+}
+
+/// Ends the running task as `std::process::exit` does natively, where only the low byte of `status` counts.
+#[doc(hidden)]
+pub fn exit_task(status: i32) -> ! {
+    terminate_task(|| TerminationCause::Crash(format!("exit with status {}", status as u8)))
 }
 
 /// No debugger can attach to a wasm runner, and the executor never asks for a breakpoint.
@@ -167,13 +192,12 @@ fn find_missing_feature(message: &str) -> Option<TerminationCause> {
         "no pids on this platform" => "read the process ID, which wasm does not have,",
         "not supported on this platform" => "read the environment, which wasm does not have,",
         "no filesystem on this platform" => "accessed the file system",
-        "condvar wait not supported" => "waited for another thread",
         _ if message.starts_with("failed to spawn thread") => "spawned a thread",
         // The engine has unwrapped the error of a call for files, sockets or processes.
         _ if message.contains("operation not supported on this platform") => {
             "called the operating system"
         }
-        _ if message.contains("cannot recursively acquire mutex") => {
+        _ if DEADLOCK_MESSAGES.iter().any(|part| message.contains(part)) => {
             return Some(TerminationCause::Crash("deadlock".into()));
         }
         _ => return None,
@@ -225,11 +249,23 @@ pub fn run_main(definition: RunnerDefinition) {
     }
 }
 
-/// Defines the custom backends of the `getrandom` crate, versions 0.2 and later.
+/// Defines the exports for the executor, and the custom backends of the `getrandom` crate, versions 0.2 and later.
 #[doc(hidden)]
 #[macro_export]
 macro_rules! define_overrides {
     () => {
+        /// The executor makes `std::process::exit` call this.
+        #[unsafe(no_mangle)]
+        extern "C" fn syncsim_exit(status: i32) {
+            $crate::exit_task(status)
+        }
+
+        /// The executor calls this after an access out of bounds. It traps if the stack is exhausted.
+        #[unsafe(no_mangle)]
+        extern "C" fn syncsim_probe_stack() {
+            ::std::hint::black_box(&mut [0_u8; 256]);
+        }
+
         $crate::define_overrides!(__getrandom_custom __getrandom_v03_custom);
     };
     ($($name:ident)+) => {$(

@@ -29,6 +29,10 @@ pub fn read_section(file: &object::File<'_>, name: &str) -> Reader {
     Reader::new(Arc::from(bytes.unwrap_or_default()), gimli::LittleEndian)
 }
 
+pub fn demangle_name(name: &str) -> String {
+    addr2line::demangle_auto(name.into(), None).into_owned()
+}
+
 impl SymbolTable {
     pub fn load(file: &object::File<'_>) -> Self {
         let symbols = file.symbols().chain(file.dynamic_symbols());
@@ -73,8 +77,7 @@ impl SymbolTable {
             .functions
             .partition_point(|(start, ..)| *start <= address);
         let (start, length, name) = &self.functions[index.checked_sub(1)?];
-        (address - start < *length)
-            .then(|| addr2line::demangle_auto(name.into(), None).into_owned())
+        (address - start < *length).then(|| demangle_name(name))
     }
 
     /// Returns the functions that are inlined at `address`, innermost first, and then the one that

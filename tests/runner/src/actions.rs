@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::io::Read;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Condvar, LazyLock, Mutex, Once, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Returns what the action observed, which becomes part of the trace.
@@ -46,7 +46,9 @@ pub fn perform_action(action: &str) -> String {
             // SAFETY: none; the fault is the purpose.
             unsafe { address.read_volatile() }.to_string()
         }
-        "overflow_stack" => recurse_forever(0).to_string(),
+        "overflow_stack" => recurse_forever::<8>(0).to_string(),
+        "overflow_stack_with_large_frames" => recurse_forever::<20_000>(0).to_string(),
+        _ if action.starts_with("wait_") => perform_waiting_action(action),
         "deadlock" => {
             let mutex = Mutex::new(0);
             format!("{:?} {:?}", mutex.lock(), black_box(&mutex).lock())
@@ -98,11 +100,34 @@ pub fn perform_action(action: &str) -> String {
                 perform_action as *const ()
             )
         }
+        "write_large_record" => String::new(),
         "open_socket" => format!("{:?}", std::net::UdpSocket::bind("127.0.0.1:0")),
         "stat_file" => format!("{:?}", std::fs::metadata("/")),
         "create_directory" => format!("{:?}", std::fs::create_dir("/")),
         "spawn_process" => format!("{:?}", std::process::Command::new("/bin/true").status()),
         _ => perform_platform_action(action),
+    }
+}
+
+/// If it were inlined, its aborts would merge with the action `abort`, which would lose its line.
+#[inline(never)]
+fn perform_waiting_action(action: &str) -> String {
+    match action {
+        "wait_for_message" => format!("{:?}", black_box(mpsc::channel::<u8>()).1.recv()),
+        "wait_for_receiver" => format!("{:?}", black_box(mpsc::sync_channel(0)).0.send(7)),
+        "wait_without_blocking" => {
+            let (sender, receiver) = black_box(mpsc::sync_channel(1));
+            let results = (receiver.try_recv(), sender.send(7), sender.try_send(8));
+            drop(sender);
+            format!("{results:?} {:?} {:?}", receiver.recv(), receiver.recv())
+        }
+        "wait_for_condition" => format!("{:?}", Condvar::new().wait(Mutex::new(0).lock().unwrap())),
+        "wait_for_initialization" => {
+            static ONCE: Once = Once::new();
+            ONCE.call_once(|| black_box(&ONCE).call_once(|| {}));
+            String::new()
+        }
+        _ => panic!("unknown action {action}"),
     }
 }
 
@@ -144,6 +169,13 @@ fn spin_with_calls() -> ! {
     }
 }
 
+/// Writes a record of 70 MiB. The observer's heap of a wasm runner has 64 MiB.
+pub fn write_large_record(context: &mut syncsim::Context<'_>) {
+    let text = "a".repeat(70 << 20);
+    let timer = context.set_timer(text.leak(), 0, Duration::from_secs(1));
+    context.cancel_timer(timer);
+}
+
 /// Makes the simulator read an unmapped address, as a defect of its own would.
 pub fn crash_in_simulator(context: &mut syncsim::Context<'_>) {
     let address = std::ptr::without_provenance::<u8>(black_box(0xffff_0000));
@@ -151,10 +183,10 @@ pub fn crash_in_simulator(context: &mut syncsim::Context<'_>) {
     context.put_value(b"key", unsafe { std::slice::from_raw_parts(address, 100) });
 }
 
-fn recurse_forever(depth: u64) -> u64 {
-    let frame = black_box([depth; 8]);
+fn recurse_forever<const WORD_COUNT: usize>(depth: u64) -> u64 {
+    let frame = black_box([depth; WORD_COUNT]);
     if black_box(true) {
-        black_box(recurse_forever(depth + 1));
+        black_box(recurse_forever::<WORD_COUNT>(depth + 1));
     }
     black_box(frame)[0]
 }
@@ -166,6 +198,7 @@ fn perform_platform_action(action: &str) -> String {
         match action {
             "block" => libc::pause().to_string(),
             "kill_self" => libc::raise(libc::SIGKILL).to_string(),
+            "stop_self" => libc::raise(libc::SIGSTOP).to_string(),
             "fork" => libc::fork().to_string(),
             "close_descriptors_and_spin" => {
                 (0..64).for_each(|descriptor| _ = libc::close(descriptor));

@@ -82,6 +82,8 @@ impl Engine for MisbehavingEngine {
             actions::return_error(action)?;
             if action == "crash_in_simulator" {
                 actions::crash_in_simulator(context);
+            } else if action == "write_large_record" {
+                actions::write_large_record(context);
             }
             // Only a trace formats this, which must not change what the action observes.
             let allocating_text = std::fmt::from_fn(|formatter| {

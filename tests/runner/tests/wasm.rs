@@ -112,6 +112,53 @@ fn crashes_are_engine_errors() {
     }
 }
 
+fn assert_kinds_are_native(actions: &[&str], kind_prefix: &str) {
+    for action in actions {
+        let options = format!("action={action}");
+        let executors = [
+            start_wasm_executor(&options),
+            start_executor(&options, ContainmentLevel::Full),
+        ];
+        let [wasm_kind, native_kind] =
+            executors.map(|mut executor| get_violation(execute_every_way(&mut executor, 1)).kind);
+        assert!(wasm_kind.starts_with(kind_prefix), "{action}: {wasm_kind}");
+        assert_eq!(wasm_kind, native_kind, "{action}");
+    }
+}
+
+#[test]
+fn exit_has_its_status() {
+    assert_kinds_are_native(&["exit_0", "exit_3"], "exit with status ");
+}
+
+#[test]
+fn wait_for_another_thread_is_a_deadlock() {
+    let actions = [
+        "wait_for_message",
+        "wait_for_receiver",
+        "wait_for_condition",
+        "wait_for_initialization",
+    ];
+    assert_kinds_are_native(&actions, "deadlock at ");
+}
+
+#[test]
+fn stack_overflow_with_large_frames_is_recognized() {
+    assert_kinds_are_native(&["overflow_stack_with_large_frames"], "stack overflow");
+}
+
+#[test]
+fn channel_that_never_blocks_passes() {
+    let result = execute_every_way(&mut start_wasm_executor("action=wait_without_blocking"), 1);
+    assert_eq!(result.outcome, Outcome::Pass);
+}
+
+#[test]
+fn record_larger_than_the_observer_heap_is_traced() {
+    let result = execute_every_way(&mut start_wasm_executor("action=write_large_record"), 1);
+    assert_eq!(result.outcome, Outcome::Pass);
+}
+
 #[test]
 fn crashes_of_the_model_are_harness_errors() {
     for action in ["panic", "overflow_stack"] {
@@ -146,6 +193,8 @@ fn host_access_is_trapped_at_its_source_line() {
         ("read_clocks", "SystemTime::now"),
         ("sleep", "thread::sleep"),
         ("spawn_thread", "thread::spawn(|| 7)"),
+        ("stat_file", "fs::metadata"),
+        ("create_directory", "fs::create_dir"),
         ("call_import", "date_now().to_string"),
     ] {
         let mut executor = start_wasm_executor(&format!("action={action}"));

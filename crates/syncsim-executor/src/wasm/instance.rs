@@ -12,11 +12,12 @@ use syncsim_runner::layout::Codec;
 use syncsim_runner::termination::{Termination, TerminationCause};
 use wasmtime::InstancePre;
 use wasmtime::{
-    AsContext, ExternType, Linker, Memory, Module, Store, StoreContextMut, StoreLimits,
+    AsContext, ExternType, Instance, Linker, Memory, Module, Store, StoreContextMut, StoreLimits,
     StoreLimitsBuilder, Trap, UpdateDeadline, WasmBacktrace, format_err,
 };
 
 use super::hang_detector::HangDetector;
+use super::stubs::TrappedStubs;
 use crate::{AbortHandle, ExecutorError};
 
 /// The instructions that one handler may execute. A budget for the whole execution would end at a
@@ -26,6 +27,8 @@ const HANDLER_FUEL: u64 = 10_000_000_000;
 const INSPECTION_FUEL: u64 = 50_000_000;
 const CHUNK_BYTES: usize = 64 << 10;
 const IMPORT_MODULE: &str = "syncsim";
+/// An export that traps if the module's own stack is exhausted. Earlier releases' runners lack it.
+const STACK_PROBE_NAME: &str = "syncsim_probe_stack";
 
 pub struct InstanceInput {
     /// The encoded request and the encoded plan.
@@ -228,7 +231,7 @@ pub fn run_instance(
         hang_samples: Vec::new(),
     };
     let mut store = Store::new(module.instantiator.module().engine(), state);
-    let (main, memory) = instantiate(module, &mut store).map_err(|error| {
+    let (instance, main, memory) = instantiate(module, &mut store).map_err(|error| {
         ExecutorError::Host(format!("cannot instantiate the wasm runner: {error:#}"))
     })?;
     let initial_bytes = memory.data_size(&store);
@@ -241,7 +244,23 @@ pub fn run_instance(
         .map_or_else(Vec::new, |backtrace| {
             list_addresses(backtrace, module.code_offset)
         });
-    let cause = cause.unwrap_or_else(|| describe_error(error.as_ref(), backtrace.len()));
+    let stub_cause = (backtrace.first()).and_then(|&address| module.stubs.find_cause(address));
+    let cause = cause.unwrap_or_else(|| {
+        let Some(error) = error else {
+            return TerminationCause::Finished;
+        };
+        match (error.downcast_ref(), stub_cause) {
+            (Some(Trap::UnreachableCodeReached), Some(cause)) => cause,
+            // The module's own stack is at the start of its memory, and overflows out of it.
+            (Some(Trap::MemoryOutOfBounds), _)
+                if is_stack_exhausted(instance, &mut store)
+                    .unwrap_or(backtrace.len() >= MAX_BACKTRACE_LENGTH) =>
+            {
+                TerminationCause::StackOverflow
+            }
+            _ => describe_error(&error),
+        }
+    });
     match cause {
         // The instruction at which the fuel ends depends on tracing.
         TerminationCause::FuelExhausted => backtrace.clear(),
@@ -263,7 +282,7 @@ type MainFunction = wasmtime::TypedFunc<(i32, i32), i32>;
 fn instantiate(
     module: &LinkedModule,
     store: &mut Store<InstanceState>,
-) -> wasmtime::Result<(MainFunction, Memory)> {
+) -> wasmtime::Result<(Instance, MainFunction, Memory)> {
     match module.uses_fuel {
         true => store.set_fuel(HANDLER_FUEL)?,
         false => watch_epochs(store, module.code_offset),
@@ -289,20 +308,21 @@ fn instantiate(
         .memory_size(initial_bytes + limit_bytes)
         .build();
     store.limiter(|state| &mut state.memory_limits);
-    Ok((instance.get_typed_func(store, "main")?, memory))
+    Ok((instance, instance.get_typed_func(store, "main")?, memory))
 }
 
-fn describe_error(error: Option<&wasmtime::Error>, backtrace_length: usize) -> TerminationCause {
-    let Some(error) = error else {
-        return TerminationCause::Finished;
-    };
+/// A trap leaves the stack pointer unchanged. Returns `None` if `instance` exports no probe.
+fn is_stack_exhausted(instance: Instance, store: &mut Store<InstanceState>) -> Option<bool> {
+    let probe = instance.get_typed_func::<(), ()>(&mut *store, STACK_PROBE_NAME);
+    // An interruption could end the probe for another reason.
+    store.set_epoch_deadline(u32::MAX.into());
+    Some(probe.ok()?.call(store, ()).is_err())
+}
+
+fn describe_error(error: &wasmtime::Error) -> TerminationCause {
     match error.downcast_ref::<Trap>() {
         Some(Trap::OutOfFuel) => TerminationCause::FuelExhausted,
         Some(Trap::StackOverflow) => TerminationCause::StackOverflow,
-        // The module's own stack is at the start of its memory, and overflows out of it.
-        Some(Trap::MemoryOutOfBounds) if backtrace_length >= MAX_BACKTRACE_LENGTH => {
-            TerminationCause::StackOverflow
-        }
         Some(Trap::UnreachableCodeReached) => TerminationCause::Crash("abort".into()),
         Some(trap) => TerminationCause::Crash(trap.to_string()),
         None => TerminationCause::Killed(format!("{error:#}")),
@@ -316,6 +336,7 @@ pub struct LinkedModule {
     pub instantiator: InstancePre<InstanceState>,
     /// The offset of the code section, to which the addresses in line tables are relative.
     pub code_offset: u64,
+    pub stubs: TrappedStubs,
     /// A runner of version 1 keeps its limit on fuel, on which its saved failures may rest. Later
     /// ones are interrupted by epochs, and have the handler timeout instead.
     pub uses_fuel: bool,

@@ -3,6 +3,7 @@
 mod hang_detector;
 mod instance;
 mod module;
+mod stubs;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;

@@ -9,6 +9,7 @@ use wasmtime::{Cache, CacheConfig, Config, Engine, Module};
 
 use super::instance::create_linker;
 use super::instance::{LinkedModule, MAX_BACKTRACE_LENGTH};
+use super::stubs::replace_stubs;
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
 
 /// So large that the module's own 1 MiB stack overflows first, which is the same on every host.
@@ -57,17 +58,23 @@ fn compile_module(runner: &[u8], uses_fuel: bool) -> Result<LinkedModule, Execut
     };
     let engine = (engine.as_ref())
         .map_err(|error| IncompatibleHost(format!("this host cannot run wasm: {error:#}")))?;
-    let module = Module::new(engine, runner)
-        .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
-    let instantiator = create_linker(&module).and_then(|linker| linker.instantiate_pre(&module));
     let file = object::File::parse(runner).expect("the build has inspected its runner");
     let code_range = file
         .section_by_name("<code>")
         .and_then(|section| section.file_range());
+    let code_offset = code_range.map_or(0, |(offset, _)| offset);
+    let mut runner = runner.to_vec();
+    let stubs = replace_stubs(&file, code_offset, &mut runner, |bytes| {
+        Module::validate(engine, bytes).is_ok()
+    });
+    let module = Module::new(engine, runner)
+        .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
+    let instantiator = create_linker(&module).and_then(|linker| linker.instantiate_pre(&module));
     Ok(LinkedModule {
         instantiator: instantiator
             .map_err(|error| InvalidInput(format!("cannot link the wasm runner: {error:#}")))?,
-        code_offset: code_range.map_or(0, |(offset, _)| offset),
+        code_offset,
+        stubs,
         uses_fuel,
     })
 }

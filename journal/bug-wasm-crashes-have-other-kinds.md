@@ -1,0 +1,20 @@
+# In a wasm build, three kinds of crash got other results than natively
+
+**Found by** an independent test of wasm builds. A blocked `recv` was `handler_timeout` instead of `deadlock`, `exit(0)` was `abort`, and a stack overflow
+with large frames was an access out of bounds. We then found other results for `Condvar::wait` and a recursive `Once`.
+
+**Cause.** Without threads, parking does nothing, so a channel spins, and `exit` is a trap. The executor recognized an overflow by a backtrace of 128 frames.
+
+**Fix.** The executor overwrites two functions when it loads the module. `mpmc::Context::new` runs only when a channel is about to block, and now traps. `process::exit` passes its
+status to an export. After an access out of bounds, the executor calls an export that needs 256 bytes of stack, and traps if that is exhausted. The panic hook knows the other two waits.
+
+A saved build lacks both exports. It is therefore not changed, and keeps its results: 12 seeds of a build of 0.2.0 that calls `fs::metadata` kept their hashes.
+
+**Cost.** Each load of a module demangles its symbols, and validates it once more if it contains `exit`.
+
+**Test.** `exit_has_its_status`, `wait_for_another_thread_is_a_deadlock` and `stack_overflow_with_large_frames_is_recognized` in tests/runner/tests/wasm.rs. Each failed
+before the fix. `channel_that_never_blocks_passes` is the control.
+
+**Wrong guess.** `exit` was to store its status in memory before it traps, but its body of 9 bytes is one too short for that.
+
+**Limits.** A wait for a held `RwLock` is an `engine_error` at the same line as natively, but its kind says `abort`. A loop around `thread::park` stays `handler_timeout`, because `unpark` compiles to nothing. Link-time optimization may inline the two functions, which restores their earlier results.
