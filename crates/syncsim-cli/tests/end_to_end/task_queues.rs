@@ -190,10 +190,11 @@ fn limited_shrinks_go_to_different_symptoms() {
     let summary = workspace.run_json_command(&format!("{run} --max-shrink-count 3"), 1);
     let groups = summary["failure_groups"].as_array().unwrap().iter();
     let shrunk_groups = groups.filter(|group| !group["step_count"].is_null());
-    let kinds =
-        std::collections::BTreeSet::from_iter(shrunk_groups.map(|group| group["kind"].as_str()));
+    // Two oracles can report one kind, and the order of the verdicts decides which symptoms are first.
+    let symptoms = shrunk_groups.map(|group| (group["oracle"].as_str(), group["kind"].as_str()));
+    let symptoms = std::collections::BTreeSet::from_iter(symptoms);
     assert_eq!(
-        (summary["shrunk_count"].as_u64(), kinds.len()),
+        (summary["shrunk_count"].as_u64(), symptoms.len()),
         (Some(3), 3)
     );
 }

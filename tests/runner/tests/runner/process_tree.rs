@@ -46,13 +46,12 @@ pub fn wait_for_exit(process: Pid) {
     });
 }
 
-/// Waits until `process` has spent `tick_count` clock ticks in user mode.
-pub fn wait_for_cpu_ticks(process: Pid, tick_count: u64) {
-    wait_until(|| {
-        let status = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-        let user_ticks = status.rsplit_once(") ")?.1.split(' ').nth(11)?;
-        (user_ticks.parse::<u64>().ok()? >= tick_count).then_some(())
-    });
+/// Returns the kernel's count of the CPU time of `process`, which has a resolution of 10 ms.
+pub fn read_cpu_time(process: Pid) -> Duration {
+    let status = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
+    let fields = status.rsplit_once(") ").unwrap().1.split(' ');
+    let tick_counts = fields.skip(11).take(2).map(|it| it.parse::<u64>().unwrap());
+    Duration::from_millis(10 * tick_counts.sum::<u64>())
 }
 
 pub fn wait_for_child(parent: Pid) -> Pid {

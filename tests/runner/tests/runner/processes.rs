@@ -7,7 +7,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use syncsim_core::result::Outcome;
 use syncsim_executor::{Executor, ExecutorError};
-use syncsim_runner::ContainmentLevel::Full;
+use syncsim_runner::ContainmentLevel::{Full, Reduced};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 use crate::fixture::*;
@@ -119,19 +119,13 @@ fn trace_can_end_early() {
 
 #[test]
 fn stopped_task_is_not_a_hang() {
-    let (mut executor, runner) = start_identified_executor("action=spin");
+    // At the level `Full`, any signal that a task raises ends it.
+    let mut executor = start_executor("action=stop_self", Reduced);
     let limits = ExecutionLimits {
         handler_timeout_millis: 1_500,
         ..ExecutionLimits::default()
     };
-    let attempt = std::thread::scope(|scope| {
-        let execution = scope.spawn(|| executor.execute(get_source(1), limits));
-        let task = wait_for_child(runner);
-        // Only the loop of the handler takes this long.
-        wait_for_cpu_ticks(task, 20);
-        kill_process(task, Signal::STOP).unwrap();
-        execution.join().unwrap()
-    });
+    let attempt = executor.execute(get_source(1), limits);
     let Ok(Attempt::Failed(attempt)) = attempt else {
         panic!("expected a failed attempt: {attempt:?}");
     };

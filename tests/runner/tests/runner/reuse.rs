@@ -1,5 +1,7 @@
 //! An execution in a reused process has the result that it has in a new one.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::{Signal, kill_process};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome};
@@ -142,35 +144,52 @@ fn lower_memory_limit_applies_to_the_next_execution() {
     );
 }
 
+/// Returns a scenario that has client 19, which `SCENARIO` lacks.
+fn create_20_client_scenario() -> Scenario {
+    Scenario::parse("version = 1\nclient_count = 20\nedit_count = 20").unwrap()
+}
+
 #[test]
 fn cpu_time_is_counted_for_each_execution() {
-    let (mut executor, runner) = start_identified_executor("configure_action=compute");
-    let mut execute_within = |cpu_timeout_millis| {
-        let limits = ExecutionLimits {
-            cpu_timeout_millis,
-            ..ExecutionLimits::default()
-        };
-        executor.execute(get_source(0), limits).unwrap()
+    let options = "configure_action=compute action=spin client=19";
+    let (mut executor, runner) = start_identified_executor(options);
+    // The first execution gets a fork, and the later ones share a process.
+    execute_source(&mut executor, get_source(0));
+    let attempts = (1..=15).map(|seed| executor.execute(get_source(seed), Default::default()));
+    let reported_times = attempts.map(|attempt| match attempt {
+        Ok(Attempt::Completed(report)) => Duration::from_micros(report.cpu_micros),
+        _ => panic!("expected a result: {attempt:?}"),
+    });
+    let reported_time: Duration = reported_times.sum();
+    let [process] = list_children(runner)[..] else {
+        panic!("expected one reused process");
     };
-    let Attempt::Completed(forked) = execute_within(60_000) else {
-        panic!("expected a result");
+    let process_time = read_cpu_time(process);
+    assert!(
+        (process_time / 2..process_time * 2).contains(&reported_time),
+        "{reported_time:?} were reported for {process_time:?}"
+    );
+
+    // The earlier executions have used this much. One thread cannot use it again in less wall time.
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: process_time.as_millis() as u64,
+        handler_timeout_millis: 600_000,
+        ..ExecutionLimits::default()
     };
-    // The executions of each of the two fork servers together exceed this several times.
-    let timeout_micros = 5 * forked.cpu_micros;
-    for _ in 0..30 {
-        match execute_within(timeout_micros / 1_000) {
-            Attempt::Completed(report) => assert!(report.cpu_micros < timeout_micros),
-            Attempt::Failed(attempt) => panic!("expected a result: {attempt:?}"),
-        }
-    }
-    assert_eq!(list_children(runner).len(), 1);
+    let start = Instant::now();
+    let source = PlanSource::Seed(&create_20_client_scenario(), Seed(0));
+    let Ok(Attempt::Failed(attempt)) = executor.execute(source, limits) else {
+        panic!("expected a failed attempt");
+    };
+    assert_eq!(attempt.cause, AttemptFailureCause::CpuTimeout);
+    assert!(start.elapsed() > process_time / 2);
+    assert_eq!(list_children(runner), []);
 }
 
 #[test]
 fn timeout_ends_a_reused_process() {
-    // Only `scenario` has the client that spins.
     let (mut executor, runner) = start_identified_executor("action=spin client=19");
-    let scenario = Scenario::parse("version = 1\nclient_count = 20\nedit_count = 20").unwrap();
+    let scenario = create_20_client_scenario();
     let expected = execute_source(&mut executor, get_source(0));
     // The second execution has another fork server, and the third returns to `runner`.
     execute_source(&mut executor, get_source(0));
