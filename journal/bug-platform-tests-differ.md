@@ -6,6 +6,13 @@
 
 **Fixed in the JavaScript host:** see [the web platform tests](bug-javascript-web-platform-differences.md) and [the request timeouts](bug-javascript-request-timeout-never-expires.md).
 
-**Not fixed.** Each other kind has one test: [process_scheduler_calls_have_no_effect](../tests/known-issues/bugs/process_scheduler_calls_have_no_effect) and
-[process_socket_buffer_size_is_ignored](../tests/known-issues/bugs/process_socket_buffer_size_is_ignored).
-The files `differences.txt` of tests/platform list them; CI runs neither suite. See [Where the browser platform differed from Chromium](chromium-fidelity.md) and [Fidelity of the process host](linux-fidelity.md).
+**Fixed in the process host.** Priorities, policies and affinities are kept for each thread, and their calls and `prlimit` check their arguments. `root` has a name, and a terminal
+is `unsupported`. Buffer sizes limit connections within a node. scheduling_probes.py and socket_probes.py compare these with the real kernel; the two expected-failure tests
+passed with the fix. No cost was measured.
+
+**The five remaining CPython tests.** Three have a child that aborts on purpose, which is a verdict by design. `memfd_create` fails as on a kernel without it, so that its callers fall back.
+One is [a wait loop](bug-process-wait-loop-times-out.md).
+
+**Not fixed** for buffer sizes between two nodes: [process_socket_buffer_size_is_ignored](../tests/known-issues/bugs/process_socket_buffer_size_is_ignored). A simulated stream has a window of 128 KiB, and reports
+progress only for each half of it, so a smaller limit in the host would wait forever. Only a program that sets both sizes below that window sees more room than on Linux.
+The files `differences.txt` of tests/platform list the differences; CI runs neither suite. See [Where the browser platform differed from Chromium](chromium-fidelity.md) and [Fidelity of the process host](linux-fidelity.md).

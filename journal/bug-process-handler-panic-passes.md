@@ -16,7 +16,11 @@ as it would on Linux.
 `child_that_exits_or_is_killed_has_not_crashed`. The last child of the action `repeated_fork` now proves its fault through a signal handler.
 
 **Other options and limits.** `panic = "abort"` in the Cargo profile would miss programs with a `build_command`. It would also turn a
-handler's panic after a storage error into a restart, which hides a poisoned mutex. A hook that prints no such line, or a redirected stderr,
-still hides a panic.
+handler's panic after a storage error into a restart, which hides a poisoned mutex.
 
-**Not fixed** for such a hook: [process_silent_panic_passes](../tests/known-issues/bugs/process_silent_panic_passes).
+**A silent hook,** or a redirected stderr, still hid a panic. `syncsim build` now replaces the first two instructions of `rust_panic`, which runs after the hook, by a trap.
+The host emulates them, and records the stack unless `resume_unwind` is on it, which libraries use for control flow. The same test has these cases, and the
+expected-failure test passed once the trap existed. It costs one trap for each panic.
+
+**Not fixed** for a stripped program with such a hook: [process_silent_panic_passes](../tests/known-issues/bugs/process_silent_panic_passes). It has no symbol for the function. `_Unwind_RaiseException`
+has one, but there a panic cannot be told from `resume_unwind` without symbols either.

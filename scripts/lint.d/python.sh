@@ -24,6 +24,8 @@ run_mypy tests/conformance/process/proxy
 run_mypy tests/conformance/process/runtimes/redis/server
 run_mypy --ignore-missing-imports --follow-imports=skip tests/conformance/process/runtimes/mariadb/server/journal.py
 run_mypy --ignore-missing-imports --allow-untyped-decorators tests/conformance/process/runtimes/fastapi/api/main.py
+run_mypy tests/conformance/process/failed-read
+run_mypy tests/conformance/process/outbox
 run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
 run_mypy scripts/benchmark-builds

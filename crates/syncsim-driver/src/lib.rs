@@ -69,7 +69,7 @@ pub struct ClientStart {
 }
 
 /// A running client. Its methods may wait for storage, timers and locks, but not for the network.
-/// An error fails the `engine_error` oracle.
+/// An error fails the `engine_error` oracle, unless a storage error has caused it in a read.
 pub trait Driver {
     /// The edit of the manifest's model, such as [`model::rows::RowEdit`].
     type Edit: DeserializeOwned;

@@ -58,6 +58,11 @@ pub struct Program {
     pub initial_files: BTreeMap<String, String>,
 }
 
+/// `push rbp` and `mov rbp, rsp`, with which Rust's `rust_panic` begins. That function runs after the panic hook.
+pub const PANIC_PROLOGUE: &[u8] = &[0x55, 0x48, 0x89, 0xe5];
+/// The software interrupt by which `syncsim build` replaces it, so that the host sees a panic that prints nothing.
+pub const PANIC_PROLOGUE_REPLACEMENT: &[u8] = &[0xcd, 0xc6, 0x90, 0x90];
+
 /// An instruction whose result or duration would differ between machines or executions. `syncsim build` replaces
 /// it by a software interrupt, which the host emulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

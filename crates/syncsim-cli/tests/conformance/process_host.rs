@@ -123,6 +123,19 @@ fn code_without_unwind_tables_sees_the_simulated_processor() {
 }
 
 #[test]
+fn generated_code_sees_the_simulated_counter_and_where_possible_the_processor() {
+    let processors = std::fs::read_to_string("/proc/cpuinfo").unwrap();
+    let expected = match processors.contains(" cpuid_fault ") {
+        true => 0x80_0f12,
+        false => std::arch::x86_64::__cpuid(1).eax,
+    };
+    assert_eq!(
+        observe_seed(&mut start_action("generated_code"), 0),
+        format!("{expected:x} 5af3")
+    );
+}
+
+#[test]
 fn guest_sees_one_fixed_machine_and_no_file_of_the_real_one() {
     let expected = "[] processors=Some(2) avx2=true avx512=false rdrand=false";
     assert_eq!(observe_seed(&mut start_action("machine"), 0), expected);
@@ -216,10 +229,42 @@ fn panic_that_the_program_catches_is_an_engine_error() {
         "tests/conformance/process/caught-panic",
         BuildTarget::Native,
     );
-    assert_eq!(
-        observe_seed(&mut project.start_executor(&[]).unwrap(), 0),
-        "a thread panicked at program.rs:4"
-    );
+    for (mode, expected) in [
+        ("default_hook", "a thread panicked at program.rs:13"),
+        (
+            "silent_hook",
+            "a thread panicked at program::main::{{closure}} in program.rs:13",
+        ),
+        ("no_panic", "the process exited with status 7"),
+    ] {
+        let mut executor = project.start_executor(&[("mode", mode)]).unwrap();
+        assert_contains(&observe_seed(&mut executor, 0), expected);
+    }
+}
+
+#[test]
+fn report_precedes_the_later_writes_of_its_handler() {
+    assert_seeds_pass("tests/conformance/process/outbox", 5..15);
+}
+
+#[test]
+fn read_that_fails_after_a_storage_error_is_repeated() {
+    assert_seeds_pass("tests/conformance/process/failed-read", 6..10);
+}
+
+/// Executes the project in `directory` with its own scenario.
+fn assert_seeds_pass(directory: &'static str, seeds: std::ops::Range<u64>) {
+    let text = std::fs::read_to_string(resolve_path(directory).join("scenario.toml")).unwrap();
+    let scenario = Scenario::parse(&text).unwrap();
+    let project = Project::new(directory, BuildTarget::Native);
+    let mut executor = project.start_executor(&[]).unwrap();
+    for seed in seeds {
+        assert_eq!(
+            execute_seed(&mut executor, &scenario, seed).outcome,
+            Outcome::Pass,
+            "seed {seed}"
+        );
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The failure of a node whose main process has ended, whose child has crashed or whose thread has panicked,
 //! with the source line that caused it.
 
+use syncsim::runner::SourceFrame;
 use syncsim_core::engine::EngineError;
 
 use syncsim_runner::source_path::{join_location, shorten_path, split_location};
@@ -8,10 +9,12 @@ use syncsim_runner::source_path::{join_location, shorten_path, split_location};
 use crate::linux::kernel::state::Ending;
 use crate::manifest::PROJECT_DIRECTORY;
 
+const PANIC_KIND: &str = "a thread panicked";
+
 /// `report` is the output from the first line of a panic's report on.
 pub fn describe_panic(report: &str) -> EngineError {
     let first_line = report.lines().next().unwrap_or_default();
-    let mut kind = String::from("a thread panicked");
+    let mut kind = String::from(PANIC_KIND);
     if let Some(location) =
         find_printed_location(first_line).or_else(|| find_printed_location(report))
     {
@@ -21,22 +24,37 @@ pub fn describe_panic(report: &str) -> EngineError {
     EngineError::with_kind(kind, message)
 }
 
+/// Describes a panic whose hook has printed no report.
+pub fn describe_silent_panic(backtrace: &[SourceFrame], output_tail: &str) -> EngineError {
+    create_error(PANIC_KIND.into(), None, backtrace, output_tail)
+}
+
 /// `subject` names the process, and `output_tail` is the end of what its node has written.
 pub fn describe_ending(subject: &str, ending: &Ending, output_tail: &str) -> EngineError {
-    let mut kind = match libc::WIFSIGNALED(ending.status) {
+    let kind = match libc::WIFSIGNALED(ending.status) {
         true => format!("{subject} died of signal {}", libc::WTERMSIG(ending.status)),
         false => format!(
             "{subject} exited with status {}",
             libc::WEXITSTATUS(ending.status)
         ),
     };
-    let frame = ending.backtrace.iter().find(|frame| frame.is_engine_code);
     let location = find_printed_location(output_tail).filter(|_| ending.status != 0);
+    create_error(kind, location, &ending.backtrace, output_tail)
+}
+
+/// Without a `location`, the kind gets that of the engine's innermost frame.
+fn create_error(
+    mut kind: String,
+    location: Option<String>,
+    backtrace: &[SourceFrame],
+    output_tail: &str,
+) -> EngineError {
+    let frame = backtrace.iter().find(|frame| frame.is_engine_code);
     if let Some(location) = location.or_else(|| frame?.location.clone()) {
         kind += &format!(" at {location}");
     }
     let mut message = kind.clone();
-    message.extend(ending.backtrace.iter().map(|frame| format!("\n  {frame}")));
+    message.extend(backtrace.iter().map(|frame| format!("\n  {frame}")));
     if !output_tail.is_empty() {
         message += &format!("\nIts output ends with:\n{output_tail}");
     }

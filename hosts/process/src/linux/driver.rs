@@ -59,26 +59,43 @@ define_call_messages! {
     with reports
 }
 
-/// Applies the complete lines of `output` and removes them. Returns the result among them, if any.
-pub fn apply_messages(
-    context: &mut Context<'_>,
-    output: &mut Vec<u8>,
-) -> EngineResult<Option<Box<RawValue>>> {
-    let length = output
-        .iter()
-        .rposition(|&byte| byte == b'\n')
-        .map_or(0, |index| index + 1);
-    let mut result = None;
-    for line in output[..length].split_inclusive(|&byte| byte == b'\n') {
+/// What a guest writes to its descriptor 3.
+#[derive(Default)]
+pub struct DriverOutput {
+    incomplete_line: Vec<u8>,
+    result: Option<Box<RawValue>>,
+    error: Option<EngineError>,
+}
+
+impl DriverOutput {
+    /// Applies each complete line at once, so that a report keeps its order among the handler's other effects.
+    pub fn append_bytes(&mut self, context: &mut Context<'_>, bytes: &[u8]) {
+        for part in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.incomplete_line.extend(part);
+            if part.ends_with(b"\n") {
+                let line = std::mem::take(&mut self.incomplete_line);
+                if let Err(error) = self.apply_line(context, &line) {
+                    self.error.get_or_insert(error);
+                }
+            }
+        }
+    }
+
+    /// Returns the first error, or else the result, of the lines since the previous call.
+    pub fn take_result(&mut self) -> EngineResult<Option<Box<RawValue>>> {
+        let result = self.result.take();
+        self.error.take().map_or(Ok(result), Err)
+    }
+
+    fn apply_line(&mut self, context: &mut Context<'_>, line: &[u8]) -> EngineResult<()> {
         match parse_json(line)? {
-            Message::Result(_) if result.is_some() => return Err(report_unrequested_result()),
-            Message::Result(value) => result = Some(value),
+            Message::Result(_) if self.result.is_some() => return Err(report_unrequested_result()),
+            Message::Result(value) => self.result = Some(value),
             Message::Error { kind, message } => return Err(EngineError::with_kind(kind, message)),
             message => drop(message.make_declared_call(context)),
         }
+        Ok(())
     }
-    output.drain(..length);
-    Ok(result)
 }
 
 /// Parses a line of the driver, or a part of one.

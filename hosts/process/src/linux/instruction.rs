@@ -1,9 +1,11 @@
-//! Emulates the instructions that `syncsim build` has replaced by traps.
+//! Emulates the instructions that `syncsim build` has replaced by traps, or that fault.
 
+use crate::linux::backtrace::capture_backtrace;
 use crate::linux::calls::call::Call;
 use crate::linux::kernel::clock::Clock;
 use crate::linux::machine::cpuid::{STATE_COMPONENTS, execute_cpuid};
-use crate::manifest::TrappedInstruction;
+use crate::linux::machine::faulting::FAULTING_INSTRUCTIONS;
+use crate::manifest::{PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction};
 
 /// The name of a thread's step that was a `pause`.
 pub const PAUSE_NAME: &str = "the instruction pause";
@@ -16,12 +18,16 @@ impl Call<'_, '_> {
         let now = self.kernel.read_clock(Clock::Monotonic);
         let registers = &mut self.kernel.get_thread(self.thread_id).state.registers;
         let address = registers.rip;
-        let Some(instruction) = TrappedInstruction::ALL.into_iter().find(|instruction| {
-            let bytes = instruction.get_replacement();
+        let has_bytes = |bytes: &[u8]| {
             (self.memory.read_bytes(address, bytes.len() as u64))
                 .is_ok_and(|current| current == bytes)
+        };
+        let Some(instruction) = TrappedInstruction::ALL.into_iter().find(|instruction| {
+            has_bytes(instruction.get_replacement())
+                || FAULTING_INSTRUCTIONS.contains(instruction)
+                    && has_bytes(instruction.get_encoding())
         }) else {
-            return false;
+            return has_bytes(PANIC_PROLOGUE_REPLACEMENT) && self.record_panic();
         };
         registers.rip += instruction.get_replacement().len() as u64;
         let time_words = [now & 0xffff_ffff, now >> 32];
@@ -50,6 +56,34 @@ impl Call<'_, '_> {
                 self.memory.count_useless_pauses(address, count);
             }
         }
+    }
+
+    /// Records the panic that the thread is about to unwind, and executes `PANIC_PROLOGUE`. Returns false
+    /// if its stack is full.
+    fn record_panic(&mut self) -> bool {
+        let registers = self.get_thread().state.registers;
+        let stack_pointer = registers.rsp.wrapping_sub(8);
+        if self
+            .memory
+            .write_value(stack_pointer, registers.rbp)
+            .is_err()
+        {
+            return false;
+        }
+        if self.kernel.panic_backtrace.is_none() {
+            let backtrace = capture_backtrace(&self.memory, &registers);
+            // `resume_unwind` continues a panic that has been recorded, or only transfers control.
+            let is_resumed =
+                (backtrace.iter().take_while(|frame| !frame.is_engine_code)).any(|frame| {
+                    frame.function.contains("resume_unwind")
+                        || frame.function.contains("panic_without_hook")
+                });
+            self.kernel.panic_backtrace = Some(backtrace).filter(|_| !is_resumed);
+        }
+        let registers = &mut self.get_thread().state.registers;
+        (registers.rsp, registers.rbp) = (stack_pointer, stack_pointer);
+        registers.rip += PANIC_PROLOGUE_REPLACEMENT.len() as u64;
+        true
     }
 
     fn record_pause(&mut self, address: u64) {

@@ -14,10 +14,8 @@ use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 use syncsim_stdio::{parse_item, parse_notebook};
 
-use crate::linux::crash::{describe_ending, describe_panic};
-use crate::linux::driver::{
-    Notification, RequestLine, apply_messages, parse_json, report_unrequested_result,
-};
+use crate::linux::crash::{describe_ending, describe_panic, describe_silent_panic};
+use crate::linux::driver::{Notification, RequestLine, parse_json, report_unrequested_result};
 use crate::linux::kernel::clock::Boot;
 use crate::linux::kernel::description::DescriptionId;
 use crate::linux::kernel::error::CallError;
@@ -106,12 +104,17 @@ impl ProcessNode {
             // Another host could end the execution with a verdict that a refused call has caused.
             report_refusals();
         }
-        let result = apply_messages(context, &mut kernel.driver_output)?;
+        let result = kernel.driver_output.take_result()?;
         let child_crash = kernel.child_crash.take();
-        let panic_report = kernel.output.panic_report.take();
+        let panic_backtrace = kernel.panic_backtrace.take();
+        let panic_error = match kernel.output.panic_report.take() {
+            Some(report) => Some(describe_panic(&report)),
+            None => panic_backtrace
+                .map(|frames| describe_silent_panic(&frames, &kernel.output.get_tail())),
+        };
         let describe =
             |subject, ending| describe_ending(subject, ending, &kernel.output.get_tail());
-        match (&kernel.ending, &child_crash, panic_report) {
+        match (&kernel.ending, &child_crash, panic_error) {
             (None, None, None) => Ok(result),
             // After a storage error, the program may also give up only a child or a thread.
             (None, ..) if context.may_exit_process() => Ok(result),
@@ -121,7 +124,7 @@ impl ProcessNode {
             }
             (_, Some(crash), _) => Err(describe("a child process", crash)),
             (Some(ending), ..) => Err(describe("the process", ending)),
-            (None, None, Some(report)) => Err(describe_panic(&report)),
+            (None, None, Some(error)) => Err(error),
         }
     }
 

@@ -38,6 +38,7 @@ const SYS_EVENTFD2: i64 = 290;
 const SIGABRT: i32 = 6;
 const SIGALRM: i32 = 14;
 const READ_WRITE: i32 = 3;
+const EXECUTE: i32 = 4;
 const SHARED_ANONYMOUS: i32 = 0x21;
 const PRIVATE_ANONYMOUS: i32 = 0x22;
 
@@ -82,6 +83,20 @@ fn describe_processor() -> String {
     let mut values = [0; 3];
     unsafe { read_processor(&mut values) };
     format!("{values:x?}")
+}
+
+/// Returns the processor's signature, and the high half of its counter.
+fn run_generated_code() -> String {
+    let run_code = |code: &[u8]| unsafe {
+        let page = mmap(0, 4096, READ_WRITE | EXECUTE, PRIVATE_ANONYMOUS, -1, 0);
+        page.copy_from(black_box(code).as_ptr(), code.len());
+        std::mem::transmute::<*mut u8, extern "C" fn() -> u32>(page)()
+    };
+    // `push rbx`, `mov eax, 1`, `cpuid`, `pop rbx` and `ret`.
+    let signature = run_code(&[0x53, 0xb8, 1, 0, 0, 0, 0x0f, 0xa2, 0x5b, 0xc3]);
+    // `rdtsc`, `mov eax, edx` and `ret`.
+    let counter = run_code(&[0x0f, 0x31, 0x89, 0xd0, 0xc3]);
+    format!("{signature:x} {counter:x}")
 }
 
 /// Returns all that differs between two runs on a real machine.
@@ -257,6 +272,7 @@ fn main() {
     match std::env::args().nth(1).unwrap().as_str() {
         "machine" => observation = describe_machine(),
         "processor" => observation = describe_processor(),
+        "generated_code" => observation = run_generated_code(),
         "leak" => observation = leak_environment(),
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),

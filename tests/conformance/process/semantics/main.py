@@ -7,6 +7,7 @@ import sys
 import tempfile
 
 import probes
+import scheduling_probes
 import socket_probes
 
 DRIVER_DESCRIPTOR = 3
@@ -15,7 +16,7 @@ DRIVER_DESCRIPTOR = 3
 def run_probes() -> dict[str, str]:
     results = {}
     original_directory = os.getcwd()
-    for name, probe in (vars(probes) | vars(socket_probes)).items():
+    for name, probe in (vars(probes) | vars(socket_probes) | vars(scheduling_probes)).items():
         if name.startswith("probe_"):
             with tempfile.TemporaryDirectory() as directory:
                 os.chdir(directory)

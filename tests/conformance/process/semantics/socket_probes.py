@@ -258,3 +258,25 @@ def probe_full_unix_backlog() -> object:
     refused = start_blocked_call(partial(socket.socket(socket.AF_UNIX).connect, "socket"))
     listener.close()
     return error_numbers, was_blocked, admitted.result(), refused.result()
+
+
+def probe_small_socket_buffers() -> object:
+    def is_blocked_early(sender: socket.socket) -> bool:
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        sender.setblocking(False)
+        outcomes = [capture_outcome(partial(sender.send, bytes(1024))) for _ in range(48)]
+        return "EAGAIN" in outcomes
+
+    listener = socket.create_server(LOOPBACK)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    senders = [socket.create_connection(listener.getsockname()), *socket.socketpair()]
+    sizes = [listener.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)]
+    return sizes, [is_blocked_early(sender) for sender in senders]
+
+
+def probe_transfer_through_small_socket_buffers() -> object:
+    client, server = create_connection()
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+    threading.Thread(target=client.sendall, args=[bytes(100_000)]).start()
+    return len(server.makefile("rb").read(100_000))

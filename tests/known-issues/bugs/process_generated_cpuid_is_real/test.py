@@ -1,4 +1,4 @@
-"""`cpuid` in code that is generated at run time returns the real processor's brand string."""
+"""`xgetbv` in generated code is real, and so is `cpuid` on a machine without `cpuid_fault`."""
 
 import ctypes
 from pathlib import Path
@@ -7,31 +7,30 @@ from support.commands import run_program
 from support.files import write_file
 from support.probe import check_probe
 
-# void get_brand(char *buffer) stores 16 bytes of the leaf 0x80000002.
-MACHINE_CODE = "53b8020000800fa28907895f04894f0889570c5bc3"
-LIBRARY_SOURCE = """#include <cpuid.h>
-void get_brand(unsigned *words) { __cpuid(0x80000002, words[0], words[1], words[2], words[3]); }
+# The test passes on a processor that has only the simulated one's registers.
+IS_INTERMITTENT = True
+SIMULATED_COMPONENTS = "7"
+# `xor ecx, ecx`, `xgetbv` and `ret`.
+MACHINE_CODE = "31c90f01d0c3"
+LIBRARY_SOURCE = """#include <immintrin.h>
+int get_components(void) { return _xgetbv(0); }
 """
 SOURCE = f"""import ctypes, mmap
-def read_brand(function):
-    buffer = ctypes.create_string_buffer(16)
-    function(buffer)
-    return buffer.raw
 page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
 page.write(bytes.fromhex("{MACHINE_CODE}"))
 address = ctypes.addressof(ctypes.c_char.from_buffer(page))
-generated_function = ctypes.CFUNCTYPE(None, ctypes.c_char_p)(address)
-compiled_function = ctypes.CDLL("./brand.so").get_brand
-result = "real" if read_brand(FUNCTION).hex() == "REAL_BRAND" else "simulated"
+generated_function = ctypes.CFUNCTYPE(ctypes.c_int)(address)
+compiled_function = ctypes.CDLL("./components.so").get_components
+result = FUNCTION()
 """
 
 
 def test_behavior(is_control: bool) -> None:
-    write_file("brand.c", LIBRARY_SOURCE)
+    write_file("components.c", LIBRARY_SOURCE)
     Path("engine").mkdir()
-    run_program("cc -shared -fPIC -o engine/brand.so brand.c")
-    buffer = ctypes.create_string_buffer(16)
-    ctypes.CDLL("engine/brand.so").get_brand(buffer)
+    run_program("cc -mxsave -shared -fPIC -o engine/components.so components.c")
+    real_components = str(ctypes.CDLL("engine/components.so").get_components())
     source = SOURCE.replace("FUNCTION", "compiled_function" if is_control else "generated_function")
-    source = source.replace("REAL_BRAND", buffer.raw.hex())
-    check_probe(source, expected="simulated", symptom="real", files=["brand.so"])
+    check_probe(
+        source, expected=SIMULATED_COMPONENTS, symptom=real_components, files=["components.so"]
+    )

@@ -1,4 +1,4 @@
-"""A caught panic passes in the process host if the program's hook prints no panic message."""
+"""A caught panic passes in the process host if a stripped program prints no panic message."""
 
 import shutil
 from pathlib import Path
@@ -23,7 +23,8 @@ def test_behavior(is_control: bool) -> None:
     source = LAUNCHER_SOURCE.replace("HOOK_STATEMENT", "" if is_control else HOOK_STATEMENT)
     source_path = write_file("launcher.rs", source)
     # The checkout selects the toolchain.
-    run_program("rustc", source_path, "-o", Path("engine/launcher").absolute(), cwd=CHECKOUT)
+    output_path = Path("engine/launcher").absolute()
+    run_program("rustc -Cstrip=symbols", source_path, "-o", output_path, cwd=CHECKOUT)
     replace_text("engine/syncsim.toml", '["python3", "server.py", "${defect}"]', '["./launcher"]')
     replace_text("engine/syncsim.toml", "model =", 'programs = ["python3"]\nmodel =')
     run_engine(1, scenario=str(SMALL_SCENARIO)).expect_failure()

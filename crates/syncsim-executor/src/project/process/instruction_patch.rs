@@ -1,4 +1,5 @@
-//! Replaces `cpuid`, `rdtsc`, `xgetbv` and `pause` in the build's native code by instructions that trap.
+//! Replaces `cpuid`, `rdtsc`, `xgetbv` and `pause` in the build's native code by instructions that trap, and
+//! likewise the start of the function that unwinds a Rust panic.
 //!
 //! Only some processors can trap `cpuid`, and trapping either costs time at each process switch.
 
@@ -11,7 +12,7 @@ use object::{
     Architecture, Object, ObjectSection, ObjectSegment, ObjectSymbol, SectionKind, SegmentFlags,
     SymbolKind,
 };
-use syncsim_process::manifest::TrappedInstruction;
+use syncsim_process::manifest::{PANIC_PROLOGUE, PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction};
 
 /// The section that only Go's linker writes. Go's code has no call frame information, and no data.
 const GO_SECTION_NAME: &str = ".go.buildinfo";
@@ -35,6 +36,24 @@ pub fn patch_instructions(bytes: &mut [u8]) {
             patch_code(code, range.may_have_data);
         }
     }
+    if let Some(code) = find_panic_function(bytes).and_then(|offset| bytes.get_mut(offset..))
+        && code.starts_with(PANIC_PROLOGUE)
+    {
+        code[..PANIC_PROLOGUE.len()].copy_from_slice(PANIC_PROLOGUE_REPLACEMENT);
+    }
+}
+
+/// Returns the file offset of `rust_panic`, which the standard library keeps for debuggers' breakpoints.
+fn find_panic_function(bytes: &[u8]) -> Option<usize> {
+    let file = ElfFile::parse(bytes).ok()?;
+    (file.architecture() == Architecture::X86_64).then_some(())?;
+    let is_expected = |name: &str| name == "rust_panic" || name.ends_with("___rustc10rust_panic");
+    let mut symbols = file.symbols().chain(file.dynamic_symbols());
+    let symbol =
+        symbols.find(|symbol| symbol.is_definition() && symbol.name().is_ok_and(is_expected))?;
+    let section = file.section_by_index(symbol.section_index()?).ok()?;
+    let offset = symbol.address().checked_sub(section.address())?;
+    Some(section.file_range()?.0.checked_add(offset)? as usize)
 }
 
 /// Divides the executable parts of the file at each known start and end of a function.

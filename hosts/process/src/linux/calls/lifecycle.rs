@@ -46,6 +46,8 @@ impl Call<'_, '_> {
         let parent = self.get_thread();
         let mut child = Thread::new(id, parent.state.clone(), parent.signal_mask);
         child.name = parent.name;
+        child.scheduling = parent.scheduling;
+        child.scheduling.policy &= !libc::SCHED_RESET_ON_FORK;
         match flags & !OPTIONAL_FLAGS {
             THREAD_FLAGS => child.process_id = self.process_id,
             VFORK_FLAGS | libc::SIGCHLD => {
@@ -139,6 +141,7 @@ impl Call<'_, '_> {
         let previous = self.get_thread();
         let mut thread = program.thread;
         thread.signal_mask = previous.signal_mask;
+        thread.scheduling = previous.scheduling;
         thread.pending_signals = std::mem::take(&mut previous.pending_signals);
         self.kernel.remove_thread(self.thread_id);
         self.kernel.add_thread(process_id, thread);

@@ -12,6 +12,7 @@ mod netlink;
 mod option_rule;
 mod path;
 mod poll;
+mod scheduling;
 mod signal;
 mod socket;
 mod socket_message;
@@ -33,6 +34,7 @@ use syscalls::Sysno as S;
 use self::call::Call;
 use self::lifecycle::VFORK_FLAGS;
 use self::poll::decode_millis;
+use self::scheduling::get_priority_range;
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with};
 use crate::linux::kernel::process::USER_ID;
 use crate::linux::kernel::timer::NANOS_PER_SECOND;
@@ -413,27 +415,26 @@ impl Call<'_, '_> {
             S::times => self.report_process_times(word[0]),
             S::prctl => self.control_process(int[0], word[1]),
             S::arch_prctl => self.control_processor(int[0], word[1]),
-            S::prlimit64 => self.exchange_limit(int[1] as u32, word[2], word[3]),
-            S::getrlimit => self.exchange_limit(int[0] as u32, 0, word[1]),
-            S::setrlimit => self.exchange_limit(int[0] as u32, word[1], 0),
+            S::prlimit64 => self.exchange_limit(int[0], int[1] as u32, word[2], word[3]),
+            S::getrlimit => self.exchange_limit(0, int[0] as u32, 0, word[1]),
+            S::setrlimit => self.exchange_limit(0, int[0] as u32, word[1], 0),
             S::getuid | S::geteuid | S::getgid | S::getegid => Ok(USER_ID.into()),
             S::getresuid | S::getresgid => self.report_integers(&word[..3], USER_ID),
             S::setuid | S::setgid => self.keep_identity(&word[..1]),
             S::setreuid | S::setregid => self.keep_identity(&word[..2]),
             S::setresuid | S::setresgid => self.keep_identity(&word[..3]),
-            S::getcpu => self.report_integers(&word[..2], 0),
-            S::sched_getaffinity => self.report_processors(word[1], word[2]),
-            S::sched_getparam => self.report_integers(&word[1..2], 0),
-            S::getpriority => Ok(20),
-            // The seed alone orders threads.
-            S::sched_yield
-            | S::sched_setaffinity
-            | S::sched_getscheduler
-            | S::sched_setscheduler
-            | S::sched_get_priority_min
-            | S::sched_get_priority_max
-            | S::setpriority
-            | S::getgroups => Ok(0),
+            S::getcpu => self.report_current_processor(word[0], word[1]),
+            S::sched_getaffinity => self.report_processors(int[0], word[1], word[2]),
+            S::sched_setaffinity => self.set_processors(int[0], word[1], word[2]),
+            S::sched_getparam => self.report_static_priority(int[0], word[1]),
+            S::sched_setparam => self.set_policy(int[0], None, word[1]),
+            S::sched_getscheduler => self.get_policy(int[0]),
+            S::sched_setscheduler => self.set_policy(int[0], Some(int[1]), word[2]),
+            S::sched_get_priority_min => Ok(get_priority_range(int[0])?[0] as u64),
+            S::sched_get_priority_max => Ok(get_priority_range(int[0])?[1] as u64),
+            S::getpriority => self.get_priority(int[0] as u32, int[1]),
+            S::setpriority => self.set_priority(int[0] as u32, int[1], int[2]),
+            S::sched_yield | S::getgroups => Ok(0),
             _ if ABSENT_CALLS.contains(&call) => fail_with(libc::ENOSYS),
             _ => Err(CallError::Unsupported(String::new())),
         }

@@ -23,7 +23,7 @@ pub enum Layout {
 
 #[derive(Clone, Copy)]
 pub enum OptionRule {
-    /// The socket keeps the value, which has this default. An option that tunes latency, buffers,
+    /// The socket keeps the value, which has this default. An option that tunes latency,
     /// routing or datagrams has no further effect, because the simulated network varies those anyway.
     Stored(Layout, i64),
     /// Another value than this one would have an effect that is not simulated.

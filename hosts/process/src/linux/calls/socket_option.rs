@@ -16,6 +16,10 @@ const TCP_INFO_WORD_COUNT: usize = 58;
 const MAX_KEEPALIVE_SECONDS: i64 = 32_767;
 /// Linux's `MAX_TCP_KEEPCNT`.
 const MAX_KEEPALIVE_COUNT: i64 = 127;
+/// Linux's default `wmem_max` and `rmem_max`. It doubles a requested size after it has applied these.
+const MAX_BUFFER_BYTES: i64 = 212_992;
+/// Linux's `SOCK_MIN_SNDBUF` and `SOCK_MIN_RCVBUF`.
+const MIN_BUFFER_BYTES: [(i32, i64); 2] = [(libc::SO_SNDBUF, 4_608), (libc::SO_RCVBUF, 2_304)];
 
 fn reject_option(level: i32, name: i32) -> CallResult {
     let text = format!("with the option {name} of the level {level}");
@@ -100,7 +104,7 @@ impl Call<'_, '_> {
             OptionRule::Unsupported => return reject_option(level, name),
             OptionRule::ReadOnly(_) | OptionRule::Absent => return fail_with(ENOPROTOOPT),
         };
-        let value = match layout {
+        let mut value = match layout {
             Layout::Flag if length >= 4 => [(self.memory.read_value::<i32>(input)? != 0).into(), 0],
             // ip(7) also takes a single byte.
             Layout::Flag | Layout::Integer if level == IPPROTO_IP && (1..4).contains(&length) => {
@@ -120,6 +124,12 @@ impl Call<'_, '_> {
             _ => i64::MIN..=i64::MAX,
         };
         require(valid_values.contains(&value[0]), EINVAL)?;
+        if let Some(&(_, min_bytes)) = MIN_BUFFER_BYTES
+            .iter()
+            .find(|entry| (SOL_SOCKET, entry.0) == (level, name))
+        {
+            value[0] = (2 * i64::from(value[0] as u32).min(MAX_BUFFER_BYTES)).max(min_bytes);
+        }
         let socket = self.kernel.get_socket(id);
         socket.options.insert((level, name), value);
         self.kernel.apply_socket_options(self.context, id);

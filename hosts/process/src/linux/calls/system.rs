@@ -8,7 +8,7 @@ use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallResult, check_flags, fail_with, reject_value, require};
 use crate::linux::kernel::process::{MAX_DESCRIPTOR_COUNT, USER_ID};
 use crate::linux::kernel::signal::MAX_SIGNAL;
-use crate::linux::kernel::state::{MEMORY_BYTES, PROCESSOR_COUNT};
+use crate::linux::kernel::state::MEMORY_BYTES;
 use crate::linux::kernel::synthetic_file::RESIDENT_BYTES;
 use crate::linux::kernel::timer::NANOS_PER_SECOND;
 use crate::linux::machine::address_space::{GUEST_AREA, STACK_AREA};
@@ -94,14 +94,6 @@ impl Call<'_, '_> {
         Ok(elapsed_ticks)
     }
 
-    /// `sched_getaffinity`.
-    pub fn report_processors(&mut self, length: u64, output: u64) -> CallResult {
-        require(length >= 8, EINVAL)?;
-        self.memory
-            .write_value(output, (1_u64 << PROCESSOR_COUNT) - 1)?;
-        Ok(8)
-    }
-
     /// Writes `value` to each of `outputs` that is not 0.
     pub fn report_integers(&mut self, outputs: &[u64], value: u32) -> CallResult {
         for &output in outputs {
@@ -119,7 +111,13 @@ impl Call<'_, '_> {
     }
 
     /// `prlimit64`. A limit is reported as it was set, but only `RLIMIT_NOFILE` is enforced.
-    pub fn exchange_limit(&mut self, resource: u32, input: u64, output: u64) -> CallResult {
+    pub fn exchange_limit(
+        &mut self,
+        process_id: i32,
+        resource: u32,
+        input: u64,
+        output: u64,
+    ) -> CallResult {
         require(resource < RESOURCE_COUNT, EINVAL)?;
         let default = match resource {
             libc::RLIMIT_STACK => [STACK_AREA.end - STACK_AREA.start; 2],
@@ -129,7 +127,7 @@ impl Call<'_, '_> {
         };
         let limit = self.memory.read_optional::<[u64; 2]>(input)?;
         let entry = self
-            .get_process()
+            .find_process(process_id)?
             .resource_limits
             .entry(resource)
             .or_insert(default);

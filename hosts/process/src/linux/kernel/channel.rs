@@ -1,6 +1,6 @@
 //! Moving bytes through pipes and connections, within a node and over the simulated network.
 
-use libc::{EAGAIN, ECONNRESET, EPIPE};
+use libc::{EAGAIN, ECONNRESET, EPIPE, SOL_SOCKET};
 use syncsim_core::engine::Context;
 use syncsim_core::engine::stream::StreamError;
 
@@ -14,14 +14,35 @@ pub const CHANNEL_CAPACITY_BYTES: usize = 64 << 10;
 /// A write of up to this size to a pipe is not split.
 const ATOMIC_WRITE_BYTES: usize = 4096;
 
-impl Channel {
-    /// Returns true if a write that is not split would not wait.
-    fn has_room(&self) -> bool {
-        self.received.len() + ATOMIC_WRITE_BYTES <= CHANNEL_CAPACITY_BYTES
-    }
-}
-
 impl Kernel {
+    /// Returns the size that `SO_SNDBUF` or `SO_RCVBUF` has set, if the description is a socket with it.
+    pub fn find_buffer_size(&mut self, id: DescriptionId, name: i32) -> Option<usize> {
+        match &self.get_description(id).object {
+            Object::Socket(socket) => Some(socket.find_option(SOL_SOCKET, name)?[0] as usize),
+            _ => None,
+        }
+    }
+
+    /// Returns how many more bytes `writer` can pass to `reader`, its peer on this node.
+    fn count_free_bytes(&mut self, writer: DescriptionId, reader: DescriptionId) -> usize {
+        // A Unix socket has no receive buffer.
+        let receive_bytes = match self.get_description(reader).object.is_tcp_socket() {
+            true => self.find_buffer_size(reader, libc::SO_RCVBUF),
+            false => Some(0),
+        };
+        let sizes = self
+            .find_buffer_size(writer, libc::SO_SNDBUF)
+            .zip(receive_bytes);
+        let capacity = sizes.map_or(usize::MAX, |(first, second)| first + second);
+        (capacity.min(CHANNEL_CAPACITY_BYTES))
+            .saturating_sub(self.get_channel(reader).received.len())
+    }
+
+    /// Returns true if a write of `writer` that is not split would not wait.
+    fn has_room(&mut self, writer: DescriptionId, reader: DescriptionId) -> bool {
+        self.count_free_bytes(writer, reader) >= ATOMIC_WRITE_BYTES
+    }
+
     pub fn get_channel(&mut self, id: DescriptionId) -> &mut Channel {
         let channel = self.get_description(id).object.get_channel_mut();
         channel.expect("the description is a pipe or a socket")
@@ -64,12 +85,12 @@ impl Kernel {
             // This also moves the start of the ring to that of its buffer.
             channel.received.clear();
         }
-        let has_room = channel.has_room();
         let peer = channel.peer;
         match peer {
             Peer::Remote(_) if was_full => self.fill_channel(context, id),
             Peer::Local(peer)
-                if has_room && std::mem::take(&mut self.get_channel(peer).is_full) =>
+                if self.has_room(peer, id)
+                    && std::mem::take(&mut self.get_channel(peer).is_full) =>
             {
                 self.notify_watchers(peer, WRITABLE);
             }
@@ -122,7 +143,7 @@ impl Kernel {
             return Ok(0);
         }
         let length = match channel.peer {
-            Peer::Local(peer) => self.write_local_channel(peer, bytes)?,
+            Peer::Local(peer) => self.write_local_channel(id, peer, bytes)?,
             Peer::Remote(stream) => {
                 self.flush_mapped_files(context);
                 match context.write_stream(stream, bytes) {
@@ -135,7 +156,8 @@ impl Kernel {
                 bytes.len()
             }
             Peer::Driver => {
-                self.driver_output.extend(bytes);
+                self.flush_mapped_files(context);
+                self.driver_output.append_bytes(context, bytes);
                 bytes.len()
             }
             // A TCP peer that has closed answers these bytes with a reset.
@@ -147,7 +169,7 @@ impl Kernel {
             }
         };
         let has_room = match self.get_channel(id).peer {
-            Peer::Local(peer) => self.get_channel(peer).has_room(),
+            Peer::Local(peer) => self.has_room(id, peer),
             _ => length == bytes.len(),
         };
         self.get_channel(id).is_full = !has_room;
@@ -210,12 +232,17 @@ impl Kernel {
         }
     }
 
-    fn write_local_channel(&mut self, peer: DescriptionId, bytes: &[u8]) -> CallResult<usize> {
+    fn write_local_channel(
+        &mut self,
+        id: DescriptionId,
+        peer: DescriptionId,
+        bytes: &[u8],
+    ) -> CallResult<usize> {
         let object = &self.get_description(peer).object;
         let is_atomic = matches!(object, Object::Pipe(_)) && bytes.len() <= ATOMIC_WRITE_BYTES;
         let has_boundaries = matches!(object, Object::Socket(it) if it.kind != libc::SOCK_STREAM);
+        let length = bytes.len().min(self.count_free_bytes(id, peer));
         let received = &mut self.get_channel(peer).received;
-        let length = bytes.len().min(CHANNEL_CAPACITY_BYTES - received.len());
         if has_boundaries && (!received.is_empty() || length < bytes.len()) {
             let text = "for a second unread message on a `SOCK_SEQPACKET` socket";
             return Err(CallError::Unsupported(text.into()));

@@ -172,6 +172,7 @@ impl Kernel {
             {
                 Ok(Entry::Directory { is_fixed: true })
             }
+            "/dev/ptmx" => Err(CallError::Unsupported("for a terminal".into())),
             "/dev/null" => Ok(Entry::Device(Device::Null)),
             "/dev/zero" => Ok(Entry::Device(Device::Zero)),
             "/dev/random" | "/dev/urandom" => Ok(Entry::Device(Device::Random)),

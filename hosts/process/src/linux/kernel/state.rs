@@ -22,6 +22,7 @@ use super::loading::Templates;
 use super::lock_wait::LockWaits;
 use super::process::{Process, Zombie};
 use super::thread::{Thread, WaitKey};
+use crate::linux::driver::DriverOutput;
 use crate::linux::image::Image;
 use crate::linux::machine::shared_object::SharedObject;
 use crate::linux::output::OutputLog;
@@ -87,6 +88,8 @@ pub struct Kernel {
     pub ending: Option<Ending>,
     /// The first crash of another process than the main one in the running handler.
     pub child_crash: Option<Ending>,
+    /// The stack of the running handler's first panic in Rust code.
+    pub panic_backtrace: Option<Vec<syncsim::runner::SourceFrame>>,
     /// It lasts as long as the node.
     pub node_token: Rc<()>,
     /// The system calls since the node last had no thread that could run.
@@ -138,8 +141,7 @@ pub struct Kernel {
     /// It is drawn anew in each handler, so that shrinking leaves unrelated choices alone.
     pub random_key: RandomKey,
     pub output: OutputLog,
-    /// What the driver has written and the host has not parsed.
-    pub driver_output: Vec<u8>,
+    pub driver_output: DriverOutput,
     last_process_id: u32,
     last_description_id: u32,
     sequence: u64,
@@ -153,6 +155,7 @@ impl Kernel {
             main_process_id,
             ending: None,
             child_crash: None,
+            panic_backtrace: None,
             node_token: Rc::default(),
             busy_call_count: 0,
             woken_file_futexes: BTreeSet::new(),
@@ -183,7 +186,7 @@ impl Kernel {
             cpu_time: 0,
             random_key: RandomKey::default(),
             output: OutputLog::default(),
-            driver_output: Vec::new(),
+            driver_output: DriverOutput::default(),
             last_process_id: main_process_id - 1,
             last_description_id: 0,
             sequence: 0,

@@ -55,8 +55,10 @@ impl Kernel {
             "/etc/hostname" => format!("{}\n", self.settings.host_name),
             "/etc/nsswitch.conf" => "passwd: files\ngroup: files\nhosts: files\n".into(),
             "/etc/resolv.conf" => "nameserver 127.0.0.1\n".into(),
-            "/etc/passwd" => format!("user:x:{USER_ID}:{USER_ID}::{HOME_DIRECTORY}:/bin/sh\n"),
-            "/etc/group" => format!("user:x:{USER_ID}:\n"),
+            "/etc/passwd" => format!(
+                "root:x:0:0:root:/root:/bin/sh\nuser:x:{USER_ID}:{USER_ID}::{HOME_DIRECTORY}:/bin/sh\n"
+            ),
+            "/etc/group" => format!("root:x:0:\nuser:x:{USER_ID}:\n"),
             "/proc/meminfo" => (["MemTotal", "MemFree", "MemAvailable"].iter())
                 .map(|name| format!("{name}: {memory_kibibytes} kB\n"))
                 .collect(),

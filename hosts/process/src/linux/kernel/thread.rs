@@ -9,7 +9,10 @@ use super::clock::Deadline;
 use super::description::DescriptionId;
 use super::loading::Loading;
 use super::lock_wait::LockWait;
+use super::state::PROCESSOR_COUNT;
 use crate::linux::machine::cpu::ThreadState;
+
+pub const ALL_PROCESSORS: u64 = (1 << PROCESSOR_COUNT) - 1;
 
 /// What a blocked thread waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,6 +79,14 @@ pub struct Signal {
     pub status: i64,
 }
 
+/// The settings that a new thread or process inherits, and that `execve` keeps.
+#[derive(Clone, Copy)]
+pub struct Scheduling {
+    pub nice_value: i32,
+    pub policy: i32,
+    pub processor_mask: u64,
+}
+
 pub struct Thread {
     pub process_id: u32,
     pub state: Box<ThreadState>,
@@ -109,6 +120,7 @@ pub struct Thread {
     /// vector registers depends on the real processor, so they are not written to the guest's stack.
     pub interrupted_states: BTreeMap<u64, Box<ThreadState>>,
     pub name: [u8; 16],
+    pub scheduling: Scheduling,
 }
 
 impl Thread {
@@ -134,6 +146,11 @@ impl Thread {
             signal_stack: [0; 2],
             interrupted_states: BTreeMap::new(),
             name: [0; 16],
+            scheduling: Scheduling {
+                nice_value: 0,
+                policy: libc::SCHED_OTHER,
+                processor_mask: ALL_PROCESSORS,
+            },
         }
     }
 

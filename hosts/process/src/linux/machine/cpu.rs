@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicPtr, AtomicU64};
 
+use super::faulting::execute_host_instruction;
 use super::platform::{GUEST_ADDRESS_LIMIT, install_handler};
 
 /// Makes a guest that is running return to the simulator.
@@ -317,12 +318,18 @@ extern "C" fn handle_signal(mut signal: i32, details: *mut libc::siginfo_t, cont
         }
         registers.flags &= !RESUME_FLAG;
     }
+    // SAFETY: the kernel passes a valid `siginfo_t`, whose address is a plain integer.
+    let (code, address) = unsafe { ((*details).si_code, (*details).si_addr().addr()) };
+    if (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL)
+        && RUNNING_THREAD.load(Relaxed).is_null()
+        && execute_host_instruction(registers)
+    {
+        return;
+    }
     // SAFETY: `enter_guest` holds the only reference to the state, and does not use it now.
     let Some(state) = (unsafe { RUNNING_THREAD.load(Relaxed).as_mut() }) else {
         return call_host_handler(signal, details, context);
     };
-    // SAFETY: the kernel passes a valid `siginfo_t`, whose address is a plain integer.
-    let (code, address) = unsafe { ((*details).si_code, (*details).si_addr().addr()) };
     if let Some(observer) = observer.filter(|_| (signal, code) == (libc::SIGTRAP, libc::TRAP_TRACE))
     {
         if observe_step(registers, observer) {

@@ -14,11 +14,11 @@ use super::region::Backing;
 
 const SCRIPT_NAME: &str = ".syncsim-attach.gdb";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Trapped system calls pass, and so does the `int` (0xcd) that stands for `cpuid` or `rdtsc`.
+/// Trapped system calls pass, and so do `cpuid`, `rdtsc`, `rdtscp` and the `int` (0xcd) that stands for them.
 const SIGNAL_COMMANDS: &str = "handle SIGSYS SIGSEGV nostop noprint pass
 catch signal SIGSEGV
 set language c
-condition $bpnum *(unsigned char *) $pc != 0xcd
+condition $bpnum *(unsigned char *) $pc != 0xcd && *(unsigned short *) $pc != 0xa20f && *(unsigned short *) $pc != 0x310f && *(unsigned short *) $pc != 0x010f
 set language auto
 ";
 

@@ -11,6 +11,7 @@ pub mod call_site;
 pub mod cpu;
 pub mod cpuid;
 mod debugger;
+pub mod faulting;
 mod fork;
 mod mapping;
 pub mod monitor;

@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustix::thread::futex;
 use syncsim::runner::abandon_execution;
 
+use super::faulting::set_faulting;
 use super::monitor::record_guest_end;
 use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
 use super::retained_mapping::RetainedMapping;
@@ -142,6 +143,7 @@ impl RealProcess {
             raise_limit(Resource::Data),
         );
         require_success("trap system calls", set_call_dispatch(DISPATCH_ON));
+        set_faulting(true);
         Self {
             index,
             executable_id,
