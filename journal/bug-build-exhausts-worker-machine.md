@@ -7,5 +7,8 @@
 **Fix.** An engine wrote 96 MiB to a `memfd_create` file under a limit of 32 MiB, and passed. Open files of that kind now count in the sum of the processes, which is read at
 every 1,024th request and at the end. The cases `memory_file` and `small_memory_file` of `process_tree::memory_limit_applies_*` test it.
 
-**Not fixed.** Nothing bounds the sum between two readings, nor the number of processes. [workers_process_count_is_unbounded](../tests/known-issues/bugs/workers_process_count_is_unbounded) shows that an engine
-has only its worker's `RLIMIT_NPROC` and cgroup. That limit counts all threads of the user, so a lower one would make results depend on the other jobs.
+The runner also lists the processes every 100 ms. More than 4,096 threads in all, or a sum of twice the memory limit, ends the execution with `memory_limit`.
+`process_tree::large_sum_during_a_request_and_too_many_threads_*` tests both; it was not run without the fix. The cost is one listing of `/proc` each time.
+
+**Other options and limits.** `RLIMIT_NPROC` counts all threads of the user, so a lower one would make results depend on the other jobs, and it does not apply to root.
+A build that is written to exhaust the machine can do so between two listings, which docs/confinement.md states.

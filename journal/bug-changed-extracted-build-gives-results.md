@@ -4,5 +4,12 @@
 
 **Cause.** After the extraction, only the metadata is checked.
 
-**Not fixed.** [workers_extracted_build_changes_silently](../tests/known-issues/bugs/workers_extracted_build_changes_silently) changes a file on tmpfs through a shared mapping, which keeps its timestamps.
+**Fix.** The executor reads the files again before it returns the first failure of each kind, and periodically. On a difference it drops the result and extracts the build again.
+
+**Cost.** One reading of the build for each of at most 64 kinds, and at most 1% of the time otherwise, by construction.
+
+**Test.** `extraction::tests::damage_that_the_metadata_hides_*`. The expected-failure test, in which the damage failed a correct engine, failed before the fix and passed with it.
+
+**Not fixed** for a pass, or a kind that occurred before, between two readings. [workers_extracted_build_changes_silently](../tests/known-issues/bugs/workers_extracted_build_changes_silently) changes a file on tmpfs
+through a shared mapping, which keeps its timestamps. Reading up to 2 GiB after each execution of a few milliseconds would still miss a fault that ends before the reading.
 See [Keeping a machine's faults out of results](machine-faults.md).

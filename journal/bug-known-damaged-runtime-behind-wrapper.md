@@ -12,6 +12,10 @@ runtime paths, up to 32, and `ldd` stays confined.
 **Test.** `machine_faults::damaged_runtime_behind_a_script_is_refused` end to end, and `programs::tests` in the executor for paths outside
 the runtime paths.
 
-**Other options and limits.** Parsing scripts cannot follow a version manager. A program that starts only after `configure` is not watched.
+**Other options and limits.** Parsing scripts cannot follow a version manager.
 
-**Not fixed** for such a program: [workers_late_runtime_is_not_watched](../tests/known-issues/bugs/workers_late_runtime_is_not_watched).
+**Later programs.** Each scan of an execution's processes now reports programs that are new since `configure`, and the executor watches them from then on.
+`machine_faults::damaged_runtime_of_a_program_that_starts_after_configure_*` tests it; it was not run without the fix. It costs two reads of `/proc` for each process and scan.
+
+**Not fixed** for a program that is damaged before a scan has seen it: [workers_late_runtime_is_not_watched](../tests/known-issues/bugs/workers_late_runtime_is_not_watched).
+The worker then has no intact state to compare with, as for damage before its start.

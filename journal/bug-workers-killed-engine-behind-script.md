@@ -19,5 +19,6 @@ every 100 ms while a child runs. Saved builds keep their runner, and so the old 
 **Other options and limits.** [The status of the process that reads the requests](bug-workers-stopped-helper-hides-engine-error.md) covers a launcher that hides the
 signal. `/proc/PID/task/PID/children` is missing in many kernels, so descendants are found among the members of the runner's session.
 
-**Not fixed** for an external SIGABRT or SIGSEGV: [workers_external_abort_blames_engine](../tests/known-issues/bugs/workers_external_abort_blames_engine). A wait status has no sender, and
-only a tracer or a core dump sees the `siginfo`. Confinement forbids both. Repeating each crash until it recurs would let an engine that crashes at random pass.
+**Not fixed** for an external SIGABRT or SIGSEGV: [workers_external_abort_blames_engine](../tests/known-issues/bugs/workers_external_abort_blames_engine). A wait status has no sender.
+We tried `PIDFD_GET_INFO` with every field requested, on Linux 7.3: an external `kill`, `abort()` and a `kill` of the process itself gave equal answers.
+A tracer sees the `siginfo`, but confinement forbids tracing, and it would exclude the debugger. Repeating each crash until it recurs would let an engine that crashes at random pass.

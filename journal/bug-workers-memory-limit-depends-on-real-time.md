@@ -19,4 +19,9 @@ proportional sizes are added only at every 1,024th request and at the end. A cgr
 A peak within a few MiB of the limit can vary with the
 runtime's allocator.
 
-**Not fixed** for a brief sum: in [workers_brief_sum_exceeds_memory_limit](../tests/known-issues/bugs/workers_brief_sum_exceeds_memory_limit), four children hold 128 MiB under a limit of 64 MiB, and pass.
+**A brief sum.** Four children held 141 MiB under a limit of 64 MiB between two such readings, and passed. The sum is now also read every 100 ms.
+Applying the limit itself there would make the verdict depend on real time for every engine near it, so that reading ends an execution only at twice the limit.
+`process_tree::large_sum_during_a_request_*` tests it; the expected-failure test showed the bug before.
+
+**Not fixed** below twice the limit, or for less than 100 ms: [workers_brief_sum_exceeds_memory_limit](../tests/known-issues/bugs/workers_brief_sum_exceeds_memory_limit).
+No exact fix exists without a delegated cgroup, because the kernel records that peak nowhere else.

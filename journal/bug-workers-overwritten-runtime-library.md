@@ -15,4 +15,9 @@ or zeroed file is damaged until its content is back. A new hard link to the prog
 **Other options and limits.** Refusing every replacement would stop a fleet at each update of libc. So a rename of a file with other damage
 still counts as an upgrade.
 
-**Not fixed** for such a rename: [workers_renamed_truncated_library_gives_verdict](../tests/known-issues/bugs/workers_renamed_truncated_library_gives_verdict).
+**An incomplete copy.** The baseline also has a digest for each block of 4 KiB. A replacement that has only the first blocks, and then nothing or zeros, is damage:
+a copy to a full disk leaves such a file. `runtime_files::tests::incomplete_copy_*` tests that, and that a shorter version is accepted; it was not run without the fix.
+Ignoring the last partial block would have covered every length, but would also refuse an upgrade that removes a file's last line.
+
+**Not fixed** for other damage, such as a cut within a block: [workers_renamed_truncated_library_gives_verdict](../tests/known-issues/bugs/workers_renamed_truncated_library_gives_verdict).
+No fix exists, because an upgrade can rename the same bytes over the same file.

@@ -2,7 +2,8 @@
 //!
 //! The files' metadata decides. Reading it for thousands of files would cost more than a short
 //! execution, so inotify, where it is available, says when that is necessary. It reports no write
-//! through another hard link, so the few files that have one are always compared.
+//! through another hard link, so the few files of a build that have one are always compared, and
+//! those of a runtime are watched themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
@@ -16,6 +17,8 @@ use self::notification::DirectoryWatch;
 
 /// A smaller tree is cheap to compare, and a user has only 128 inotify instances.
 const MIN_WATCHED_ENTRY_COUNT: usize = 16;
+/// The unit in which common file systems allocate.
+const BLOCK_BYTES: usize = 4096;
 
 /// The metadata that every change of a file or directory alters. No program can set `ctime`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +57,34 @@ fn read_regular_file(path: &Path) -> Option<Vec<u8>> {
     path.is_file().then(|| std::fs::read(path).ok())?
 }
 
+/// The digests of a runtime's file, and of each of its complete blocks.
+struct RecordedContent {
+    id: BlobId,
+    block_ids: Vec<BlobId>,
+}
+
+impl RecordedContent {
+    fn new(bytes: &[u8]) -> Self {
+        Self {
+            id: BlobId::from_content(bytes),
+            block_ids: bytes
+                .chunks_exact(BLOCK_BYTES)
+                .map(BlobId::from_content)
+                .collect(),
+        }
+    }
+
+    /// Returns true if `bytes` has only the first blocks of the content, and then nothing or zeros.
+    /// A copy to a full disk leaves such a file.
+    fn is_incomplete_copy(&self, bytes: &[u8]) -> bool {
+        let blocks = bytes.chunks(BLOCK_BYTES).zip(&self.block_ids);
+        let equal_blocks = blocks.take_while(|(block, id)| BlobId::from_content(block) == **id);
+        bytes[equal_blocks.count() * BLOCK_BYTES..]
+            .iter()
+            .all(|&byte| byte == 0)
+    }
+}
+
 type Entry = (PathBuf, FileVersion);
 
 fn read_entry(path: PathBuf) -> io::Result<Entry> {
@@ -71,7 +102,7 @@ fn find_changed_entry(entries: &[Entry]) -> Option<PathBuf> {
 /// Like [`find_changed_entry`], but accepts a new or removed hard link, as conda makes for each environment.
 fn find_changed_runtime_entry(
     entries: &mut [Entry],
-    contents: &BTreeMap<PathBuf, BlobId>,
+    contents: &BTreeMap<PathBuf, RecordedContent>,
 ) -> Option<PathBuf> {
     entries.iter_mut().find_map(|(path, recorded)| {
         let Ok(current) = path.metadata().map(FileVersion::from) else {
@@ -80,7 +111,7 @@ fn find_changed_runtime_entry(
         if current.link_count != recorded.link_count
             && current.mode == recorded.mode
             && current.has_same_data(recorded)
-            && (contents.get(path)).is_none_or(|content| content.matches_file(path))
+            && (contents.get(path)).is_none_or(|content| content.id.matches_file(path))
         {
             *recorded = current;
         }
@@ -127,7 +158,7 @@ pub struct ChangeDetector {
     /// Each directory follows its content, so that the first changed entry is the most specific.
     entries: Vec<Entry>,
     /// Only a runtime has these.
-    contents: BTreeMap<PathBuf, BlobId>,
+    contents: BTreeMap<PathBuf, RecordedContent>,
     watch: Option<DirectoryWatch>,
     changed_path: Option<PathBuf>,
 }
@@ -177,8 +208,15 @@ impl ChangeDetector {
     ) -> Self {
         let files = Vec::from_iter(files);
         let directories = BTreeSet::from_iter(files.iter().filter_map(|path| path.parent()));
+        // A write through another path of a file causes no event in its directory.
+        let has_other_path = |path: &&Path| {
+            (path.symlink_metadata())
+                .is_ok_and(|metadata| metadata.is_symlink() || metadata.nlink() > 1)
+        };
+        let links = (files.iter().map(PathBuf::as_path))
+            .filter(|path| has_other_path(path) && path.exists());
         let watch = (files.len() >= MIN_WATCHED_ENTRY_COUNT)
-            .then(|| DirectoryWatch::start(directories.into_iter()))
+            .then(|| DirectoryWatch::start(directories.into_iter().chain(links)))
             .flatten();
         Self {
             linked_files: Vec::new(),
@@ -202,14 +240,14 @@ impl ChangeDetector {
         let hash_file = |(path, _): &Entry| {
             Some((
                 path.clone(),
-                BlobId::from_content(&read_regular_file(path)?),
+                RecordedContent::new(&read_regular_file(path)?),
             ))
         };
         let contents = map_in_parallel(Vec::from_iter(selected), hash_file);
         self.contents = contents.into_iter().flatten().collect();
     }
 
-    /// Returns a file that is missing, unreadable, overwritten, or replaced by one without data.
+    /// Returns a file that is missing, unreadable, overwritten, or replaced by an incomplete copy.
     /// Returns `None` if `owner`, one of the recorded files, has changed too.
     pub fn find_damaged_path(&self, owner: &Path) -> Option<&Path> {
         let mut entries = self.unwatched_entries.iter().chain(&self.entries);
@@ -228,11 +266,16 @@ impl ChangeDetector {
                 return current.inode == recorded.inode && !current.has_same_data(recorded);
             };
             read_regular_file(path).is_none_or(|bytes| {
-                BlobId::from_content(&bytes) != *expected
-                    && (current.inode == recorded.inode || bytes.iter().all(|&byte| byte == 0))
+                BlobId::from_content(&bytes) != expected.id
+                    && (current.inode == recorded.inode || expected.is_incomplete_copy(&bytes))
             })
         };
         entries.find(is_damaged).map(|(path, _)| path.as_path())
+    }
+
+    /// Records a change that the metadata does not show.
+    pub fn record_change(&mut self, path: &Path) {
+        self.changed_path.get_or_insert_with(|| path.to_owned());
     }
 
     /// Returns the number of files and directories that the tree had.
@@ -269,11 +312,11 @@ mod notification {
 
     impl DirectoryWatch {
         /// Returns `None` if the user's inotify instances or watches are exhausted.
-        pub fn start<'a>(directories: impl Iterator<Item = &'a Path>) -> Option<Self> {
+        pub fn start<'a>(paths: impl Iterator<Item = &'a Path>) -> Option<Self> {
             let descriptor = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
             let reads = WatchFlags::ACCESS | WatchFlags::OPEN | WatchFlags::CLOSE_NOWRITE;
-            for directory in directories {
-                inotify::add_watch(&descriptor, directory, WatchFlags::ALL_EVENTS - reads).ok()?;
+            for path in paths {
+                inotify::add_watch(&descriptor, path, WatchFlags::ALL_EVENTS - reads).ok()?;
             }
             Some(Self(descriptor))
         }

@@ -17,6 +17,7 @@ use syncsim_runner::{
 };
 
 use crate::confinement::explain_start_error;
+use crate::extraction::Extraction;
 use crate::native::NativeRunner;
 use crate::wasm::WasmRunner;
 use crate::{Build, ExecutorError, PlanSource};
@@ -192,7 +193,9 @@ impl Executor {
             locates_hang: self.locates_hang,
             ..create_settings(limits)
         };
-        self.session.execute_to_end(source, settings, |_| {})
+        let attempt = self.session.execute_to_end(source, settings, |_| {})?;
+        Extraction::check_content(&self.build, &attempt)?;
+        Ok(attempt)
     }
 
     /// Streams the trace. Returns `None` if `visit_record` ended the execution early.

@@ -79,7 +79,7 @@ fn start_process(
     files.check_intact()?;
     let (process, report) = result?;
     let runner = StartedRunner {
-        monitor: RunnerMonitor::start(process.get_process_id()),
+        monitor: RunnerMonitor::start(process.get_process_id(), process.create_abort_handle()?),
         process,
         files,
     };

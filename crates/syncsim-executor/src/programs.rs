@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use syncsim_confinement::Policy;
 use syncsim_process::manifest::is_process_build;
+use syncsim_runner::session::MAX_CHILD_PROGRAM_COUNT;
 
 use crate::Build;
 use crate::composition::find_composition;
@@ -51,7 +52,8 @@ pub(crate) fn add_reported_programs(programs: &mut Vec<PathBuf>, reported_paths:
     for path in reported_paths.iter().map(Path::new) {
         let target = path.canonicalize().ok();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if path.is_absolute()
+        if programs.len() < MAX_CHILD_PROGRAM_COUNT
+            && path.is_absolute()
             && path.is_file()
             && (programs.iter()).all(|program| program.canonicalize().ok() != target)
             && Policy::for_runtime(Some(&name)).allows_reading(path)

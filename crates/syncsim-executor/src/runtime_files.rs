@@ -204,6 +204,54 @@ mod tests {
     }
 
     #[test]
+    fn library_that_is_overwritten_through_another_path_is_refused() {
+        for is_symbolic in [false, true] {
+            let prefix = tempfile::tempdir().unwrap();
+            let [program, library, target] =
+                ["bin/language", "lib/language", "target"].map(|path| prefix.path().join(path));
+            fs::create_dir_all(&library).unwrap();
+            fs::create_dir(prefix.path().join("bin")).unwrap();
+            let modules = (0..100).map(|index| library.join(format!("{index}")));
+            for path in modules.chain([program.clone(), target.clone()]) {
+                fs::write(path, "a").unwrap();
+            }
+            match is_symbolic {
+                true => std::os::unix::fs::symlink(&target, library.join("link")).unwrap(),
+                false => fs::hard_link(&target, library.join("link")).unwrap(),
+            }
+            let runtime = RuntimeFiles::get_or_create(&program).unwrap();
+            runtime.check_intact().unwrap();
+            fs::write(&target, "").unwrap();
+            assert!(runtime.check_intact().is_err());
+            assert!(RuntimeFiles::get_or_create(&program).is_err());
+        }
+    }
+
+    #[test]
+    fn incomplete_copy_of_a_library_is_refused_and_a_shorter_version_is_not() {
+        let prefix = tempfile::tempdir().unwrap();
+        let program = prefix.path().join("bin/language");
+        let module = prefix.path().join("lib/language/module");
+        let content = "line\n".repeat(2_000);
+        for path in [&program, &module] {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, &content).unwrap();
+        }
+        let zeroed_copy = format!("{}{}", &content[..8_192], "\0".repeat(1_808));
+        for (replacement, is_accepted) in [
+            (&content[..4_096], false),
+            (&zeroed_copy, false),
+            (&content[..9_995], true),
+            (&content[1..4_097], true),
+        ] {
+            replace_file(&module, &content);
+            RuntimeFiles::get_or_create(&program).unwrap();
+            replace_file(&module, replacement);
+            assert_eq!(RuntimeFiles::get_or_create(&program).is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
     #[cfg(target_os = "linux")]
     fn shared_libraries_of_a_program_include_libc() {
         let libraries = list_shared_libraries(Path::new("/bin/sh"), [].into_iter());

@@ -167,7 +167,7 @@ pub enum TaskMessage<'a> {
     },
     /// The following observations are void if the output is [`TaskOutput::ProbePassed`].
     ProbeStarted,
-    /// The path of a program that an engine's command has started. Only a description has these.
+    /// The path of a program that an engine's command has started. An execution reports only those that started after `configure`.
     ChildProgram(String),
 }
 

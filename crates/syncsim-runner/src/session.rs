@@ -21,7 +21,7 @@ use crate::source_path::SourceFrame;
 use crate::termination::{Termination, TerminationCause};
 
 /// Each reported program costs the executor a scan of its installation.
-const MAX_CHILD_PROGRAM_COUNT: usize = 32;
+pub const MAX_CHILD_PROGRAM_COUNT: usize = 32;
 
 /// What to execute.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +71,7 @@ pub struct TaskStream<'a> {
     visit_message: MessageVisitor<'a>,
     output: Option<Result<TaskOutput, RunnerError>>,
     is_canceled: bool,
+    program_paths: Vec<String>,
 }
 
 impl TaskStream<'_> {
@@ -80,6 +81,11 @@ impl TaskStream<'_> {
             match decode_task_message(&self.codec, bytes, &mut Vec::new()) {
                 Ok(None) => {}
                 Ok(Some(TaskMessage::Finished(output))) => self.output = Some(output),
+                Ok(Some(TaskMessage::ChildProgram(path))) => {
+                    if self.program_paths.len() < MAX_CHILD_PROGRAM_COUNT {
+                        self.program_paths.push(path);
+                    }
+                }
                 Ok(Some(message)) => {
                     self.is_canceled = (self.visit_message)(message).is_break();
                     if self.is_canceled {
@@ -144,16 +150,7 @@ impl Session {
             settings: TaskSettings::default(),
             breakpoints: Cow::default(),
         };
-        let mut program_paths = Vec::new();
-        let ended_task = run_task(&mut *runner, request, &mut |message| {
-            if let TaskMessage::ChildProgram(path) = message
-                && program_paths.len() < MAX_CHILD_PROGRAM_COUNT
-            {
-                program_paths.push(path);
-            }
-            ControlFlow::Continue(())
-        })?;
-        runner.watch_programs(&program_paths)?;
+        let ended_task = run_task(&mut *runner, request, &mut |_| ControlFlow::Continue(()))?;
         let Some(TaskOutput::Description {
             engine_name,
             model_name,
@@ -387,9 +384,11 @@ fn run_task(
         visit_message,
         output: None,
         is_canceled: false,
+        program_paths: Vec::new(),
     };
     let timeout_millis = request.settings.limits.handler_timeout_millis;
     let mut termination = runner.run_task(request, &mut stream)?;
+    runner.watch_programs(&stream.program_paths)?;
     if let Some(Ok(TaskOutput::Result(result))) = &mut stream.output
         && let Outcome::Fail(violation) = &mut result.outcome
     {

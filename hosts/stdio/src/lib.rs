@@ -12,6 +12,7 @@ mod engine;
 mod exact_json;
 mod exit_signal;
 mod file_times;
+mod late_programs;
 mod memory;
 mod node;
 mod overlay;

@@ -2,12 +2,21 @@
 //!
 //! The kernel records the peak of each process, so a reading at any time finds only what the last one would.
 //! It records no peak of their sum, so that is read only between certain requests. Library pages never count.
+//! To protect the machine, a sum far above the limit, or too many threads, also end an execution at any other time.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
 
 use syncsim::runner::{list_process_trees, read_reaped_peak_bytes};
 
+use crate::late_programs::LatePrograms;
+
+/// The most threads that the child and its descendants may have at once.
+const MAX_THREAD_COUNT: u64 = 4_096;
+/// At this multiple of the limit, the sum is too large whenever it is seen.
+const SUM_LIMIT_FACTOR: u64 = 2;
+const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// The types that Python, NumPy, Java and .NET throw when an allocation fails.
 const ALLOCATION_ERROR_TYPES: [&str; 4] = [
     "MemoryError",
@@ -42,10 +51,11 @@ pub fn is_allocation_failure(text: &str) -> bool {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
-pub struct MemoryLimitError {
-    used_bytes: u64,
-    limit_bytes: u64,
+pub enum MemoryLimitError {
+    #[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
+    TooLarge { used_bytes: u64, limit_bytes: u64 },
+    #[error("and its descendants have more than {MAX_THREAD_COUNT} threads at once")]
+    TooManyThreads,
 }
 
 pub struct MemoryMonitor {
@@ -57,6 +67,8 @@ pub struct MemoryMonitor {
     library_bytes: u64,
     /// At least the runner's peak. The child was a copy of it until its `exec`, which counts once it is reaped.
     ignored_peak_bytes: u64,
+    scanned_at: Instant,
+    pub late_programs: LatePrograms,
 }
 
 impl MemoryMonitor {
@@ -67,22 +79,44 @@ impl MemoryMonitor {
             process_ids: vec![child_id as i32],
             library_bytes: 0,
             ignored_peak_bytes: read_sizes(std::process::id() as i32, "status", ["VmHWM:"])[0],
+            scanned_at: Instant::now(),
+            late_programs: LatePrograms::default(),
         }
     }
 
     /// Lists the processes again, and checks their peaks. The child must not have been reaped.
     pub fn scan_processes(&mut self) -> Result<(), MemoryLimitError> {
         self.process_ids = list_process_trees([self.child_id]);
+        self.scanned_at = Instant::now();
+        self.late_programs.report_new_programs(&self.process_ids);
         self.check_peaks()
+    }
+
+    /// Protects the machine, if the latest scan is older than `SCAN_INTERVAL`.
+    pub fn scan_if_due(&mut self) -> Result<(), MemoryLimitError> {
+        if self.scanned_at.elapsed() < SCAN_INTERVAL {
+            return Ok(());
+        }
+        self.scan_processes()?;
+        let sum_bytes = self.measure_sum();
+        match sum_bytes / SUM_LIMIT_FACTOR > self.limit_bytes {
+            true => self.check_size(sum_bytes),
+            false => Ok(()),
+        }
     }
 
     /// Checks the peak of each process of the latest scan.
     pub fn check_peaks(&mut self) -> Result<(), MemoryLimitError> {
-        let mut max_peak_bytes = 0;
+        let (mut max_peak_bytes, mut total_thread_count) = (0, 0);
         for &id in &self.process_ids {
-            let [peak_bytes, library_bytes] = read_sizes(id, "status", ["VmHWM:", "RssFile:"]);
+            let [peak_bytes, library_bytes, thread_count] =
+                read_sizes(id, "status", ["VmHWM:", "RssFile:", "Threads:"]);
+            total_thread_count += thread_count;
             self.library_bytes = self.library_bytes.max(library_bytes);
             max_peak_bytes = max_peak_bytes.max(peak_bytes);
+        }
+        if total_thread_count > MAX_THREAD_COUNT {
+            return Err(MemoryLimitError::TooManyThreads);
         }
         self.check_size(max_peak_bytes.saturating_sub(self.library_bytes))
     }
@@ -90,13 +124,18 @@ impl MemoryMonitor {
     /// Also checks the current sum of the processes, in which a page that they share counts once.
     pub fn check_between_requests(&mut self) -> Result<(), MemoryLimitError> {
         self.scan_processes()?;
+        self.check_size(self.measure_sum())
+    }
+
+    /// Returns 0 for a single process without memory files, because its peak covers it.
+    fn measure_sum(&self) -> u64 {
         let memory_files = self
             .process_ids
             .iter()
             .flat_map(|&id| list_memory_files(id));
         let file_bytes: u64 = BTreeMap::from_iter(memory_files).values().sum();
         if self.process_ids.len() == 1 && file_bytes == 0 {
-            return Ok(());
+            return 0;
         }
         let (mut private_bytes, mut shared_bytes) = (0, 0);
         for &id in &self.process_ids {
@@ -105,7 +144,7 @@ impl MemoryMonitor {
             shared_bytes += sizes[1];
         }
         // The mapped pages of a memory file are in both sizes.
-        self.check_size(private_bytes + shared_bytes.max(file_bytes))
+        private_bytes + shared_bytes.max(file_bytes)
     }
 
     /// Call it before the child is reaped, because the runner also reaps the processes of other hosts.
@@ -124,7 +163,7 @@ impl MemoryMonitor {
 
     fn check_size(&self, used_bytes: u64) -> Result<(), MemoryLimitError> {
         match used_bytes > self.limit_bytes {
-            true => Err(MemoryLimitError {
+            true => Err(MemoryLimitError::TooLarge {
                 used_bytes,
                 limit_bytes: self.limit_bytes,
             }),
@@ -144,14 +183,17 @@ fn list_memory_files(process_id: i32) -> impl Iterator<Item = (u64, u64)> {
     })
 }
 
-/// Returns the bytes of each of `keys` in a file of the process in `/proc`, or 0 for a missing one.
+/// Returns the bytes, or the count, of each of `keys` in a file of the process in `/proc`, or 0 for a missing one.
 fn read_sizes<const N: usize>(process_id: i32, file_name: &str, keys: [&str; N]) -> [u64; N] {
     let bytes = std::fs::read(format!("/proc/{process_id}/{file_name}")).unwrap_or_default();
     let text = String::from_utf8_lossy(&bytes);
     keys.map(|key| {
         let value = text.lines().find_map(|line| line.strip_prefix(key));
-        let kibibytes = value.and_then(|value| value.trim().strip_suffix(" kB")?.parse().ok());
-        kibibytes.unwrap_or(0) << 10
+        let value = value.unwrap_or_default().trim();
+        let (number, shift) = value
+            .strip_suffix(" kB")
+            .map_or((value, 0), |number| (number, 10));
+        number.parse().unwrap_or(0) << shift
     })
 }
 

@@ -14,6 +14,7 @@ use rustix::process::{
 use syncsim::runner::{Task, is_stack_requested};
 
 use crate::exit_signal::is_external_kill;
+use crate::late_programs::LatePrograms;
 use crate::memory::{MemoryLimitError, MemoryMonitor};
 use crate::protocol::binary;
 use crate::responders::Responders;
@@ -132,6 +133,7 @@ impl ChildProcess {
         // A later check finds the same peak.
         let _ = self.memory.scan_processes();
         self.has_descendants = self.memory.process_ids.len() > 1;
+        self.memory.late_programs = LatePrograms::new(&self.memory.process_ids);
         self.responders = Responders::new(&self.memory.process_ids);
         self.stack_requests.take_if(|_| !answers_stack_requests);
     }
@@ -201,6 +203,7 @@ impl ChildProcess {
             if is_stack_requested() {
                 return Err(ProcessError::Hung);
             }
+            self.memory.scan_if_due()?;
             self.write_input(&mut input)?;
             if self.uses_binary_messages && self.output.first() == Some(&binary::MARKER) {
                 let length = binary::read_message_length(&self.output);
@@ -383,7 +386,7 @@ impl ChildProcess {
         if is_stack_requested() {
             return Err(ProcessError::Hung);
         }
-        self.memory.scan_processes()?;
+        self.memory.scan_if_due()?;
         let usages = self
             .memory
             .process_ids

@@ -10,6 +10,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from typing import Any
 
@@ -98,6 +99,12 @@ def misbehave(misbehavior: str, request_id: int) -> None:
                 text += text
         case "private_forks" | "shared_forks":
             start_forks(has_private_memory=misbehavior == "private_forks")
+        case "private_forks_then_sleep":
+            start_forks(has_private_memory=True)
+            time.sleep(3600)
+        case "many_threads":
+            for _ in range(4_200 - threading.active_count()):
+                threading.Thread(target=time.sleep, args=[3600], daemon=True).start()
         case "refused_allocation":
             bytearray(1 << 50)
         case "memory_file":

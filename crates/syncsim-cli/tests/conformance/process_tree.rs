@@ -1,6 +1,8 @@
 //! Signals, limits and cleanup concern every process of an engine, also behind a script.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getsid, kill_process};
@@ -198,6 +200,25 @@ fn memory_limit_applies_to_the_peak_of_every_process_and_to_shared_pages_once() 
 }
 
 #[test]
+fn large_sum_during_a_request_and_too_many_threads_exceed_the_memory_limit() {
+    for (misbehavior, memory_limit_bytes, expected) in [
+        ("private_forks_then_sleep", 54 << 20, "bytes of memory"),
+        ("many_threads", 1 << 30, "more than 4096 threads"),
+    ] {
+        let limits = ExecutionLimits {
+            memory_limit_bytes,
+            ..ExecutionLimits::default()
+        };
+        let attempt = execute_once(&mut start_script("sh", DIRECT_COMMAND, misbehavior), limits);
+        let Ok(Attempt::Failed(attempt)) = attempt else {
+            panic!("{misbehavior}: {attempt:?}");
+        };
+        assert_eq!(attempt.cause, AttemptFailureCause::MemoryLimit);
+        assert_contains(&attempt.message, expected);
+    }
+}
+
+#[test]
 fn loop_behind_a_script_is_a_cpu_timeout_and_leaves_no_process() {
     let limits = ExecutionLimits {
         cpu_timeout_millis: 2_000,
@@ -242,6 +263,38 @@ fn killed_or_stopped_fork_server_is_a_fault_of_the_host_and_leaves_no_process() 
         let error = interrupt_execution(name, |server| kill_process(server, signal).unwrap());
         assert_contains(&error.to_string(), "the runner stopped answering");
     }
+}
+
+/// A tracer that keeps the server in its exit stop stands in for a sleep that `SIGKILL` does not end.
+#[test]
+fn fork_server_that_cannot_be_killed_is_a_fault_of_the_host() {
+    const TRACER_SOURCE: &str = "import ctypes, sys
+PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 0x4206, 0x40
+print(ctypes.CDLL(None).ptrace(PTRACE_SEIZE, int(sys.argv[1]), 0, PTRACE_O_TRACEEXIT), flush=True)
+sys.stdin.read()";
+    let mut tracer = None;
+    let error = interrupt_execution("trace", |server| {
+        let mut command = Command::new("python3");
+        command.args(["-c", TRACER_SOURCE, &server.as_raw_nonzero().to_string()]);
+        let child = tracer.insert(
+            command
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        );
+        let mut status = String::new();
+        BufReader::new(child.stdout.as_mut().unwrap())
+            .read_line(&mut status)
+            .unwrap();
+        assert_eq!(
+            status, "0\n",
+            "the test needs the permission to trace the server"
+        );
+        kill_process(server, Signal::STOP).unwrap();
+    });
+    assert_contains(&error.to_string(), "the runner stopped answering");
+    tracer.unwrap().wait().unwrap();
 }
 
 #[test]

@@ -70,11 +70,34 @@ fn memory_limit_that_a_worker_cannot_give_blocks_only_its_campaign() {
 #[test]
 #[cfg(target_os = "linux")]
 fn damaged_runtime_behind_a_script_is_refused() {
+    check_damaged_runtime_is_refused("exec \"$runtime\" \"$@\"");
+}
+
+#[test]
+fn damaged_runtime_of_a_program_that_starts_after_configure_is_refused() {
+    // The relay leaves a helper running before it passes on the second response.
+    check_damaged_runtime_is_refused(
+        r#"PATH=${PATH#*:}
+        python3 "$@" | {
+            read -r line; printf '%s\n' "$line"
+            read -r line
+            "$runtime" -c 'import os, time; os.fork() or (os.close(1), time.sleep(3600))' | cat
+            printf '%s\n' "$line"
+            exec cat
+        }"#,
+    );
+}
+
+/// `script` replaces `python3`. Its variable `runtime` is the program whose library gets damaged.
+fn check_damaged_runtime_is_refused(script: &str) {
     let workspace = Workspace::new();
     let _guard = start_store(&workspace);
-    let setup = "test -e venv || python3 -m venv --without-pip venv; \
-        mkdir -p shims && printf '#!/bin/sh\\nexec \"%s/venv/bin/python3\" \"$@\"\\n' \"$PWD\" > shims/python3 \
-        && chmod +x shims/python3 && for directory in venv/lib/python3*; do echo 1 > $directory/lazy.py; done \
+    let runtime = workspace.get_path("venv/bin/python3");
+    let shim = format!("#!/bin/sh\nruntime='{}'\n{script}\n", runtime.display());
+    fs::create_dir(workspace.get_path("shims")).unwrap();
+    workspace.write_file("shims/python3", &shim);
+    let setup = "test -e venv || python3 -m venv --copies --without-pip venv; \
+        chmod +x shims/python3 && for directory in venv/lib/python3*; do echo 1 > $directory/lazy.py; done \
         && export PATH=\"$PWD/shims:$PATH\" SYNCSIM_RUNTIME_PATHS=\"$PWD/venv:$PWD/shims\"";
     let _worker = start_worker(&use_shell_setup(&workspace, setup), "worker");
     workspace.run_command(&format!("run {PYTHON_CAMPAIGN} --farm farm"), 0);

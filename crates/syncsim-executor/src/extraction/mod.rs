@@ -4,6 +4,7 @@
 //! Nothing keeps a privileged cleaner from a directory, so each use of the files ends with a check
 //! that they are intact.
 
+mod content_check;
 mod directory;
 mod tree;
 
@@ -14,8 +15,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use syncsim_blob::BlobCache;
-use syncsim_runner::BuildDigest;
+use syncsim_runner::{Attempt, BuildDigest};
 
+use self::content_check::ContentCheck;
 use self::directory::{ExtractionDirectory, list_directories};
 pub use self::directory::{delete_abandoned_extractions, delete_own_extractions};
 use self::tree::describe_change;
@@ -35,6 +37,7 @@ const EXTRACTION_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Extraction {
     directory: ExtractionDirectory,
     change_detector: Mutex<ChangeDetector>,
+    content_check: Mutex<ContentCheck>,
     /// The difference between the addresses of the extracted runner and those of the build's.
     pub base_address: u64,
 }
@@ -82,13 +85,7 @@ impl Extraction {
     }
 
     fn create(build: &Build) -> Result<Self, ExecutorError> {
-        let fixed_runner = fix_load_address(&build.get_runner().read_bytes()?);
-        let source = Source {
-            build,
-            base_address: fixed_runner.as_ref().map_or(0, |fixed| fixed.base_address),
-            runner: fixed_runner
-                .map_or_else(|| build.get_runner().clone(), |fixed| fixed.bytes.into()),
-        };
+        let source = Source::new(build)?;
         let result = match build.get_cache() {
             Some(cache) => source.extract_in_cache(cache).map_err(|error| {
                 format!("cannot extract the build in the worker's cache_directory: {error}")
@@ -112,6 +109,35 @@ impl Extraction {
         }
     }
 
+    /// Fails if the files that gave `attempt` have lost their content, although their metadata is intact.
+    /// [`ContentCheck`] decides whether they are read.
+    pub fn check_content(build: &Build, attempt: &Attempt) -> Result<(), ExecutorError> {
+        let latest = get_latest_extraction(build.get_digest());
+        let Some(extraction) = latest.lock().expect("no holder panicked").upgrade() else {
+            return Ok(());
+        };
+        let mut check = extraction.content_check.lock().expect("no holder panicked");
+        check
+            .verify_if_due(attempt, || {
+                let root = extraction.get_directory();
+                let is_intact = Source::new(build).is_ok_and(|source| {
+                    FileTree::new(build, &source.runner, root)
+                        .verify_files()
+                        .is_ok()
+                });
+                if !is_intact {
+                    let mut detector = extraction
+                        .change_detector
+                        .lock()
+                        .expect("no holder panicked");
+                    detector.record_change(root);
+                }
+                is_intact
+            })
+            .then_some(())
+            .ok_or_else(|| ExecutorError::Host(describe_change(extraction.get_directory())))
+    }
+
     pub fn get_directory(&self) -> &Path {
         &self.directory.path
     }
@@ -125,7 +151,17 @@ impl Extraction {
     }
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    fn new(build: &'a Build) -> Result<Self, ExecutorError> {
+        let fixed_runner = fix_load_address(&build.get_runner().read_bytes()?);
+        Ok(Self {
+            build,
+            base_address: fixed_runner.as_ref().map_or(0, |fixed| fixed.base_address),
+            runner: fixed_runner
+                .map_or_else(|| build.get_runner().clone(), |fixed| fixed.bytes.into()),
+        })
+    }
+
     fn extract_privately(&self) -> io::Result<Extraction> {
         let parent = std::env::temp_dir();
         // A cleaner may have removed it. If it cannot be created, the next call reports that.
@@ -177,7 +213,54 @@ impl Source<'_> {
         Ok(Extraction {
             directory,
             change_detector: Mutex::new(change_detector),
+            content_check: Mutex::default(),
             base_address: self.base_address,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    use syncsim_runner::{AttemptFailureCause, FailedAttempt};
+
+    use super::*;
+    use crate::BuildContent;
+
+    #[test]
+    fn damage_that_the_metadata_hides_voids_a_new_kind_of_failure() {
+        let content = BuildContent {
+            runner: crate::read_bundled_runner("syncsim-reference-runner").unwrap(),
+            files: BTreeMap::from([("table".into(), b"a".to_vec())]),
+            ..BuildContent::default()
+        };
+        let build = Build::new(content).unwrap();
+        let check_failure = |cause| {
+            let attempt = FailedAttempt {
+                cause,
+                message: String::new(),
+                cpu_micros: 0,
+                hang: None,
+            };
+            Extraction::check_content(&build, &Attempt::Failed(attempt))
+        };
+        let extraction = Extraction::get_or_create(&build).unwrap();
+        check_failure(AttemptFailureCause::Killed).unwrap();
+
+        let path = extraction.get_files_directory().join("table");
+        fs::set_permissions(&path, Permissions::from_mode(0o700)).unwrap();
+        fs::write(&path, "b").unwrap();
+        let detector = ChangeDetector::new(extraction.get_directory(), Vec::new(), BTreeMap::new());
+        *extraction.change_detector.lock().unwrap() = detector.unwrap();
+        extraction.check_intact().unwrap();
+
+        assert!(check_failure(AttemptFailureCause::MemoryLimit).is_err());
+        let replacement = Extraction::get_or_create(&build).unwrap();
+        assert_eq!(
+            fs::read(replacement.get_files_directory().join("table")).unwrap(),
+            b"a"
+        );
     }
 }

@@ -45,12 +45,12 @@ struct RunnerState {
 
 impl RunnerMonitor {
     /// The runner may use the cores of the calling thread.
-    pub fn start(process_id: u32) -> Self {
+    pub fn start(process_id: u32, abort_handle: syncsim_sandbox::AbortHandle) -> Self {
         let monitor = Self(Arc::default());
         #[cfg(target_os = "linux")]
-        sampler::add_runner(process_id, &monitor);
+        sampler::add_runner(process_id, abort_handle, &monitor);
         #[cfg(not(target_os = "linux"))]
-        let _ = process_id;
+        let _ = (process_id, abort_handle);
         monitor
     }
 

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock, Mutex, Weak, mpsc};
 use std::time::Instant;
 
 use procfs::process::Stat;
-use rustix::process::{Signal, kill_process};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use syncsim_runner::watchdog::WALL_TIME_FACTOR;
+use syncsim_sandbox::AbortHandle;
 
 use super::balancer::CoreLoad;
 use super::process_table::{ProcessTable, read_threads, sum_cpu_ticks};
@@ -19,22 +19,22 @@ const STALLED_CPU_PERCENT: u64 = 100 / (2 * WALL_TIME_FACTOR);
 
 struct SampledRunner {
     process_id: i32,
+    abort_handle: AbortHandle,
     state: Weak<Mutex<RunnerState>>,
     allowed_cores: CpuSet,
     /// The CPU time of the tree at the previous sample, unless the runner was idle.
     cpu_ticks: Option<u64>,
     /// The samples in a row in which the server did not run. A pause of the whole machine adds none.
     server_stall_count: u32,
+    server_cpu_ticks: Option<u64>,
 }
 
 impl SampledRunner {
-    /// The executor then reads the end of the server's socket, which is a fault of the host.
-    fn kill_stalled_server(
-        &mut self,
-        server: Option<&Stat>,
-        has_used_cpu: bool,
-        state: &RunnerState,
-    ) {
+    /// The executor then reads the end of the server's socket, which is a fault of the host, and kills the server.
+    fn kill_stalled_server(&mut self, server: Option<&Stat>, state: &RunnerState) {
+        // The server's task may go on without it, so only the server's own time is progress.
+        let ticks = server.map(|server| server.utime + server.stime);
+        let has_used_cpu = std::mem::replace(&mut self.server_cpu_ticks, ticks) != ticks;
         let is_stalled = server.is_some_and(|server| match server.state {
             'T' => true,
             'D' | 't' => !has_used_cpu,
@@ -45,16 +45,14 @@ impl SampledRunner {
         } else {
             0
         };
-        if state.is_busy
-            && SAMPLE_INTERVAL * self.server_stall_count > state.server_stall_timeout
-            && let Some(process_id) = Pid::from_raw(self.process_id)
-        {
-            _ = kill_process(process_id, Signal::KILL);
+        if state.is_busy && SAMPLE_INTERVAL * self.server_stall_count > state.server_stall_timeout {
+            // A signal alone would not close the socket of a server in uninterruptible sleep.
+            self.abort_handle.abort();
         }
     }
 }
 
-pub(super) fn add_runner(process_id: u32, monitor: &RunnerMonitor) {
+pub(super) fn add_runner(process_id: u32, abort_handle: AbortHandle, monitor: &RunnerMonitor) {
     static SENDER: LazyLock<mpsc::Sender<SampledRunner>> = LazyLock::new(|| {
         let (sender, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name("runner-monitor".into());
@@ -64,10 +62,12 @@ pub(super) fn add_runner(process_id: u32, monitor: &RunnerMonitor) {
     });
     _ = SENDER.send(SampledRunner {
         process_id: process_id as i32,
+        abort_handle,
         state: Arc::downgrade(&monitor.0),
         allowed_cores: sched_getaffinity(None).unwrap_or_default(),
         cpu_ticks: None,
         server_stall_count: 0,
+        server_cpu_ticks: None,
     });
 }
 
@@ -105,8 +105,7 @@ fn sample_runners(receiver: &mpsc::Receiver<SampledRunner>) {
             let Some(previous_ticks) = runner.cpu_ticks.replace(cpu_ticks) else {
                 continue;
             };
-            let has_used_cpu = cpu_ticks != previous_ticks;
-            runner.kill_stalled_server(tree.first(), has_used_cpu, &monitor.lock_state());
+            runner.kill_stalled_server(tree.first(), &monitor.lock_state());
             let cpu_percent = 100 * cpu_ticks.saturating_sub(previous_ticks) / elapsed_ticks.max(1);
             let is_stalled = cpu_percent < STALLED_CPU_PERCENT && has_delayed_thread(&tree);
             monitor.lock_state().stalls.add_sample(is_stalled);

@@ -6,7 +6,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, ChildStderr, Command, Stdio};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -25,14 +26,16 @@ use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How the dynamic loader exits for a library that is too old or missing. The server never does.
 const LOADER_EXIT_CODES: [i32; 2] = [1, 127];
+/// A killed runner that has not ended by then, as on a hung disk, is left to a thread.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_LINE_BYTES: u64 = 16 << 10;
 const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
 
 /// A running fork server. It exits, with its task, as soon as this value or its process is gone.
 pub struct RunnerProcess {
-    child: Child,
-    is_stopped: bool,
-    stderr_thread: Option<JoinHandle<()>>,
+    process_id: u32,
+    /// The process and the thread that forwards its stderr, until it is stopped.
+    child: Option<(Child, JoinHandle<()>)>,
     socket: BufReader<UnixStream>,
     codec: Codec,
     buffer: Vec<u8>,
@@ -93,7 +96,7 @@ impl RunnerProcess {
     }
 
     pub fn get_process_id(&self) -> u32 {
-        self.child.id()
+        self.process_id
     }
 
     pub fn create_abort_handle(&self) -> Result<AbortHandle, RunnerError> {
@@ -129,9 +132,8 @@ impl RunnerProcess {
         let stderr = child.stderr.take().expect("stderr is piped");
         let stderr_thread = std::thread::Builder::new().spawn(|| forward_stderr(stderr))?;
         Ok(Self {
-            child,
-            is_stopped: false,
-            stderr_thread: Some(stderr_thread),
+            process_id: child.id(),
+            child: Some((child, stderr_thread)),
             socket: BufReader::with_capacity(128 << 10, socket),
             codec: Codec::default(),
             buffer: Vec::new(),
@@ -173,7 +175,7 @@ impl RunnerProcess {
 
     fn report_lost_runner(&mut self, error: &io::Error) -> RunnerError {
         match self.stop() {
-            Ok(status)
+            Some(status)
                 if status
                     .code()
                     .is_some_and(|code| LOADER_EXIT_CODES.contains(&code)) =>
@@ -183,21 +185,28 @@ impl RunnerProcess {
                      that it was built with, or newer ones"
                 ))
             }
-            Ok(status) => {
+            Some(status) => {
                 RunnerError::Host(format!("the runner stopped answering: {error} ({status})"))
             }
-            Err(_) => RunnerError::Host(format!("the runner stopped answering: {error}")),
+            None => RunnerError::Host(format!("the runner stopped answering: {error}")),
         }
     }
 
-    fn stop(&mut self) -> io::Result<std::process::ExitStatus> {
+    /// Returns `None` if the runner was stopped before, or does not end within `EXIT_TIMEOUT`.
+    fn stop(&mut self) -> Option<ExitStatus> {
+        let (mut child, stderr_thread) = self.child.take()?;
+        child.kill().ok()?;
         // The running task has asked the kernel for a `SIGKILL` when the server dies, but the
         // descendants of its child have not.
-        self.child.kill()?;
-        if !std::mem::replace(&mut self.is_stopped, true) {
-            kill_session_members(self.child.id() as libc::pid_t);
-        }
-        self.child.wait()
+        kill_session_members(child.id() as libc::pid_t);
+        let (sender, receiver) = mpsc::channel();
+        let wait_for_exit = move || {
+            let status = child.wait();
+            let _ = stderr_thread.join();
+            let _ = sender.send(status);
+        };
+        std::thread::Builder::new().spawn(wait_for_exit).ok()?;
+        receiver.recv_timeout(EXIT_TIMEOUT).ok()?.ok()
     }
 }
 
@@ -239,9 +248,7 @@ impl TaskRunner for RunnerProcess {
 
 impl Drop for RunnerProcess {
     fn drop(&mut self) {
-        // An error means that the runner has already been reaped.
-        let _ = self.stop();
-        let _ = self.stderr_thread.take().map(JoinHandle::join);
+        self.stop();
     }
 }
 

@@ -121,7 +121,7 @@ impl Task {
     #[doc(hidden)]
     pub fn report_child_programs(&self, paths: impl Iterator<Item = String>) {
         if self.plan.is_none() {
-            paths.for_each(|path| write_message(&TaskMessage::ChildProgram(path)));
+            paths.for_each(report_child_program);
         }
     }
 
@@ -183,6 +183,12 @@ impl Task {
         }
         Ok(passed_probes.map_or(TaskOutput::Result(result), TaskOutput::ProbePassed))
     }
+}
+
+/// Tells the executor that the engine has started the program at `path`.
+#[doc(hidden)]
+pub fn report_child_program(path: String) {
+    write_message(&TaskMessage::ChildProgram(path));
 }
 
 /// The one entry of every task, so that all commands give the engine the same addresses.

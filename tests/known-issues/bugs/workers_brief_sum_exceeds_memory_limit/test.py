@@ -1,4 +1,4 @@
-"""The sum of an engine's processes can exceed `--memory-limit` between two measurements."""
+"""Between two measurements, the sum of all processes can be up to twice `--memory-limit`."""
 
 from support.engines import SMALL_SCENARIO, create_stdio_project, run_engine
 from support.files import prepend_text, write_file
@@ -16,5 +16,5 @@ def test_behavior(is_control: bool) -> None:
     create_stdio_project()
     write_file("engine/data/child.py", CHILD_SOURCE)
     prepend_text("engine/engine.py", START_SOURCE + ("" if is_control else STOP_SOURCE))
-    result = run_engine(1, "--memory-limit 64", scenario=str(SMALL_SCENARIO))
+    result = run_engine(1, "--memory-limit 96", scenario=str(SMALL_SCENARIO))
     result.expect_status(3, symptom="^PASS")

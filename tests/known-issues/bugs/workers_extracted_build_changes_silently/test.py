@@ -1,4 +1,4 @@
-"""An extracted build whose content changes without its metadata gives results.
+"""An extracted build whose content changes without its metadata passes until it is read again.
 
 A store into a shared mapping of a tmpfs file stands in for a failing disk. It changes no timestamp
 if the page was read first.
@@ -15,10 +15,11 @@ from support.outcome import TimingError
 from support.pauses import run_with_fault
 from support.processes import Process
 
-# The test is inconclusive where the kernel, the mount or the file's mode prevents such a change.
+# The test is inconclusive where the kernel, the mount or the file's mode prevents such a change,
+# and passes if the periodic reading comes first.
 IS_INTERMITTENT = True
 TMPFS_DIRECTORY = "/dev/shm"
-EDIT_STATEMENT = 'assert open("data/table").read() == "a", "the table is damaged"'
+EDIT_STATEMENT = 'assert open("data/table").read() != "a", "the defect"'
 
 
 def change_content(path: Path) -> None:
@@ -47,4 +48,4 @@ def test_behavior(is_control: bool) -> None:
         create_stdio_project()
         write_file("engine/data/table", "a")
         result = run_with_fault(damage_table, EDIT_STATEMENT)
-    result.expect_pass(symptom="engine_error|nondeterminism")
+    result.expect_failure()
