@@ -46,6 +46,15 @@ export const NET_PROBES: Probes = {
     const port = await listenOnLoopback(createServer((socket) => socket.end()));
     return recordUntilClose(connect(port, LOOPBACK));
   },
+  async destroyed_with_unread_data() {
+    const server = createServer((socket) => socket.once("readable", () => socket.destroy()));
+    const socket = connect(await listenOnLoopback(server), LOOPBACK, () => {
+      // The first write fills the server's buffer, so it stops reading.
+      socket.write(Buffer.alloc(66_000));
+      socket.write("unread");
+    });
+    return recordUntilClose(socket);
+  },
   async reset_by_server() {
     const server = createServer((socket) => socket.on("data", () => socket.resetAndDestroy()));
     const socket = connect(await listenOnLoopback(server), LOOPBACK);

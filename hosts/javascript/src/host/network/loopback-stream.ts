@@ -12,6 +12,7 @@ export class LoopbackStream implements ByteStream {
   readonly peer: LoopbackStream;
   readonly #tasks: TaskQueue;
   readonly #deliveries: Delivery[] = [];
+  #unreadByteCount = 0;
   #isPaused = false;
   #isClosed = false;
   #hasShutDown = false;
@@ -29,7 +30,7 @@ export class LoopbackStream implements ByteStream {
   write(chunk: Buffer): boolean {
     const copy = Buffer.from(chunk);
     if (this.peer.#isClosed) this.#receive((listener) => listener.onError(constants.errno.EPIPE));
-    else if (copy.length > 0) this.peer.#receive((listener) => listener.onData(copy));
+    else if (copy.length > 0) this.peer.#receiveData(copy);
     return true;
   }
 
@@ -47,16 +48,31 @@ export class LoopbackStream implements ByteStream {
     this.#hasShutDown = true;
   }
 
+  /** As on Linux, data that the owner has refused to read makes it a reset. */
   close(): void {
+    if (this.#isPaused && this.#unreadByteCount > 0) return this.reset();
     this.shutDown();
-    this.#isClosed = true;
-    this.listener = undefined;
+    this.#release();
   }
 
   reset(): void {
     this.#hasShutDown = true;
     this.peer.#receive((listener) => listener.onError(constants.errno.ECONNRESET));
-    this.close();
+    this.#release();
+  }
+
+  #release(): void {
+    this.#isClosed = true;
+    this.#unreadByteCount = 0;
+    this.listener = undefined;
+  }
+
+  #receiveData(chunk: Buffer): void {
+    this.#unreadByteCount += chunk.length;
+    this.#receive((listener) => {
+      this.#unreadByteCount -= chunk.length;
+      listener.onData(chunk);
+    });
   }
 
   #receive(delivery: Delivery): void {
