@@ -8,7 +8,7 @@ use syncsim_farm::authority::{Authority, Delivery, NodeView};
 use syncsim_farm::config::{ConfigFile, FarmDirectory, StoreConfig};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
-use syncsim_farm::registry::FIRST_GENERATION;
+use syncsim_farm::registry::{Expiry, FIRST_GENERATION};
 use syncsim_report::text::escape_control_characters;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -30,8 +30,7 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
     | AuthorityCommand::RotateAuthority { directory }
     | AuthorityCommand::Publish { directory }) = &command;
     let farm = FarmDirectory::new(directory);
-    let mut authority = Authority::open(&farm)?;
-    let nodes = authority.query_stores().await?;
+    let (mut authority, nodes) = open_authority(&farm).await?;
     // A farm that has never run from its directory may run from copies of it.
     let has_run_here = has_run_from(&authority, &farm);
     let lines = match &command {
@@ -73,7 +72,7 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
         }
         AuthorityCommand::RotateAuthority { .. } => {
             authority.rotate()?;
-            for id in authority.get_registry().missed_rotation_millis.keys() {
+            for NodeView { id, .. } in nodes.iter().filter(|node| !node.has_sent_registry) {
                 print_warning(format_args!(
                     "store node {id} may have a revocation that this directory lacks; once it is back, run: syncsim farm publish {}",
                     quote_path(directory)
@@ -118,11 +117,25 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
 
 /// The team's first connection gives the registry to the store nodes, so none needs to answer.
 pub async fn add_team(directory: &Path, team: &TeamName) -> CliResult<()> {
-    let mut authority = Authority::open(&FarmDirectory::new(directory))?;
-    authority.query_stores().await?;
+    let (mut authority, _) = open_authority(&FarmDirectory::new(directory)).await?;
     let config_path = authority.add_team(team)?;
     sync_tree(&directory.join("clients"))?;
     print_line(config_path.display())
+}
+
+/// Returns the authority with what the store nodes know, and their answers.
+pub(super) async fn open_authority(farm: &FarmDirectory) -> CliResult<(Authority, Vec<NodeView>)> {
+    let mut authority = Authority::open(farm)?;
+    let expiries = Vec::from_iter(authority.get_registry().list_expiries());
+    let nodes = authority.query_stores().await?;
+    for Expiry { identity, .. } in expiries {
+        if (authority.get_registry().holders[&identity].certificates).is_empty() {
+            print_warning(format_args!(
+                "a store node has a revocation that this directory lacked, so {identity} has no valid key"
+            ));
+        }
+    }
+    Ok((authority, nodes))
 }
 
 /// Returns false for a stalled node too, which still has its port and rereads no file.

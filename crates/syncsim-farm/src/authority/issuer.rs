@@ -1,5 +1,6 @@
 //! Creation of keys and certificates.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
@@ -9,7 +10,7 @@ use rcgen::{
 
 use crate::id::{ClusterId, generate_random_u64};
 use crate::identity::Identity;
-use crate::registry::{Certificate, Issuance};
+use crate::registry::{Certificate, Issuance, RevocationId, format_revocation_ids};
 
 /// With rcgen's default, P-384, handshakes take most of a store node's CPU time when a fleet connects.
 static KEY_ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
@@ -65,12 +66,16 @@ impl CertificateIssuer {
         identity: &Identity,
         key: &impl PublicKeyData,
         issuance: Issuance,
+        known_revocation_ids: Option<&BTreeSet<RevocationId>>,
         validity: Duration,
     ) -> Result<Certificate, rcgen::Error> {
         let mut parameters = CertificateParams::new([identity.to_dns_name()])?;
         let name = &mut parameters.distinguished_name;
         name.push(DnType::CommonName, "syncsim node");
         name.push(DnType::OrganizationalUnitName, issuance.to_text());
+        if let Some(ids) = known_revocation_ids {
+            name.push(DnType::OrganizationName, format_revocation_ids(ids));
+        }
         let unix_time = SystemTime::now()
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default();

@@ -16,23 +16,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rcgen::KeyPair;
+use rcgen::{KeyPair, PublicKeyData};
 
 use self::error::AuthorityError;
 use self::issuer::{CertificateIssuer, generate_key};
 pub use self::publication::{Delivery, NodeView};
 use crate::config::{CONFIG_VERSION, ConfigError, FarmAccess, FarmDirectory, validate_access};
-use crate::id::StoreId;
+use crate::id::{StoreId, generate_random_u64};
 use crate::identity::Identity;
 use crate::registry::{
     Certificate, EXPIRY_WARNING_PERIOD, Expiry, FIRST_GENERATION, HolderRecord, Issuance,
-    MAX_GENERATION, Registry, SignedRegistry,
+    MAX_GENERATION, Registry, RevocationId, SignedRegistry,
 };
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
 /// The upper bits of a team's or the workers' generation are the Unix time of the last revocation,
-/// and these lower ones that of the key. So no key's clock reaches the next revocation.
+/// and these lower ones that of the key. So no key's clock reaches the next revocation. That order
+/// serves nodes of earlier releases, which ignore [`HolderRecord::revocation_ids`].
 const KEY_BIT_COUNT: u32 = 28;
 const MAX_CLOCK_MILLIS: u64 = (1 << 42) - 1;
 /// In these units, [`MAX_CLOCK_MILLIS`] just fits the upper and the lower bits.
@@ -41,7 +42,7 @@ const KEY_UNIT_MILLIS: u64 = 1 << 14;
 
 /// The authority of a farm directory. Changes stay in memory until [`Self::save`].
 pub struct Authority {
-    /// The clock of new generations and of a rotation.
+    /// The clock of new generations.
     pub wall_clock: fn() -> SystemTime,
     directory: FarmDirectory,
     /// The farm with the addresses of its configuration files.
@@ -94,10 +95,7 @@ impl Authority {
         }
         let key = generate_key()?;
         let validity = validity.unwrap_or(self.registry.validity);
-        let issuance = self.create_issuance(generation);
-        let certificate = self
-            .issuer
-            .issue_certificate(identity, &key, issuance, validity)?;
+        let certificate = self.certify_key(identity, &key, generation, validity)?;
         let record = self.edit_record(identity)?;
         record.generation = generation;
         record.certificates.push(certificate);
@@ -138,6 +136,7 @@ impl Authority {
         let record = self.edit_record(identity)?;
         record.generation = min_generation - 1;
         record.revoke_below(min_generation);
+        self.add_revocation_id(identity)?;
         if let Identity::Store(id) = *identity {
             let address = self.get_farm_access().store_addresses[id as usize - 1].clone();
             (self.edit_record(identity)?.revoked_addresses).insert(address.clone());
@@ -150,20 +149,20 @@ impl Authority {
     /// workers, those move to a generation above that of every unreported key.
     pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
         let record = self.edit_record(identity)?;
-        record.revoke_below(record.generation);
+        let newest = record.certificates.last();
+        record.revoke_below(newest.map_or(record.generation, |key| key.issuance.generation));
         let mut certificates = record.certificates.clone();
+        self.add_revocation_id(identity)?;
         // A silent node may have a revocation of the newest key, which a higher generation would undo.
         let has_silent_node = self.queried_store_ids.len() < self.farm.store_addresses.len();
         if matches!(identity, Identity::Store(_)) || certificates.is_empty() || has_silent_node {
             return Ok(());
         }
         let generation = self.choose_min_generation(identity)?;
-        let issuance = self.create_issuance(generation);
         for certificate in &mut certificates {
             let validity =
                 (certificate.expiry_time.duration_since(SystemTime::now())).unwrap_or_default();
-            *certificate =
-                (self.issuer).issue_certificate(identity, certificate, issuance, validity)?;
+            *certificate = self.certify_key(identity, certificate, generation, validity)?;
         }
         let record = self.edit_record(identity)?;
         record.certificates = certificates;
@@ -197,14 +196,6 @@ impl Authority {
         self.root_certificate = successor.create_root_certificate()?;
         self.issuer = successor;
         self.registry.is_rotation_provisional = !self.has_queried_majority();
-        let clock_millis = self.read_clock_millis();
-        for (id, _) in self.farm.list_stores() {
-            if !self.queried_store_ids.contains(&id) {
-                self.registry
-                    .missed_rotation_millis
-                    .insert(id, clock_millis);
-            }
-        }
         let identities: Vec<_> = self.registry.holders.keys().cloned().collect();
         for identity in &identities {
             self.reissue_certificates(identity, self.registry.validity)?;
@@ -219,12 +210,32 @@ impl Authority {
     ) -> Result<(), ConfigError> {
         let mut certificates = self.edit_record(identity)?.certificates.clone();
         for certificate in &mut certificates {
-            let issuance = self.create_issuance(certificate.issuance.generation);
-            *certificate =
-                self.issuer
-                    .issue_certificate(identity, certificate, issuance, validity)?;
+            let generation = certificate.issuance.generation;
+            *certificate = self.certify_key(identity, certificate, generation, validity)?;
         }
         self.edit_record(identity)?.certificates = certificates;
+        Ok(())
+    }
+
+    fn certify_key(
+        &mut self,
+        identity: &Identity,
+        key: &impl PublicKeyData,
+        generation: u64,
+        validity: Duration,
+    ) -> Result<Certificate, ConfigError> {
+        let issuance = self.create_issuance(generation);
+        let ids = self.edit_record(identity)?.revocation_ids.clone();
+        Ok((self.issuer).issue_certificate(identity, key, issuance, Some(&ids), validity)?)
+    }
+
+    /// A store node's revocations get none: each replacement is one, so the replacements of two
+    /// copies of the directory would end each other.
+    fn add_revocation_id(&mut self, identity: &Identity) -> Result<(), AuthorityError> {
+        if !matches!(identity, Identity::Store(_)) {
+            let id = generate_random_u64() as RevocationId;
+            self.edit_record(identity)?.revocation_ids.insert(id);
+        }
         Ok(())
     }
 
@@ -239,7 +250,7 @@ impl Authority {
 
     /// Returns the generation below which a revocation ends the keys of `identity`. For a team or the
     /// workers it is also above the keys that another copy of the authority's directory has issued
-    /// unreported, whatever its clock. The clock only orders it after revocations that this copy lacks.
+    /// unreported, whatever its clock.
     fn choose_min_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
         let generation = self.choose_next_generation(identity)?;
         let time = self.read_clock_millis() / REVOCATION_UNIT_MILLIS;

@@ -16,13 +16,15 @@ use crate::http::{Connection, ExchangeError, HttpTransport, TlsContext};
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::message::{NodeStatus, Request, Response};
-use crate::registry::{FIRST_GENERATION, SignedRegistry};
+use crate::registry::{FIRST_GENERATION, HolderRecords, SignedRegistry};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a store node answered before a change.
 pub struct NodeView {
     pub id: StoreId,
+    /// Whether it has sent its revocations.
+    pub has_sent_registry: bool,
     /// `None` if the node did not answer.
     pub status: Option<NodeStatus>,
 }
@@ -42,55 +44,44 @@ impl Authority {
     /// it. Returns the status of each node.
     pub async fn query_stores(&mut self) -> Result<Vec<NodeView>, ConfigError> {
         let transport = self.connect()?;
-        let query = async |(id, connection): (StoreId, &Connection)| {
-            // Sending first could replace the node's revocations with a provisional rotation.
-            let registry = match connection.fetch_registry().await {
-                // A node that has no registry yet answers with an empty one.
-                Err(ExchangeError::Invalid(_)) => connection.exchange_registry().await.ok(),
-                // The node keeps its registry only if the rotation lacks one of its revocations.
-                Ok(registry) if self.has_missed_final_rotation(id, &registry) => {
-                    connection.exchange_registry().await.ok()
-                }
-                result => result.ok(),
-            };
+        let query = async |connection: &Connection| {
+            let registries = fetch_registries(connection).await;
             let reply = connection.send_request(&Request::GetNodeStatus).await;
             match reply.map(|reply| reply.result) {
-                Ok(Ok(Response::Node(status))) => (registry, Some(status)),
-                _ => (registry, None),
+                Ok(Ok(Response::Node(status))) => (registries, Some(status)),
+                _ => (registries, None),
             }
         };
-        let connections = (1..).zip(transport.get_connections());
+        let connections = transport.get_connections().iter();
         let answers =
             join_all(connections.map(|connection| timeout(REQUEST_TIMEOUT, query(connection))))
                 .await;
         let mut views = Vec::new();
         for (id, answer) in (1..).zip(answers) {
-            let (registry, status) = answer.unwrap_or_default();
-            if let Some(registry) = registry {
-                self.merge_registry(&registry)?;
-                self.merge_earlier_revocations(id, &registry);
-                self.registry.missed_rotation_millis.remove(&id);
+            let (registries, status) = answer.unwrap_or_default();
+            if let Some((registry, retained_records)) = &registries {
+                self.merge_registry(registry)?;
+                self.merge_earlier_revocations(registry);
+                if let Some(records) = retained_records {
+                    self.registry.merge_revocations(records);
+                }
                 self.queried_store_ids.insert(id);
             }
-            views.push(NodeView { id, status });
+            views.push(NodeView {
+                id,
+                has_sent_registry: registries.is_some(),
+                status,
+            });
         }
         self.registry.is_rotation_provisional &= !self.has_queried_majority();
         Ok(views)
     }
 
-    fn has_missed_final_rotation(&self, id: StoreId, other: &SignedRegistry) -> bool {
-        !self.registry.is_rotation_provisional
-            && self.registry.missed_rotation_millis.contains_key(&id)
-            && other.content.authorities.len() < self.registry.authorities.len()
-    }
-
-    /// Completes a rotation with what store node `id` enforces from before it.
-    fn merge_earlier_revocations(&mut self, id: StoreId, other: &SignedRegistry) {
+    /// Adopts the revocations of a store node that has not heard of a rotation.
+    fn merge_earlier_revocations(&mut self, other: &SignedRegistry) {
         let mut authorities = self.registry.authorities.iter();
-        if (self.registry.is_rotation_provisional || self.has_missed_final_rotation(id, other))
-            && authorities.any(|authority| authority.has_same_key(other.get_authority()))
-        {
-            self.registry.merge_revocations(&other.content);
+        if authorities.any(|authority| authority.has_same_key(other.get_authority())) {
+            self.registry.merge_revocations(&other.content.holders);
         }
     }
 
@@ -175,12 +166,29 @@ impl Authority {
         let issuance = self.create_issuance(u64::MAX);
         let certificate =
             self.issuer
-                .issue_certificate(identity, &key, issuance, DEFAULT_VALIDITY)?;
+                .issue_certificate(identity, &key, issuance, None, DEFAULT_VALIDITY)?;
         let tls = TlsContext::from_memory(
             self.saved_registry.clone().expect("the registry is saved"),
             certificate,
             PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
         );
         tls.map_err(|error| ConfigError::from_message(self.directory.get_root(), error))
+    }
+}
+
+/// Returns a node's registry, and the records that it retains unless it runs an earlier release.
+async fn fetch_registries(
+    connection: &Connection,
+) -> Option<(SignedRegistry, Option<HolderRecords>)> {
+    // Sending first would replace the revocations of a node of an earlier release with a rotation.
+    let registry = match connection.fetch_registry().await {
+        // A node that has no registry yet answers with an empty one.
+        Err(ExchangeError::Invalid(_)) => connection.exchange_registry().await,
+        result => result,
+    };
+    // In this order, no record moves from the registry to the retained ones unseen.
+    match connection.fetch_retained_records().await {
+        Err(ExchangeError::Unsupported) => Some((registry.ok()?, None)),
+        result => Some((registry.ok()?, Some(result.ok()?))),
     }
 }

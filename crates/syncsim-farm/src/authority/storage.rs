@@ -286,7 +286,6 @@ fn create_registry(
         validity,
         holders: BTreeMap::new(),
         is_rotation_provisional: false,
-        missed_rotation_millis: BTreeMap::new(),
     }
 }
 

@@ -1,4 +1,4 @@
-//! The authority's files. tests/registry.rs has the effects on connections.
+//! The authority's files. tests/registry/ has the effects on connections.
 
 use std::fs;
 use std::path::Path;

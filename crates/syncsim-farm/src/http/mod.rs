@@ -12,7 +12,7 @@ mod verifier;
 
 pub use self::connection::{Connection, HttpTransport};
 pub use self::policy::Rejection;
-pub use self::registry_exchange::ExchangeError;
+pub use self::registry_exchange::{ExchangeError, fetch_peer_registries};
 pub use self::server::{bind_listener, create_rpc_router, serve_router};
 pub use self::tls::TlsContext;
 

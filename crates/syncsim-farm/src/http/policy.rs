@@ -7,7 +7,7 @@ use rustls::pki_types::CertificateDer;
 
 use crate::id::ClusterId;
 use crate::identity::Identity;
-use crate::registry::{Certificate, Expiry, Registry, SignedRegistry};
+use crate::registry::{Certificate, Expiry, HolderRecords, Registry, SignedRegistry};
 
 /// Why a peer's certificate is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum Rejection {
 /// A verified certificate.
 #[derive(Clone, Debug)]
 pub(super) struct Credential {
-    pub generation: u64,
+    pub is_revoked: bool,
     pub expiry: Expiry,
 }
 
@@ -33,6 +33,8 @@ pub(super) struct Policy {
     pub authority: Certificate,
     /// `None` until the farm's authority has signed one.
     pub registry: Option<SignedRegistry>,
+    /// A store node's records from earlier registries, whose revocations `registry` lacks.
+    pub retained_records: HolderRecords,
 }
 
 impl Policy {
@@ -40,25 +42,50 @@ impl Policy {
         Self {
             authority: registry.get_authority().clone(),
             registry: Some(registry),
+            retained_records: HolderRecords::new(),
         }
     }
 
-    /// Returns whether `holder` in farm `cluster_id`, who has this policy, must enforce `registry`.
-    pub fn is_replaced_by(
+    /// Returns the next policy of `holder` in farm `cluster_id`, if it must enforce `registry`.
+    pub fn create_successor(
         &self,
         cluster_id: ClusterId,
         holder: &Identity,
-        registry: &SignedRegistry,
-    ) -> bool {
-        match (&self.registry, holder) {
-            (Some(known), &Identity::Store(id))
-                if registry.lacks_revocation_of_store(id, known) =>
-            {
-                false
+        registry: SignedRegistry,
+    ) -> Option<Self> {
+        let is_replaced = match &self.registry {
+            Some(known) => registry.replaces(known),
+            None => registry.is_trusted_by(cluster_id, &self.authority),
+        };
+        let mut successor = is_replaced.then(|| Self::from_registry(registry))?;
+        // The authority asks no other holder, so nothing would end what a stolen key has revoked there.
+        if matches!(holder, Identity::Store(_)) {
+            for records in self.list_records() {
+                successor.retain_records(records);
             }
-            (Some(known), _) => registry.replaces(known),
-            (None, _) => registry.is_trusted_by(cluster_id, &self.authority),
         }
+        Some(successor)
+    }
+
+    /// Keeps enforcing the revocations of `records` that the registry lacks.
+    pub fn retain_records(&mut self, records: &HolderRecords) {
+        for (identity, record) in records {
+            if !(self.get_registry()).is_some_and(|known| known.has_revocations(identity, record)) {
+                let retained = self.retained_records.entry(identity.clone()).or_default();
+                retained.merge(record);
+            }
+        }
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = &HolderRecords> {
+        let current = self.get_registry().map(|registry| &registry.holders);
+        current.into_iter().chain([&self.retained_records])
+    }
+
+    pub fn is_revoked(&self, certificate: &Certificate) -> bool {
+        (self.list_records())
+            .filter_map(|records| records.get(certificate.identity.as_ref()?))
+            .any(|record| record.revokes(certificate))
     }
 
     pub fn get_registry(&self) -> Option<&Registry> {
@@ -82,7 +109,7 @@ impl Policy {
             false => listed.ok_or(Rejection::UnknownAuthority)?,
         };
         Ok(Credential {
-            generation: certificate.issuance.generation,
+            is_revoked: self.is_revoked(certificate),
             expiry: Expiry {
                 identity: certificate
                     .identity
@@ -96,12 +123,8 @@ impl Policy {
     /// Returns the credential of `chain` if it is valid now.
     pub fn admit(&self, chain: &[CertificateDer<'_>]) -> Result<Credential, Rejection> {
         let credential = self.authenticate(chain)?;
-        let identity = &credential.expiry.identity;
-        if self
-            .get_registry()
-            .is_some_and(|registry| registry.is_revoked(identity, credential.generation))
-        {
-            return Err(Rejection::Revoked(identity.clone()));
+        if credential.is_revoked {
+            return Err(Rejection::Revoked(credential.expiry.identity));
         }
         match credential.expiry.has_passed() {
             true => Err(Rejection::Expired(credential.expiry)),
@@ -112,11 +135,10 @@ impl Policy {
     /// Returns whether an earlier authority issued `certificate` for a key that is
     /// revoked. [`Self::admit`] rejects it, and its holder learns why.
     fn was_revoked(&self, certificate: &Certificate) -> bool {
-        let (Some(registry), Some(identity)) = (self.get_registry(), &certificate.identity) else {
-            return false;
-        };
-        registry.is_revoked(identity, certificate.issuance.generation)
-            && (registry.authorities.iter()).any(|authority| is_issued(authority, certificate, &[]))
+        let mut authorities =
+            (self.get_registry().into_iter()).flat_map(|known| &known.authorities);
+        self.is_revoked(certificate)
+            && authorities.any(|authority| is_issued(authority, certificate, &[]))
     }
 }
 

@@ -3,17 +3,24 @@
 //! Every response names the server's registry. A client that has another one posts its own to
 //! [`REGISTRY_PATH`] and gets the server's in return, and each side keeps the newer.
 
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode};
-use axum::{Router, routing};
+use axum::{Extension, Router, routing};
+use futures_util::future::join_all;
 use tokio::sync::Mutex;
 
 use super::{Connection, JSON_CONTENT_TYPE, TlsContext};
 use crate::client::TransportError;
+use crate::config::FarmAccess;
+use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::registry::{RegistryError, SignedRegistry};
+use crate::registry::{HolderRecords, RegistryError, SignedRegistry};
 
 const REGISTRY_PATH: &str = "/v1/registry";
+const RETAINED_RECORDS_PATH: &str = "/v1/retained-revocations";
+const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a node has not confirmed this process's registry.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +42,14 @@ pub enum ExchangeError {
 pub(super) type ExchangedTags = Mutex<Option<(HeaderValue, HeaderValue)>>;
 
 pub(super) fn create_registry_router(tls: TlsContext) -> Router {
+    let records_tls = tls.clone();
+    let records_handler = move |Extension(identity)| async move {
+        match identity {
+            Identity::Client { .. } => Err(StatusCode::FORBIDDEN),
+            _ => Ok(serde_json::to_string(&records_tls.get_retained_records())
+                .expect("keys are strings")),
+        }
+    };
     let handler = move |body: Body| async move {
         let describe_invalid = |message: String| (StatusCode::BAD_REQUEST, message);
         let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
@@ -42,12 +57,37 @@ pub(super) fn create_registry_router(tls: TlsContext) -> Router {
         if !body.is_empty() {
             let registry = SignedRegistry::parse(String::from_utf8_lossy(&body).into_owned());
             let registry = registry.map_err(|error| describe_invalid(error.to_string()))?;
+            drop(tls.get_peer_query_lock().read().await);
             let result = tls.accept_registry(registry).await;
             result.map_err(|error| (StatusCode::INSUFFICIENT_STORAGE, error.to_string()))?;
         }
         Ok::<_, (StatusCode, String)>(tls.get_registry_text())
     };
-    Router::new().route(REGISTRY_PATH, routing::post(handler))
+    Router::new()
+        .route(REGISTRY_PATH, routing::post(handler))
+        .route(RETAINED_RECORDS_PATH, routing::post(records_handler))
+}
+
+/// Asks the other store nodes for their registries. Until the future ends, this node accepts none
+/// that is sent to it, so a key that was rotated while it was stopped revokes nothing here.
+pub fn fetch_peer_registries(
+    farm: &FarmAccess,
+    tls: &TlsContext,
+) -> impl Future<Output = ()> + use<> {
+    let guard = tls.get_peer_query_lock().try_write_owned();
+    let connections: Vec<_> = (farm.list_stores())
+        .filter(|&(id, _)| *tls.get_identity() != Identity::Store(id))
+        .map(|(id, address)| Connection::new(tls, address, Identity::Store(id)))
+        .collect();
+    async move {
+        let queries = connections.iter().map(|connection| async {
+            if let Ok(registry) = connection.fetch_registry().await {
+                connection.accept_registry(registry).await;
+            }
+        });
+        _ = tokio::time::timeout(PEER_QUERY_TIMEOUT, join_all(queries)).await;
+        drop(guard);
+    }
 }
 
 impl Connection {
@@ -61,13 +101,29 @@ impl Connection {
         self.post_registry(String::new()).await
     }
 
+    /// Returns the records whose revocations the node enforces although its registry lacks them.
+    pub(crate) async fn fetch_retained_records(&self) -> Result<HolderRecords, ExchangeError> {
+        let text = self.post_text(RETAINED_RECORDS_PATH, String::new()).await?;
+        Ok(serde_json::from_str(&text).map_err(RegistryError::from)?)
+    }
+
     async fn post_registry(&self, text: String) -> Result<SignedRegistry, ExchangeError> {
-        let response = self
-            .post_once(REGISTRY_PATH, JSON_CONTENT_TYPE, text.into())
-            .await?;
+        Ok(SignedRegistry::parse(
+            self.post_text(REGISTRY_PATH, text).await?,
+        )?)
+    }
+
+    async fn accept_registry(&self, registry: SignedRegistry) {
+        if let Err(error) = self.tls.accept_registry(registry).await {
+            tracing::warn!(%error, "cannot save the registry");
+        }
+    }
+
+    async fn post_text(&self, path: &str, text: String) -> Result<String, ExchangeError> {
+        let response = self.post_once(path, JSON_CONTENT_TYPE, text.into()).await?;
         let text = String::from_utf8_lossy(response.body()).into_owned();
         match response.status() {
-            StatusCode::OK => Ok(SignedRegistry::parse(text)?),
+            StatusCode::OK => Ok(text),
             StatusCode::NOT_FOUND => Err(ExchangeError::Unsupported),
             status => Err(ExchangeError::Failed {
                 status,
@@ -87,11 +143,7 @@ impl Connection {
             return;
         }
         match self.exchange_registry().await {
-            Ok(registry) => {
-                if let Err(error) = self.tls.accept_registry(registry).await {
-                    tracing::warn!(%error, "cannot save the registry");
-                }
-            }
+            Ok(registry) => self.accept_registry(registry).await,
             Err(ExchangeError::Transport(_)) => return,
             Err(error) => {
                 tracing::warn!(address = self.get_address(), %error, "cannot exchange registries")

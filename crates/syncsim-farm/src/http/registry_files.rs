@@ -1,11 +1,14 @@
 //! The copies of the registry that a process keeps, so that a restart does not undo a revocation.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use super::policy::Policy;
 use crate::config::ConfigError;
-use crate::config::file::{Durability, PUBLIC_MODE, replace_file};
-use crate::registry::SignedRegistry;
+use crate::config::file::{Durability, PUBLIC_MODE, read_text, replace_file};
+use crate::registry::{HolderRecords, SignedRegistry};
+
+const RETAINED_RECORDS_FILE_NAME: &str = "retained-revocations.json";
 
 /// Other processes may write the same files, and some of them may be read-only.
 #[derive(Default)]
@@ -44,65 +47,69 @@ impl RegistryFiles {
 
     /// Returns the intact copies. It is an error if there are only damaged ones.
     pub fn load(&self) -> Result<Vec<SignedRegistry>, ConfigError> {
-        let mut registries = Vec::<SignedRegistry>::new();
-        let mut last_error = None;
-        for path in &self.paths {
-            match SignedRegistry::load(path) {
-                Ok(registry) => registries.extend(registry),
-                Err(error) => last_error = Some(error),
-            }
-        }
-        // A copy may have been written again since.
-        for copy in registries.clone() {
-            for other in (registries.iter_mut()).filter(|other| other.as_str() == copy.as_str()) {
-                other.received_at = other.received_at.min(copy.received_at);
-            }
-        }
-        match last_error {
-            Some(error) if registries.is_empty() => Err(error),
-            _ => Ok(registries),
-        }
+        load_copies(&self.paths, SignedRegistry::load)
     }
 
-    /// Writes `registry` to each file that has no newer one. It is an error if none is writable.
-    pub fn save(&self, registry: &SignedRegistry) -> Result<(), ConfigError> {
-        let save_file = |path: &PathBuf| match SignedRegistry::load(path) {
-            Ok(Some(saved)) if saved.as_str() == registry.as_str() || saved.replaces(registry) => {
-                Ok(())
-            }
-            _ => replace_file(path, registry.as_str(), PUBLIC_MODE, Durability::Immediate),
+    /// Like [`Self::load`], for [`Policy::retained_records`].
+    pub fn load_retained_records(&self) -> Result<Vec<HolderRecords>, ConfigError> {
+        load_copies(&self.list_retained_paths(), |path| {
+            let text = path.exists().then(|| read_text(path)).transpose()?;
+            (text.as_deref().map(serde_json::from_str).transpose())
+                .map_err(|error| ConfigError::from_message(path, error))
+        })
+    }
+
+    /// Writes the registry of `policy` to each file that has no newer one, after its retained
+    /// records. It is an error if no file is writable.
+    pub fn save(&self, policy: &Policy) -> Result<(), ConfigError> {
+        let Some(registry) = &policy.registry else {
+            return Ok(());
         };
-        self.paths
-            .iter()
-            .map(save_file)
-            .reduce(Result::or)
-            .unwrap_or(Ok(()))
+        if !policy.retained_records.is_empty() {
+            let text = serde_json::to_string(&policy.retained_records).expect("keys are strings");
+            save_copies(&self.list_retained_paths(), &text, |_| false)?;
+        }
+        save_copies(
+            &self.paths,
+            registry.as_str(),
+            |path| matches!(SignedRegistry::load(path), Ok(Some(saved)) if saved.replaces(registry)),
+        )
+    }
+
+    fn list_retained_paths(&self) -> Vec<PathBuf> {
+        let get_sibling = |path: &PathBuf| path.with_file_name(RETAINED_RECORDS_FILE_NAME);
+        let mut paths = Vec::from_iter(self.paths.iter().map(get_sibling));
+        paths.dedup();
+        paths
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::fs::File;
-    use std::time::UNIX_EPOCH;
-
-    use super::*;
-    use crate::config::{FarmDirectory, FarmOptions};
-
-    #[test]
-    fn equal_copies_have_the_time_of_the_earliest() {
-        let root = tempfile::tempdir().unwrap();
-        let options = FarmOptions {
-            store_addresses: vec!["127.0.0.1:1".to_owned()],
-            teams: vec![Default::default()],
-            worker_port: 0,
-        };
-        FarmDirectory::new(root.path()).generate(&options).unwrap();
-        let paths = ["worker", "store-1"].map(|name| root.path().join(name).join("registry.json"));
-        File::open(&paths[1])
-            .unwrap()
-            .set_modified(UNIX_EPOCH)
-            .unwrap();
-        let registries = RegistryFiles::new(paths.into()).load().unwrap();
-        assert_eq!(registries[0].received_at, UNIX_EPOCH);
+fn load_copies<T>(
+    paths: &[PathBuf],
+    load: impl Fn(&Path) -> Result<Option<T>, ConfigError>,
+) -> Result<Vec<T>, ConfigError> {
+    let mut copies = Vec::new();
+    let mut last_error = None;
+    for path in paths {
+        match load(path) {
+            Ok(copy) => copies.extend(copy),
+            Err(error) => last_error = Some(error),
+        }
     }
+    match last_error {
+        Some(error) if copies.is_empty() => Err(error),
+        _ => Ok(copies),
+    }
+}
+
+fn save_copies(
+    paths: &[PathBuf],
+    text: &str,
+    has_newer_copy: impl Fn(&Path) -> bool,
+) -> Result<(), ConfigError> {
+    let save_file = |path: &PathBuf| match read_text(path) {
+        Ok(saved_text) if saved_text == text || has_newer_copy(path) => Ok(()),
+        _ => replace_file(path, text, PUBLIC_MODE, Durability::Immediate),
+    };
+    (paths.iter().map(save_file).reduce(Result::or)).unwrap_or(Ok(()))
 }

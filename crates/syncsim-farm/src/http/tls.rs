@@ -9,7 +9,7 @@ use hyper::header::HeaderValue;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ServerConfig};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{RwLock, SetOnce, watch};
 
 use super::admitted_peer::AdmittedPeer;
 use super::policy::{Policy, Rejection};
@@ -20,7 +20,8 @@ use crate::config::{ConfigError, FarmAccess};
 use crate::id::ClusterId;
 use crate::identity::Identity;
 use crate::registry::{
-    Certificate, ENFORCED_REGISTRY_FILE_NAME, Expiry, REGISTRY_FILE_NAME, SignedRegistry,
+    Certificate, ENFORCED_REGISTRY_FILE_NAME, Expiry, HolderRecords, REGISTRY_FILE_NAME,
+    SignedRegistry,
 };
 
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
@@ -37,6 +38,8 @@ struct SharedContext {
     /// The lock orders the changes of `state`.
     files: Mutex<RegistryFiles>,
     own_revocation: SetOnce<()>,
+    /// Locked while a store node that has just started asks its peers for their registries.
+    peer_query_lock: Arc<RwLock<()>>,
 }
 
 impl TlsContext {
@@ -57,6 +60,7 @@ impl TlsContext {
         let mut policy = Policy {
             authority: read_certificate(&farm.authority_certificate_file)?,
             registry: None,
+            retained_records: HolderRecords::new(),
         };
         let certificate = read_certificate(&farm.certificate_file)?;
         let key = read_private_key(&farm.private_key_file)?;
@@ -75,8 +79,12 @@ impl TlsContext {
         .chain([get_sibling(REGISTRY_FILE_NAME)]);
         let files = RegistryFiles::new(paths.collect());
         for registry in files.load()? {
-            if policy.is_replaced_by(farm.cluster_id, identity, &registry) {
-                policy = Policy::from_registry(registry);
+            policy =
+                (policy.create_successor(farm.cluster_id, identity, registry)).unwrap_or(policy);
+        }
+        if is_store {
+            for records in files.load_retained_records()? {
+                policy.retain_records(&records);
             }
         }
         // The first version revokes nothing, and the directory may be read-only.
@@ -84,7 +92,7 @@ impl TlsContext {
             && state_directory.is_some()
             && registry.content.version > 1
         {
-            _ = RegistryFiles::new(vec![path]).save(registry);
+            _ = RegistryFiles::new(vec![path]).save(&policy);
         }
         Self::new(farm.cluster_id, policy, certificate, key, files)
             .map_err(|error| ConfigError::from_message(&farm.certificate_file, error))
@@ -122,6 +130,7 @@ impl TlsContext {
             key,
             files: Mutex::new(files),
             own_revocation: SetOnce::new(),
+            peer_query_lock: Arc::default(),
         }));
         context.check_own_revocation();
         Ok(context)
@@ -221,10 +230,7 @@ impl TlsContext {
 
     fn check_own_revocation(&self) {
         let state = self.get_state();
-        let registry = state.policy.get_registry();
-        if registry
-            .is_some_and(|registry| registry.is_revoked(&self.0.identity, self.get_generation()))
-        {
+        if state.policy.is_revoked(&state.certificate) {
             self.report_own_revocation();
         }
     }
@@ -260,6 +266,14 @@ impl TlsContext {
             .to_owned()
     }
 
+    pub(super) fn get_retained_records(&self) -> HolderRecords {
+        self.get_state().policy.retained_records.clone()
+    }
+
+    pub(super) fn get_peer_query_lock(&self) -> Arc<RwLock<()>> {
+        self.0.peer_query_lock.clone()
+    }
+
     /// Enforces `registry` if it replaces the known one, and saves the one that is then in force.
     pub(super) async fn accept_registry(
         &self,
@@ -273,14 +287,12 @@ impl TlsContext {
                 .lock()
                 .expect("no holder of the lock panics");
             // A node that this registry revokes stops at once, and must not start again.
-            let policy = context.get_state().policy.clone();
-            if policy.is_replaced_by(context.0.cluster_id, &context.0.identity, &registry) {
-                let result = files.save(&registry);
-                context.enforce_registry(registry);
-                return result;
-            }
-            let state = context.get_state();
-            (state.policy.registry.as_ref()).map_or(Ok(()), |newest| files.save(newest))
+            let Some(policy) = context.create_successor(registry) else {
+                return files.save(&context.get_state().policy);
+            };
+            let result = files.save(&policy);
+            context.enforce_policy(policy);
+            result
         };
         (tokio::task::spawn_blocking(accept).await).unwrap_or(Ok(()))
     }
@@ -295,27 +307,22 @@ impl TlsContext {
                 .lock()
                 .expect("no holder of the lock panics");
             for registry in files.load_changed() {
-                context.enforce_registry(registry);
+                if let Some(policy) = context.create_successor(registry) {
+                    context.enforce_policy(policy);
+                }
             }
         };
         _ = tokio::task::spawn_blocking(reload).await;
     }
 
+    fn create_successor(&self, registry: SignedRegistry) -> Option<Policy> {
+        (self.get_state().policy).create_successor(self.0.cluster_id, &self.0.identity, registry)
+    }
+
     /// The caller holds the lock of the files.
-    fn enforce_registry(&self, registry: SignedRegistry) {
-        let state = self.get_state();
-        if !state
-            .policy
-            .is_replaced_by(self.0.cluster_id, &self.0.identity, &registry)
-        {
-            return;
-        }
-        let version = registry.content.version;
-        match TlsState::new(
-            Policy::from_registry(registry),
-            &state.certificate,
-            &self.0.key,
-        ) {
+    fn enforce_policy(&self, policy: Policy) {
+        let version = policy.get_registry().map_or(0, |registry| registry.version);
+        match TlsState::new(policy, &self.get_state().certificate, &self.0.key) {
             Ok(state) => {
                 self.0.state.send_replace(state);
                 tracing::info!("version {version} of the registry is in force");

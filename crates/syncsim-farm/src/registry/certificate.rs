@@ -1,5 +1,6 @@
 //! The fields of an X.509 certificate that the farm uses.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
@@ -9,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 use x509_parser::prelude::X509Certificate;
 
-use super::FIRST_GENERATION;
+use super::{FIRST_GENERATION, RevocationId};
 use crate::identity::Identity;
+
+const REVOCATION_IDS_PREFIX: &str = "after revocations";
 
 /// A parsed certificate, which is serialized as PEM. Parsing verifies nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +27,9 @@ pub struct Certificate {
     /// `None` for the certificate of an authority.
     pub identity: Option<Identity>,
     pub issuance: Issuance,
+    /// The revocations of its holder that the issuer knew of. The certificate states them as its
+    /// organization, unless it is temporary or from an earlier release.
+    pub(crate) known_revocation_ids: Option<BTreeSet<RevocationId>>,
     pub expiry_time: SystemTime,
 }
 
@@ -73,6 +79,9 @@ impl Certificate {
         let (_, parsed) = x509_parser::parse_x509_certificate(der)?;
         let mut units = parsed.subject().iter_organizational_unit();
         let issuance = units.find_map(|unit| Issuance::from_text(unit.as_str().ok()?));
+        let mut organizations = parsed.subject().iter_organization();
+        let known_revocation_ids = organizations
+            .find_map(|organization| parse_revocation_ids(organization.as_str().ok()?));
         let expiry_seconds = parsed.validity().not_after.timestamp().max(0) as u64;
         Ok(Self {
             der: der.clone().into_owned(),
@@ -81,6 +90,7 @@ impl Certificate {
             is_authority: parsed.is_ca(),
             identity: read_identity(&parsed),
             issuance: issuance.unwrap_or(Issuance::UNSTATED),
+            known_revocation_ids,
             expiry_time: UNIX_EPOCH + Duration::from_secs(expiry_seconds),
         })
     }
@@ -109,6 +119,18 @@ impl Certificate {
             )
         })
     }
+}
+
+pub(crate) fn format_revocation_ids(ids: &BTreeSet<RevocationId>) -> String {
+    (ids.iter()).fold(REVOCATION_IDS_PREFIX.to_owned(), |text, id| {
+        text + &format!(" {id:x}")
+    })
+}
+
+fn parse_revocation_ids(text: &str) -> Option<BTreeSet<RevocationId>> {
+    (text.strip_prefix(REVOCATION_IDS_PREFIX)?.split_whitespace())
+        .map(|id| RevocationId::from_str_radix(id, 16).ok())
+        .collect()
 }
 
 fn read_identity(certificate: &X509Certificate<'_>) -> Option<Identity> {

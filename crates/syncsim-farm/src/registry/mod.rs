@@ -6,8 +6,11 @@
 //! | Received registry | It replaces the known one if |
 //! | --- | --- |
 //! | From an authority that is neither the known one nor its successor | Never |
-//! | From a successor of the known authority | Always, unless it lacks a revocation, and its rotation is provisional or came after this store node got the known one and without its answer |
+//! | From a successor of the known authority | Always, unless it lacks a revocation and its rotation is provisional |
 //! | From the known authority | Its version is greater, and no holder's record is older |
+//!
+//! A store node keeps enforcing each revocation that the new registry lacks, until the authority has
+//! adopted it.
 
 mod certificate;
 mod expiry;
@@ -18,6 +21,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::certificate::format_revocation_ids;
 pub use self::certificate::{Certificate, InvalidCertificate, Issuance};
 pub use self::expiry::{EXPIRY_WARNING_PERIOD, Expiry};
 pub use self::signed::{RegistryError, SignedRegistry};
@@ -32,6 +36,10 @@ pub const FIRST_GENERATION: u64 = 1;
 /// A store node's generation must fit into the upper bits of its boot IDs.
 pub const MAX_GENERATION: u64 = 16_000;
 
+/// A random number, because two copies of the authority's directory share no counter and no clock.
+pub type RevocationId = u32;
+pub type HolderRecords = BTreeMap<Identity, HolderRecord>;
+
 /// The content that the authority signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registry {
@@ -42,15 +50,11 @@ pub struct Registry {
     /// How long a new certificate is valid by default.
     #[serde(with = "humantime_serde")]
     pub validity: Duration,
-    pub holders: BTreeMap<Identity, HolderRecord>,
+    pub holders: HolderRecords,
     /// Whether the authority was rotated without an answer from a majority of the store nodes, and
     /// has had none since. They may have revocations that a restored `authority/` lacks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rotation_provisional: bool,
-    /// The store nodes that have not answered the authority since a rotation, with the Unix time of
-    /// that rotation in milliseconds.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub missed_rotation_millis: BTreeMap<StoreId, u64>,
 }
 
 /// What the authority has decided about one store node, one team or the workers.
@@ -58,6 +62,10 @@ pub struct Registry {
 pub struct HolderRecord {
     /// Certificates of lower generations are revoked.
     pub min_generation: u64,
+    /// The revocations of a team or the workers. Each also ends every key that `certificates` lacks
+    /// and whose issuer did not know of it, whatever its generation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revocation_ids: BTreeSet<RevocationId>,
     /// The generation of the newest key.
     pub generation: u64,
     /// The registry version that last changed this record.
@@ -83,23 +91,63 @@ impl HolderRecord {
             .retain(|certificate| certificate.issuance.generation >= self.min_generation);
     }
 
+    pub(crate) fn revokes(&self, certificate: &Certificate) -> bool {
+        let is_listed = || (self.certificates.iter()).any(|own| own.has_same_key(certificate));
+        certificate.issuance.generation < self.min_generation
+            || (certificate.known_revocation_ids.as_ref())
+                .is_some_and(|known_ids| !self.revocation_ids.is_subset(known_ids) && !is_listed())
+    }
+
+    fn has_revocations_of(&self, other: &Self) -> bool {
+        self.min_generation >= other.min_generation
+            && self.revocation_ids.is_superset(&other.revocation_ids)
+    }
+
+    fn supersedes(&self, known: &Self) -> bool {
+        // A command of an earlier release drops the IDs.
+        let lacks_only_ids = self.revocation_ids.is_empty()
+            && !(self.certificates.iter()).any(|certificate| known.revokes(certificate));
+        self.get_precedence() >= known.get_precedence()
+            && (self.has_revocations_of(known) || lacks_only_ids)
+    }
+
+    /// Returns the certificates that no revocation of `other` ends.
+    fn list_unrevoked_certificates(&self, other: &Self) -> Vec<Certificate> {
+        let is_informed = self.has_revocations_of(other);
+        let certificates = self.certificates.iter().cloned();
+        Vec::from_iter(certificates.filter(|own| is_informed || !other.revokes(own)))
+    }
+
+    /// Adopts the revocations of `other`, and of its keys only `other_certificates`.
+    fn merge_keys(&mut self, other: &Self, other_certificates: Vec<Certificate>) {
+        let had_key = !self.certificates.is_empty() || !other.certificates.is_empty();
+        self.certificates = self.list_unrevoked_certificates(other);
+        for certificate in other_certificates {
+            match (self.certificates.iter_mut()).find(|own| own.has_same_key(&certificate)) {
+                Some(own) if own.issuance < certificate.issuance => *own = certificate,
+                Some(_) => {}
+                None => self.certificates.push(certificate),
+            }
+        }
+        (self.certificates).sort_by_key(|certificate| certificate.issuance.generation);
+        self.revocation_ids.extend(&other.revocation_ids);
+        self.revoke_below(other.min_generation);
+        self.generation = self.generation.max(self.min_generation.saturating_sub(1));
+        // Nodes of earlier releases compare only generations.
+        if had_key && self.certificates.is_empty() {
+            self.revoke_below(self.generation.saturating_add(1));
+        }
+    }
+
     /// Keeps every revocation and every unrevoked key of both records.
-    fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         if other.get_precedence() > self.get_precedence() {
             self.address.clone_from(&other.address);
         }
         (self.revoked_addresses).extend(other.revoked_addresses.iter().cloned());
-        for certificate in &other.certificates {
-            match (self.certificates.iter_mut()).find(|own| own.has_same_key(certificate)) {
-                Some(own) if own.issuance < certificate.issuance => own.clone_from(certificate),
-                Some(_) => {}
-                None => self.certificates.push(certificate.clone()),
-            }
-        }
-        (self.certificates).sort_by_key(|certificate| certificate.issuance.generation);
         self.generation = self.generation.max(other.generation);
         self.version = self.version.max(other.version);
-        self.revoke_below(other.min_generation);
+        self.merge_keys(other, other.list_unrevoked_certificates(self));
     }
 }
 
@@ -133,19 +181,24 @@ impl Registry {
     /// current authority of `known`.
     pub(crate) fn supersedes(&self, known: &Self) -> bool {
         let has_record = |(identity, known): (&Identity, &HolderRecord)| {
-            (self.holders.get(identity))
-                .is_some_and(|record| record.get_precedence() >= known.get_precedence())
+            (self.holders.get(identity)).is_some_and(|record| record.supersedes(known))
         };
         let is_rotated = self.authorities.len() > known.authorities.len();
         (is_rotated && (!self.is_rotation_provisional || self.has_revocations_of(known)))
             || (self.version > known.version && known.holders.iter().all(has_record))
     }
 
-    pub(crate) fn has_revocations_of(&self, other: &Self) -> bool {
-        other.holders.iter().all(|(identity, record)| {
-            (record.min_generation.checked_sub(1))
-                .is_none_or(|last| self.is_revoked(identity, last))
-        })
+    fn has_revocations_of(&self, other: &Self) -> bool {
+        (other.holders.iter()).all(|(identity, record)| self.has_revocations(identity, record))
+    }
+
+    /// Returns whether this registry has each revocation of `record`, which is about `identity`.
+    pub(crate) fn has_revocations(&self, identity: &Identity, record: &HolderRecord) -> bool {
+        (self
+            .holders
+            .get(identity)
+            .unwrap_or(&HolderRecord::default()))
+        .has_revocations_of(record)
     }
 
     /// Adopts the keys and revocations of `other`, so that the next version supersedes both.
@@ -157,13 +210,13 @@ impl Registry {
         self.version = self.version.max(other.version);
     }
 
-    /// Adopts only the revocations of `other`, whose authority may no longer certify a key.
-    pub(crate) fn merge_revocations(&mut self, other: &Self) {
-        let revoked = (other.holders.iter()).filter(|(_, record)| record.min_generation > 0);
-        for (identity, other_record) in revoked {
-            let record = self.holders.entry(identity.clone()).or_default();
-            record.revoke_below(other_record.min_generation);
-            record.generation = record.generation.max(other_record.min_generation - 1);
+    /// Adopts only the revocations of `records`, whose authority may no longer certify a key.
+    pub(crate) fn merge_revocations(&mut self, records: &HolderRecords) {
+        for (identity, other_record) in records {
+            if !self.has_revocations(identity, other_record) {
+                let record = self.holders.entry(identity.clone()).or_default();
+                record.merge_keys(other_record, Vec::new());
+            }
         }
     }
 }
@@ -193,7 +246,6 @@ mod tests {
             validity: Duration::ZERO,
             holders,
             is_rotation_provisional: false,
-            missed_rotation_millis: BTreeMap::new(),
         })
     }
 

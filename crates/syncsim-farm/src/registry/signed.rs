@@ -1,7 +1,6 @@
 //! A registry with its signature: the content of `registry.json`.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +8,7 @@ use super::{Certificate, Registry};
 use crate::config::ConfigError;
 use crate::config::file::read_text;
 use crate::document::Document;
-use crate::id::{ClusterId, Digest, StoreId};
+use crate::id::{ClusterId, Digest};
 
 const FORMAT_VERSION: u32 = 1;
 /// Keeps the signature of a registry from being valid for anything else that the key signs.
@@ -39,19 +38,9 @@ pub enum RegistryError {
 pub struct SignedRegistry {
     pub content: Registry,
     text: String,
-    /// When this machine got it.
-    pub(crate) received_at: SystemTime,
 }
 
 impl SignedRegistry {
-    fn new(content: Registry, text: String) -> Self {
-        Self {
-            content,
-            text,
-            received_at: SystemTime::now(),
-        }
-    }
-
     pub(crate) fn sign(
         content: Registry,
         key: &impl rcgen::SigningKey,
@@ -63,7 +52,7 @@ impl SignedRegistry {
             content: document,
         };
         let text = serde_json::to_string(&file).expect("the file has string keys only");
-        Ok(Self::new(content, text))
+        Ok(Self { content, text })
     }
 
     pub fn parse(text: String) -> Result<Self, RegistryError> {
@@ -78,7 +67,7 @@ impl SignedRegistry {
         let message = create_message(&file.content);
         match content.authorities.last() {
             Some(authority) if is_chain && authority.has_signed(&message, &file.signature) => {
-                Ok(Self::new(content, text))
+                Ok(Self { content, text })
             }
             _ => Err(RegistryError::Signature),
         }
@@ -89,14 +78,12 @@ impl SignedRegistry {
         if !path.exists() {
             return Ok(None);
         }
-        let mut registry = Self::parse(read_text(path)?).map_err(|error| {
+        let registry = Self::parse(read_text(path)?).map_err(|error| {
             let message = format!(
                 "{error}; replace it with an intact copy from another directory of the farm"
             );
             ConfigError::from_message(path, message)
         })?;
-        let modification_time = path.metadata().and_then(|metadata| metadata.modified());
-        registry.received_at = modification_time.unwrap_or(registry.received_at);
         Ok(Some(registry))
     }
 
@@ -119,16 +106,6 @@ impl SignedRegistry {
     pub(crate) fn replaces(&self, known: &Self) -> bool {
         self.is_trusted_by(known.content.cluster_id, known.get_authority())
             && self.content.supersedes(&known.content)
-    }
-
-    /// Returns whether this registry lacks a revocation that store node `id` had in `known` when it
-    /// missed a rotation. A revocation that the node got later may be that of a stolen key.
-    pub(crate) fn lacks_revocation_of_store(&self, id: StoreId, known: &Self) -> bool {
-        let rotation_millis = self.content.missed_rotation_millis.get(&id);
-        rotation_millis.is_some_and(|&millis| {
-            known.received_at < UNIX_EPOCH + Duration::from_millis(millis)
-                && !self.content.has_revocations_of(&known.content)
-        })
     }
 
     /// Returns a short text that differs between any two registries.

@@ -12,7 +12,9 @@ use axum::response::IntoResponse;
 use axum::{Extension, Router, routing};
 use bytes::Bytes;
 use syncsim_farm::config::{ConfigFile, StoreConfig};
-use syncsim_farm::http::{TlsContext, bind_listener, create_rpc_router, serve_router};
+use syncsim_farm::http::{
+    TlsContext, bind_listener, create_rpc_router, fetch_peer_registries, serve_router,
+};
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
@@ -197,6 +199,7 @@ async fn run_node(
     let node = node.await?;
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
     let mut server = JoinSet::new();
+    server.spawn(fetch_peer_registries(&config.farm, tls));
     match open_listener(listener, &config.listen_address).await {
         Ok(listener) => drop(server.spawn(serve_router(
             listener,
