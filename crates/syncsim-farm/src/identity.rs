@@ -44,6 +44,10 @@ impl From<Identity> for String {
 }
 
 impl Identity {
+    pub fn is_team(&self) -> bool {
+        matches!(self, Self::Client { .. })
+    }
+
     pub fn to_dns_name(&self) -> String {
         match self {
             Self::Store(id) => format!("node-{id}.store{DOMAIN_SUFFIX}"),

@@ -7,12 +7,13 @@
 pub(crate) mod error;
 mod farm_setup;
 mod issuer;
+mod merge;
 mod publication;
 mod storage;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -55,8 +56,8 @@ pub struct Authority {
     saved_registry: Option<SignedRegistry>,
     /// Private keys that are not saved yet.
     new_keys: BTreeMap<Identity, KeyPair>,
-    /// The store nodes that have sent their registries.
-    queried_store_ids: BTreeSet<StoreId>,
+    /// The store nodes that have sent their registries, with whether each can serve views.
+    queried_stores: BTreeMap<StoreId, bool>,
     /// Where the store nodes that this command has revoked were running.
     revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.
@@ -151,24 +152,51 @@ impl Authority {
         let record = self.edit_record(identity)?;
         let newest = record.certificates.last();
         record.revoke_below(newest.map_or(record.generation, |key| key.issuance.generation));
-        let mut certificates = record.certificates.clone();
+        let certificates = record.certificates.clone();
+        if matches!(identity, Identity::Store(_)) {
+            return Ok(());
+        }
         self.add_revocation_id(identity)?;
         // A silent node may have a revocation of the newest key, which a higher generation would undo.
-        let has_silent_node = self.queried_store_ids.len() < self.farm.store_addresses.len();
-        if matches!(identity, Identity::Store(_)) || certificates.is_empty() || has_silent_node {
+        let has_silent_node = self.queried_stores.len() < self.farm.store_addresses.len();
+        if certificates.is_empty() || has_silent_node {
             return Ok(());
         }
         let generation = self.choose_min_generation(identity)?;
+        self.keep_only_keys(identity, certificates, generation)
+    }
+
+    /// Moves `certificates` to `generation`, and revokes all below it.
+    fn keep_only_keys(
+        &mut self,
+        identity: &Identity,
+        mut certificates: Vec<Certificate>,
+        generation: u64,
+    ) -> Result<(), ConfigError> {
         for certificate in &mut certificates {
-            let validity =
-                (certificate.expiry_time.duration_since(SystemTime::now())).unwrap_or_default();
-            *certificate = self.certify_key(identity, certificate, generation, validity)?;
+            *certificate = self.move_key(identity, certificate, generation)?;
         }
         let record = self.edit_record(identity)?;
+        record.generation = generation - u64::from(certificates.is_empty());
         record.certificates = certificates;
-        record.generation = generation;
         record.revoke_below(generation);
         Ok(())
+    }
+
+    /// Certifies a key again at `generation`, with the same expiry.
+    fn move_key(
+        &mut self,
+        identity: &Identity,
+        certificate: &Certificate,
+        generation: u64,
+    ) -> Result<Certificate, ConfigError> {
+        let validity = certificate.expiry_time.duration_since(SystemTime::now());
+        self.certify_key(
+            identity,
+            certificate,
+            generation,
+            validity.unwrap_or_default(),
+        )
     }
 
     /// Revokes store node `id`, and issues the key of its successor at `address`.
@@ -226,21 +254,19 @@ impl Authority {
     ) -> Result<Certificate, ConfigError> {
         let issuance = self.create_issuance(generation);
         let ids = self.edit_record(identity)?.revocation_ids.clone();
-        Ok((self.issuer).issue_certificate(identity, key, issuance, Some(&ids), validity)?)
+        // A store node's replacement from a restored directory must run until a command has merged both.
+        let ids = (!matches!(identity, Identity::Store(_))).then_some(&ids);
+        Ok((self.issuer).issue_certificate(identity, key, issuance, ids, validity)?)
     }
 
-    /// A store node's revocations get none: each replacement is one, so the replacements of two
-    /// copies of the directory would end each other.
     fn add_revocation_id(&mut self, identity: &Identity) -> Result<(), AuthorityError> {
-        if !matches!(identity, Identity::Store(_)) {
-            let id = generate_random_u64() as RevocationId;
-            self.edit_record(identity)?.revocation_ids.insert(id);
-        }
+        let id = generate_random_u64() as RevocationId;
+        self.edit_record(identity)?.revocation_ids.insert(id);
         Ok(())
     }
 
     fn has_queried_majority(&self) -> bool {
-        self.queried_store_ids.len() > self.farm.store_addresses.len() / 2
+        self.queried_stores.len() > self.farm.store_addresses.len() / 2
     }
 
     fn read_clock_millis(&self) -> u64 {

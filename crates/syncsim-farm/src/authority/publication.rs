@@ -16,7 +16,7 @@ use crate::http::{Connection, ExchangeError, HttpTransport, TlsContext};
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::message::{NodeStatus, Request, Response};
-use crate::registry::{FIRST_GENERATION, HolderRecords, SignedRegistry};
+use crate::registry::{FIRST_GENERATION, HolderRecords, SignedRegistry, ViewSettings};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -61,11 +61,12 @@ impl Authority {
             let (registries, status) = answer.unwrap_or_default();
             if let Some((registry, retained_records)) = &registries {
                 self.merge_registry(registry)?;
-                self.merge_earlier_revocations(registry);
+                self.merge_earlier_revocations(registry)?;
                 if let Some(records) = retained_records {
-                    self.registry.merge_revocations(records);
+                    self.merge_revocations(records)?;
                 }
-                self.queried_store_ids.insert(id);
+                // The release that retains records is the first that serves views.
+                self.queried_stores.insert(id, retained_records.is_some());
             }
             views.push(NodeView {
                 id,
@@ -74,19 +75,37 @@ impl Authority {
             });
         }
         self.registry.is_rotation_provisional &= !self.has_queried_majority();
+        if self.has_old_store() {
+            self.registry.view_settings = None;
+        }
         Ok(views)
     }
 
+    /// Such a node gives a team the whole registry, and would take a rotated view for the whole.
+    fn has_old_store(&self) -> bool {
+        self.queried_stores
+            .values()
+            .any(|&serves_views| !serves_views)
+    }
+
     /// Adopts the revocations of a store node that has not heard of a rotation.
-    fn merge_earlier_revocations(&mut self, other: &SignedRegistry) {
+    fn merge_earlier_revocations(&mut self, other: &SignedRegistry) -> Result<(), ConfigError> {
         let mut authorities = self.registry.authorities.iter();
         if authorities.any(|authority| authority.has_same_key(other.get_authority())) {
-            self.registry.merge_revocations(&other.content.holders);
+            self.merge_revocations(&other.content.holders)?;
         }
+        Ok(())
     }
 
     /// Saves the registry and sends it to each store node.
     pub async fn publish(&mut self) -> Result<Vec<(StoreId, Delivery)>, ConfigError> {
+        if self.registry.view_settings.is_none()
+            && self.queried_stores.len() == self.farm.store_addresses.len()
+            && !self.has_old_store()
+        {
+            let settings = ViewSettings::generate(self.registry.list_teams().cloned());
+            self.registry.view_settings = Some(settings);
+        }
         let transport = self.connect()?;
         let connections = transport.get_connections().iter();
         let deliveries = join_all(connections.map(|connection| self.deliver_registry(connection)));

@@ -1,13 +1,12 @@
 //! The authority's files, and the files that it writes into the directories of the roles.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::{KeyPair, PublicKeyData};
 
-use super::error::AuthorityError;
 use super::issuer::{CertificateIssuer, generate_key};
 use super::{Authority, DEFAULT_VALIDITY};
 use crate::config::file::{
@@ -21,7 +20,7 @@ use crate::id::StoreId;
 use crate::identity::{Identity, TeamName};
 use crate::registry::{
     Certificate, ENFORCED_REGISTRY_FILE_NAME, HolderRecord, REGISTRY_FILE_NAME, Registry,
-    SignedRegistry,
+    SignedRegistry, ViewSettings,
 };
 
 const KEY_FILE_NAME: &str = "ca.key";
@@ -58,10 +57,11 @@ impl Authority {
             saved_registry: None,
             new_keys: BTreeMap::new(),
             wall_clock: SystemTime::now,
-            queried_store_ids: BTreeSet::new(),
+            queried_stores: BTreeMap::new(),
             revoked_addresses: Vec::new(),
             _lock: lock_directory(&path)?,
         };
+        authority.registry.view_settings = Some(ViewSettings::generate([]));
         for identity in list_identities(farm, teams) {
             authority.issue_key(&identity, None)?;
         }
@@ -94,7 +94,7 @@ impl Authority {
             saved_registry,
             new_keys: BTreeMap::new(),
             wall_clock: SystemTime::now,
-            queried_store_ids: BTreeSet::new(),
+            queried_stores: BTreeMap::new(),
             revoked_addresses: Vec::new(),
             _lock: lock,
         };
@@ -111,6 +111,8 @@ impl Authority {
                 let path = self.directory.get_role_directory(identity).join(name);
                 // A damaged copy is overwritten later.
                 if let Ok(Some(registry)) = SignedRegistry::load(&path) {
+                    let whole = registry.clone().into_whole(Some(&self.registry));
+                    let registry = whole.unwrap_or(registry);
                     self.merge_registry(&registry)?;
                 }
             }
@@ -133,21 +135,6 @@ impl Authority {
                 self.registry.holders.insert(identity, record);
             }
         }
-        Ok(())
-    }
-
-    /// Adopts the keys and revocations of `other`, if this authority has signed it.
-    pub(super) fn merge_registry(&mut self, other: &SignedRegistry) -> Result<(), AuthorityError> {
-        if !other.is_trusted_by(self.farm.cluster_id, &self.root_certificate) {
-            return Ok(());
-        }
-        if !other.get_authority().has_same_key(&self.root_certificate) {
-            return Err(AuthorityError::Superseded);
-        }
-        if other.content != self.registry && !self.registry.supersedes(&other.content) {
-            self.saved_registry = None;
-        }
-        self.registry.merge(&other.content);
         Ok(())
     }
 
@@ -208,7 +195,7 @@ impl Authority {
             if key_path.exists() {
                 write(
                     path.join(REGISTRY_FILE_NAME),
-                    registry.as_str(),
+                    &registry.format_for(identity),
                     PUBLIC_MODE,
                 )?;
             }
@@ -286,6 +273,8 @@ fn create_registry(
         validity,
         holders: BTreeMap::new(),
         is_rotation_provisional: false,
+        view_settings: None,
+        is_view: false,
     }
 }
 

@@ -41,7 +41,7 @@ type Handshake = Shared<BoxFuture<'static, Result<Sender, TransportError>>>;
 /// A connection to one node. Concurrent requests share it. Callers apply their own timeouts.
 pub struct Connection {
     configured_address: String,
-    peer: Identity,
+    pub(super) peer: Identity,
     /// Whether the peer must have a revoked key, and stays at `configured_address`.
     is_peer_revoked: bool,
     pub(super) tls: TlsContext,

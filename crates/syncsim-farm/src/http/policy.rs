@@ -53,13 +53,23 @@ impl Policy {
         holder: &Identity,
         registry: SignedRegistry,
     ) -> Option<Self> {
+        let registry = match holder.is_team() {
+            true => registry,
+            false => registry.into_whole(self.get_registry())?,
+        };
+        let is_store = matches!(holder, Identity::Store(_));
         let is_replaced = match &self.registry {
-            Some(known) => registry.replaces(known),
+            Some(known) => {
+                registry.replaces(known)
+                    || (!is_store
+                        && registry.get_authority().has_same_key(&self.authority)
+                        && registry.content.has_later_store_than(&known.content))
+            }
             None => registry.is_trusted_by(cluster_id, &self.authority),
         };
         let mut successor = is_replaced.then(|| Self::from_registry(registry))?;
         // The authority asks no other holder, so nothing would end what a stolen key has revoked there.
-        if matches!(holder, Identity::Store(_)) {
+        if is_store {
             for records in self.list_records() {
                 successor.retain_records(records);
             }

@@ -50,7 +50,7 @@ pub(super) fn create_registry_router(tls: TlsContext) -> Router {
                 .expect("keys are strings")),
         }
     };
-    let handler = move |body: Body| async move {
+    let handler = move |Extension(identity), body: Body| async move {
         let describe_invalid = |message: String| (StatusCode::BAD_REQUEST, message);
         let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
         let body = body.map_err(|error| describe_invalid(error.to_string()))?;
@@ -61,7 +61,7 @@ pub(super) fn create_registry_router(tls: TlsContext) -> Router {
             let result = tls.accept_registry(registry).await;
             result.map_err(|error| (StatusCode::INSUFFICIENT_STORAGE, error.to_string()))?;
         }
-        Ok::<_, (StatusCode, String)>(tls.get_registry_text())
+        Ok::<_, (StatusCode, String)>(tls.format_registry(&identity))
     };
     Router::new()
         .route(REGISTRY_PATH, routing::post(handler))
@@ -93,7 +93,8 @@ pub fn fetch_peer_registries(
 impl Connection {
     /// Sends this process's registry, and returns the one that the node has afterwards.
     pub(crate) async fn exchange_registry(&self) -> Result<SignedRegistry, ExchangeError> {
-        self.post_registry(self.tls.get_registry_text()).await
+        self.post_registry(self.tls.format_registry(&self.peer))
+            .await
     }
 
     /// Returns the node's registry, and changes nothing.

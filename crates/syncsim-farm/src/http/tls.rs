@@ -255,15 +255,11 @@ impl TlsContext {
         self.0.state.borrow().tag.clone()
     }
 
-    /// Returns the content of `registry.json`, which is empty if this process has no registry.
-    pub(super) fn get_registry_text(&self) -> String {
+    /// Returns what `receiver` may have of `registry.json`, which is empty if this process has no registry.
+    pub(super) fn format_registry(&self, receiver: &Identity) -> String {
         let state = self.get_state();
-        state
-            .policy
-            .registry
-            .as_ref()
-            .map_or("", SignedRegistry::as_str)
-            .to_owned()
+        (state.policy.registry.as_ref())
+            .map_or(String::new(), |registry| registry.format_for(receiver))
     }
 
     pub(super) fn get_retained_records(&self) -> HolderRecords {

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | From an authority that is neither the known one nor its successor | Never |
 //! | From a successor of the known authority | Always, unless it lacks a revocation and its rotation is provisional |
-//! | From the known authority | Its version is greater, and no holder's record is older |
+//! | From the known authority | Its version is greater, and no holder's record is older. A worker or client also takes one with a later store node. |
 //!
 //! A store node keeps enforcing each revocation that the new registry lacks, until the authority has
 //! adopted it.
@@ -15,6 +15,7 @@
 mod certificate;
 mod expiry;
 mod signed;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub(crate) use self::certificate::format_revocation_ids;
 pub use self::certificate::{Certificate, InvalidCertificate, Issuance};
 pub use self::expiry::{EXPIRY_WARNING_PERIOD, Expiry};
 pub use self::signed::{RegistryError, SignedRegistry};
+pub use self::view::ViewSettings;
 use crate::id::{ClusterId, StoreId};
 use crate::identity::Identity;
 
@@ -55,6 +57,12 @@ pub struct Registry {
     /// has had none since. They may have revocations that a restored `authority/` lacks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rotation_provisional: bool,
+    /// Without them, every holder gets the whole registry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view_settings: Option<ViewSettings>,
+    /// Whether this is only a team's view of the registry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_view: bool,
 }
 
 /// What the authority has decided about one store node, one team or the workers.
@@ -62,7 +70,7 @@ pub struct Registry {
 pub struct HolderRecord {
     /// Certificates of lower generations are revoked.
     pub min_generation: u64,
-    /// The revocations of a team or the workers. Each also ends every key that `certificates` lacks
+    /// Each revocation of a team or the workers also ends every key that `certificates` lacks
     /// and whose issuer did not know of it, whatever its generation.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revocation_ids: BTreeSet<RevocationId>,
@@ -91,11 +99,22 @@ impl HolderRecord {
             .retain(|certificate| certificate.issuance.generation >= self.min_generation);
     }
 
+    pub(crate) fn find_certificate(&self, certificate: &Certificate) -> Option<&Certificate> {
+        (self.certificates.iter()).find(|listed| listed.has_same_key(certificate))
+    }
+
     pub(crate) fn revokes(&self, certificate: &Certificate) -> bool {
-        let is_listed = || (self.certificates.iter()).any(|own| own.has_same_key(certificate));
-        certificate.issuance.generation < self.min_generation
-            || (certificate.known_revocation_ids.as_ref())
-                .is_some_and(|known_ids| !self.revocation_ids.is_subset(known_ids) && !is_listed())
+        let is_uninformed = (certificate.known_revocation_ids.as_ref())
+            .is_some_and(|known_ids| !self.revocation_ids.is_subset(known_ids));
+        (certificate.issuance.generation < self.min_generation || is_uninformed)
+            && self.find_certificate(certificate).is_none()
+    }
+
+    /// Returns whether a revocation that `other` lacks was made without knowing one of its keys.
+    pub(crate) fn has_missed_key_of(&self, other: &Self) -> bool {
+        !self.revocation_ids.is_subset(&other.revocation_ids)
+            && (other.certificates.iter())
+                .any(|key| self.find_certificate(key).is_none() && !self.revokes(key))
     }
 
     fn has_revocations_of(&self, other: &Self) -> bool {
@@ -112,14 +131,14 @@ impl HolderRecord {
     }
 
     /// Returns the certificates that no revocation of `other` ends.
-    fn list_unrevoked_certificates(&self, other: &Self) -> Vec<Certificate> {
+    pub(crate) fn list_unrevoked_certificates(&self, other: &Self) -> Vec<Certificate> {
         let is_informed = self.has_revocations_of(other);
         let certificates = self.certificates.iter().cloned();
         Vec::from_iter(certificates.filter(|own| is_informed || !other.revokes(own)))
     }
 
     /// Adopts the revocations of `other`, and of its keys only `other_certificates`.
-    fn merge_keys(&mut self, other: &Self, other_certificates: Vec<Certificate>) {
+    pub(crate) fn merge_keys(&mut self, other: &Self, other_certificates: Vec<Certificate>) {
         let had_key = !self.certificates.is_empty() || !other.certificates.is_empty();
         self.certificates = self.list_unrevoked_certificates(other);
         for certificate in other_certificates {
@@ -132,7 +151,11 @@ impl HolderRecord {
         (self.certificates).sort_by_key(|certificate| certificate.issuance.generation);
         self.revocation_ids.extend(&other.revocation_ids);
         self.revoke_below(other.min_generation);
-        self.generation = self.generation.max(self.min_generation.saturating_sub(1));
+        let newest_generation = (self.certificates.last())
+            .map_or(self.min_generation.saturating_sub(1), |newest| {
+                newest.issuance.generation
+            });
+        self.generation = self.generation.max(newest_generation);
         // Nodes of earlier releases compare only generations.
         if had_key && self.certificates.is_empty() {
             self.revoke_below(self.generation.saturating_add(1));
@@ -154,8 +177,7 @@ impl HolderRecord {
 impl Registry {
     /// Returns the current certificate of the key and identity that `certificate` has.
     pub fn find_certificate(&self, certificate: &Certificate) -> Option<&Certificate> {
-        let record = self.holders.get(certificate.identity.as_ref()?)?;
-        (record.certificates.iter()).find(|listed| listed.has_same_key(certificate))
+        (self.holders.get(certificate.identity.as_ref()?)?).find_certificate(certificate)
     }
 
     pub fn is_revoked(&self, identity: &Identity, generation: u64) -> bool {
@@ -180,16 +202,36 @@ impl Registry {
     /// Returns whether this registry replaces `known`. It must have been verified with the
     /// current authority of `known`.
     pub(crate) fn supersedes(&self, known: &Self) -> bool {
+        // A view says nothing of the teams whose keys it does not list.
+        let is_relevant = |(identity, _): &(&Identity, _)| {
+            !(self.is_view && identity.is_team())
+                || (self.holders.get(identity)).is_some_and(|own| !own.certificates.is_empty())
+        };
+        let known_records = || known.holders.iter().filter(is_relevant);
+        let has_revocations =
+            || known_records().all(|(identity, record)| self.has_revocations(identity, record));
         let has_record = |(identity, known): (&Identity, &HolderRecord)| {
             (self.holders.get(identity)).is_some_and(|record| record.supersedes(known))
         };
         let is_rotated = self.authorities.len() > known.authorities.len();
-        (is_rotated && (!self.is_rotation_provisional || self.has_revocations_of(known)))
-            || (self.version > known.version && known.holders.iter().all(has_record))
+        (is_rotated && (!self.is_rotation_provisional || has_revocations()))
+            || (self.version > known.version && known_records().all(has_record))
     }
 
-    fn has_revocations_of(&self, other: &Self) -> bool {
-        (other.holders.iter()).all(|(identity, record)| self.has_revocations(identity, record))
+    /// Returns whether this registry has a later replacement of a store node than `known`, and
+    /// every revocation of one. Both may lack other changes, as after the loss of all store nodes.
+    pub(crate) fn has_later_store_than(&self, known: &Self) -> bool {
+        let is_store = |(identity, _): &(&Identity, _)| matches!(identity, Identity::Store(_));
+        let is_later = |(identity, record): (&Identity, &HolderRecord)| {
+            (known.holders.get(identity)).is_some_and(|known| record.generation > known.generation)
+        };
+        (self.holders.iter().filter(is_store)).any(is_later)
+            && (known.holders.iter().filter(is_store)).all(|(identity, record)| {
+                (self.holders.get(identity)).is_some_and(|own| {
+                    own.min_generation >= record.min_generation
+                        && own.generation >= record.generation
+                })
+            })
     }
 
     /// Returns whether this registry has each revocation of `record`, which is about `identity`.
@@ -207,17 +249,10 @@ impl Registry {
             let record = self.holders.entry(identity.clone()).or_default();
             record.merge(other_record);
         }
-        self.version = self.version.max(other.version);
-    }
-
-    /// Adopts only the revocations of `records`, whose authority may no longer certify a key.
-    pub(crate) fn merge_revocations(&mut self, records: &HolderRecords) {
-        for (identity, other_record) in records {
-            if !self.has_revocations(identity, other_record) {
-                let record = self.holders.entry(identity.clone()).or_default();
-                record.merge_keys(other_record, Vec::new());
-            }
+        if other.version > self.version && !other.is_view {
+            self.view_settings.clone_from(&other.view_settings);
         }
+        self.version = self.version.max(other.version);
     }
 }
 
@@ -246,6 +281,8 @@ mod tests {
             validity: Duration::ZERO,
             holders,
             is_rotation_provisional: false,
+            view_settings: None,
+            is_view: false,
         })
     }
 

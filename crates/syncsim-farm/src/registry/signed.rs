@@ -1,14 +1,17 @@
 //! A registry with its signature: the content of `registry.json`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::view::EncryptedRegistry;
 use super::{Certificate, Registry};
 use crate::config::ConfigError;
 use crate::config::file::read_text;
 use crate::document::Document;
 use crate::id::{ClusterId, Digest};
+use crate::identity::Identity;
 
 const FORMAT_VERSION: u32 = 1;
 /// Keeps the signature of a registry from being valid for anything else that the key signs.
@@ -20,6 +23,25 @@ struct RegistryFile {
     content: Document,
     #[serde(with = "hex")]
     signature: Vec<u8>,
+    #[serde(flatten)]
+    attachments: Attachments,
+}
+
+/// The parts of the file that its signature does not cover.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Attachments {
+    /// In a whole registry, by [`format_view_name`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    view_signatures: BTreeMap<String, String>,
+    /// In a view.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    whole_registry: Option<EncryptedRegistry>,
+}
+
+impl RegistryFile {
+    fn encode(&self) -> String {
+        serde_json::to_string(self).expect("the file has string keys only")
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +60,7 @@ pub enum RegistryError {
 pub struct SignedRegistry {
     pub content: Registry,
     text: String,
+    attachments: Attachments,
 }
 
 impl SignedRegistry {
@@ -45,14 +68,26 @@ impl SignedRegistry {
         content: Registry,
         key: &impl rcgen::SigningKey,
     ) -> Result<Self, rcgen::Error> {
+        let mut attachments = Attachments::default();
+        if let Some(settings) = &content.view_settings {
+            for team in content.list_teams().map(Some).chain([None]) {
+                let view = Document::from_value(&content.create_view(settings, team));
+                let signature = hex::encode(key.sign(&create_message(&view))?);
+                (attachments.view_signatures).insert(format_view_name(team), signature);
+            }
+        }
         let document = Document::from_value(&content);
         let file = RegistryFile {
             format_version: FORMAT_VERSION,
             signature: key.sign(&create_message(&document))?,
             content: document,
+            attachments,
         };
-        let text = serde_json::to_string(&file).expect("the file has string keys only");
-        Ok(Self { content, text })
+        Ok(Self {
+            content,
+            text: file.encode(),
+            attachments: file.attachments,
+        })
     }
 
     pub fn parse(text: String) -> Result<Self, RegistryError> {
@@ -67,7 +102,11 @@ impl SignedRegistry {
         let message = create_message(&file.content);
         match content.authorities.last() {
             Some(authority) if is_chain && authority.has_signed(&message, &file.signature) => {
-                Ok(Self { content, text })
+                Ok(Self {
+                    content,
+                    text,
+                    attachments: file.attachments,
+                })
             }
             _ => Err(RegistryError::Signature),
         }
@@ -91,6 +130,39 @@ impl SignedRegistry {
         &self.text
     }
 
+    /// Returns the content of `registry.json` that `holder` may have.
+    pub(crate) fn format_for(&self, holder: &Identity) -> String {
+        let Some(settings) = (self.content.view_settings.as_ref()).filter(|_| holder.is_team())
+        else {
+            return self.text.clone();
+        };
+        let team = Some(holder).filter(|team| self.content.holders.contains_key(team));
+        let signature = self
+            .attachments
+            .view_signatures
+            .get(&format_view_name(team));
+        let file = RegistryFile {
+            format_version: FORMAT_VERSION,
+            content: Document::from_value(&self.content.create_view(settings, team)),
+            signature: (signature.and_then(|text| hex::decode(text).ok())).unwrap_or_default(),
+            attachments: Attachments {
+                whole_registry: Some(settings.encrypt(&self.text)),
+                ..Attachments::default()
+            },
+        };
+        file.encode()
+    }
+
+    /// Returns the whole registry that this is, or has inside if `known` has the key to it.
+    pub(crate) fn into_whole(self, known: Option<&Registry>) -> Option<Self> {
+        if !self.content.is_view {
+            return Some(self);
+        }
+        let settings = known?.view_settings.as_ref()?;
+        let whole = Self::parse(settings.decrypt(&self.attachments.whole_registry?)?).ok()?;
+        (!whole.content.is_view).then_some(whole)
+    }
+
     pub(crate) fn get_authority(&self) -> &Certificate {
         (self.content.authorities.last()).expect("a signed registry has an authority")
     }
@@ -108,11 +180,19 @@ impl SignedRegistry {
             && self.content.supersedes(&known.content)
     }
 
-    /// Returns a short text that differs between any two registries.
+    /// Returns a short text that differs between any two registries. A view has that of the whole.
     pub(crate) fn compute_tag(&self) -> String {
-        let digest = Digest::from_content(self.text.as_bytes()).to_string();
+        let digest = match &self.attachments.whole_registry {
+            Some(whole) => Digest(whole.digest),
+            None => Digest::from_content(self.text.as_bytes()),
+        };
+        let digest = digest.to_string();
         format!("{}-{}", self.content.version, &digest[..16])
     }
+}
+
+fn format_view_name(team: Option<&Identity>) -> String {
+    team.map_or("unlisted".to_owned(), Identity::to_dns_name)
 }
 
 fn create_message(content: &Document) -> Vec<u8> {

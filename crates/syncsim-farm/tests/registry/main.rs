@@ -2,6 +2,7 @@
 
 mod farm;
 mod merges;
+mod views;
 
 use std::fs;
 use std::time::{Duration, SystemTime};

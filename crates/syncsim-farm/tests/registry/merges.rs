@@ -15,6 +15,13 @@ const YEAR: Duration = Duration::from_secs(365 * 86_400);
 const WRONG_CLOCKS: [fn() -> SystemTime; 2] =
     [|| SystemTime::now() + YEAR, || SystemTime::now() - YEAR];
 
+/// Returns a socket whose port refuses connections.
+fn bind_closed_socket() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
+}
+
 /// Three nodes, of which a command reaches only some.
 struct Cluster {
     farm: TestFarm,
@@ -36,11 +43,7 @@ impl Cluster {
         for (store, (listener, _)) in stores[1..].iter().zip(listeners.drain(1..)) {
             farm.start_server(store, listener);
         }
-        let closed_sockets = [(); 3].map(|()| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-            socket
-        });
+        let closed_sockets = [(); 3].map(|()| bind_closed_socket());
         let cluster = Self {
             farm,
             addresses,
@@ -223,4 +226,74 @@ async fn revocation_of_old_keys_covers_an_unreported_key_while_a_node_is_silent(
         }
         wait_for_outcome(&copy.copy_role(&get_team()), "has been revoked").await;
     }
+}
+
+#[tokio::test]
+async fn rotation_from_a_restored_directory_keeps_the_key_that_has_outlasted_the_old_ones() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let old_client = farm.copy_role(&get_team());
+    farm.run_command(|authority| authority.issue_key(&get_team(), None))
+        .await;
+    let client = farm.copy_role(&get_team());
+    let restored = farm.copy_directory();
+    farm.run_command(|authority| authority.revoke_old_keys(&get_team()))
+        .await;
+    restored.publish_change(Authority::rotate).await;
+    restored.run_command(|_| Ok(())).await;
+    assert_eq!(probe_access(&client).await, "ok");
+    wait_for_outcome(&old_client, "has been revoked").await;
+}
+
+#[tokio::test]
+async fn restored_directory_revokes_the_replacement_that_it_lacked() {
+    for is_replaced in [true, false] {
+        let (cluster, _) = Cluster::start().await;
+        let (farm, node) = (&cluster.farm, Identity::Store(1));
+        let lost_copy = farm.copy_directory();
+        let sockets = [(); 2].map(|()| bind_closed_socket());
+        let [lost_address, address] =
+            (sockets.each_ref()).map(|socket| socket.local_addr().unwrap().to_string());
+        let mut authority = cluster.open_authority(&lost_copy, &[2, 3]).await;
+        authority.renew(&node, None).unwrap();
+        authority.save().unwrap();
+        authority.replace_store(1, &lost_address).unwrap();
+        authority.publish().await.unwrap();
+        let lost_generation = authority.get_registry().holders[&node].generation;
+
+        let mut authority = cluster.open_authority(farm, &[]).await;
+        match is_replaced {
+            true => authority.replace_store(1, &address).unwrap(),
+            false => authority.revoke(&node).unwrap(),
+        }
+        authority.save().unwrap();
+        drop(authority);
+        let mut authority = cluster.open_authority(farm, &[2, 3]).await;
+        let deliveries = authority.publish().await.unwrap();
+        assert!(matches!(deliveries[1], (2, Delivery::Confirmed)));
+        let registry = authority.get_registry();
+        assert!(registry.is_revoked(&node, lost_generation));
+        assert_eq!(registry.get_store_address(1) == Some(&address), is_replaced);
+        let tls = TlsContext::load(&farm.copy_role(&node)).unwrap();
+        assert_eq!(tls.is_revoked(), !is_replaced);
+    }
+}
+
+#[tokio::test]
+async fn worker_finds_a_replacement_from_a_directory_that_lacks_its_renewal() {
+    let (farm, _) = TestFarm::create().await;
+    let restored = farm.copy_directory();
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.renew(&Identity::Worker, None).unwrap();
+    authority.save().unwrap();
+    let mut authority = Authority::open(&restored.directory).unwrap();
+    let (_listener, address) = bind_loopback().await;
+    authority.replace_store(1, &address).unwrap();
+    authority.save().unwrap();
+    let cache_directory = farm.directory.get_role_directory(&Identity::Worker);
+    let tls = TlsContext::load_with_state(&restored.copy_role(&Identity::Worker), &cache_directory);
+    assert_eq!(
+        tls.unwrap().find_address(&Identity::Store(1)),
+        Some(address)
+    );
 }

@@ -20,7 +20,7 @@ use syncsim_report::text::{escape_control_characters, format_count, format_quant
 
 use self::diagnosis::{Diagnosis, diagnose_farm};
 use self::old_nodes::BlobSurvey;
-use self::queues::add_other_teams;
+use self::queues::{add_other_teams, list_expiries};
 use crate::campaign::{FarmConnection, renew_local_farm};
 use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::{NodeProcess, list_node_processes};
@@ -162,6 +162,7 @@ pub async fn print_farm_status(
         let processes = list_node_processes(path);
         let report = query_farm(
             &connection,
+            &farm,
             &directory_argument,
             processes,
             &mut confirmed,
@@ -204,6 +205,7 @@ async fn query_farm(
         config,
         tls,
     }: &FarmConnection,
+    farm: &FarmDirectory,
     directory_argument: &str,
     processes: Vec<NodeProcess>,
     confirmed: &mut Option<LogId>,
@@ -283,7 +285,7 @@ async fn query_farm(
                     .is_some_and(|(progress, confirmed)| progress.has_caught_up(confirmed)),
         });
     }
-    let expiries = tls.list_expiries();
+    let expiries = list_expiries(tls, farm);
     FarmReport {
         diagnosis: diagnose_farm(
             &stores,

@@ -1,4 +1,4 @@
-//! A team sees only its own queue, so a farm's directory asks with each team's certificate.
+//! A team sees only its own queue and certificate, so a farm's directory asks with each team's certificate.
 
 use std::path::Path;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory};
 use syncsim_farm::http::{HttpTransport, TlsContext};
 use syncsim_farm::message::{BlockedTeam, FarmStatus, TeamQueue};
+use syncsim_farm::registry::Expiry;
 use tokio::task::JoinSet;
 
 /// Returns `None` if the certificate at `config_path` is unreadable, revoked or expired.
@@ -55,4 +56,19 @@ pub(super) async fn add_other_teams(
     queues.dedup_by_key(|queue| queue.team.clone());
     blocked_teams.sort_by_key(|blocked| (blocked.team.clone(), blocked.reason.is_none()));
     blocked_teams.dedup_by_key(|blocked| blocked.team.clone());
+}
+
+/// Returns the expiries that `tls` knows, and those of the other teams of `farm`.
+pub(super) fn list_expiries(tls: &TlsContext, farm: &FarmDirectory) -> Vec<Expiry> {
+    let mut expiries = tls.list_expiries();
+    for team in farm.list_teams() {
+        if let Ok(config) = ClientConfig::load(&farm.get_client_config_path(&team))
+            && let Ok(team_tls) = TlsContext::load(&config.farm)
+            && !team_tls.is_revoked()
+            && (expiries.iter()).all(|expiry| expiry.identity != *team_tls.get_identity())
+        {
+            expiries.push(team_tls.get_own_expiry());
+        }
+    }
+    expiries
 }

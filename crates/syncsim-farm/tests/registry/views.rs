@@ -1,0 +1,84 @@
+//! What a team learns of the other teams.
+
+use std::fs;
+
+use syncsim_farm::authority::Authority;
+use syncsim_farm::config::FarmAccess;
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::registry::SignedRegistry;
+
+use crate::farm::*;
+
+fn add_team(farm: &TestFarm, name: &str) -> Identity {
+    let team = name.parse().unwrap();
+    farm.directory.add_team(&team).unwrap();
+    Identity::Client { team }
+}
+
+/// Returns the registry that `client` has saved, and the one that the node sends to it.
+async fn read_registries(client: &FarmAccess) -> [String; 2] {
+    let connection = connect(client);
+    let response = connection.post("/v1/registry", Default::default()).await;
+    let saved = fs::read(client.certificate_file.with_file_name("registry.json"));
+    [saved.unwrap(), response.unwrap().1.into()].map(|bytes| String::from_utf8(bytes).unwrap())
+}
+
+#[tokio::test]
+async fn team_follows_every_change_without_the_names_of_other_teams() {
+    let (farm, listener) = TestFarm::create().await;
+    let other_team = add_team(&farm, "other-team");
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    farm.run_command(|authority| authority.revoke(&other_team))
+        .await;
+    farm.run_command(Authority::rotate).await;
+    let version = Authority::open(&farm.directory)
+        .unwrap()
+        .get_registry()
+        .version;
+    for client in [client, farm.copy_role(&get_team())] {
+        for text in read_registries(&client).await {
+            assert!(!text.contains("other-team"), "{text}");
+            let view = SignedRegistry::parse(text).unwrap().content;
+            assert_eq!(view.version, version);
+            assert_eq!(view.view_settings, None);
+            let holders = Vec::from_iter(view.holders.into_keys());
+            assert_eq!(holders, [Identity::Store(1), Identity::Worker, get_team()]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn team_passes_the_revocation_of_another_team_to_a_node() {
+    let (farm, listener) = TestFarm::create().await;
+    let other_team = add_team(&farm, "other-team");
+    let store = farm.copy_role(&Identity::Store(1));
+    farm.start_server(&store, listener);
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.revoke(&other_team).unwrap();
+    authority.rotate().unwrap();
+    authority.save().unwrap();
+    assert_eq!(probe_access(&farm.copy_role(&get_team())).await, "ok");
+    assert!(TlsContext::load(&store).unwrap().has_revoked(&other_team));
+}
+
+#[tokio::test]
+async fn teams_from_before_views_keep_only_the_names_that_they_had() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.remove_registry();
+    add_team(&farm, "early-team");
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    farm.run_command(|_| Ok(())).await;
+    let late_client = farm.copy_role(&add_team(&farm, "late-team"));
+    // The node lists the team only after its first request.
+    for _ in 0..2 {
+        for text in read_registries(&late_client).await {
+            assert!(!text.contains("early-team"), "{text}");
+        }
+    }
+    for text in read_registries(&client).await {
+        assert!(text.contains("early-team") && !text.contains("late-team"));
+    }
+}
