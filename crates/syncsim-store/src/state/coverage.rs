@@ -76,6 +76,31 @@ impl Rows {
         Ok(())
     }
 
+    /// Removes the coverage from before version 4, which names no machine. Returns whether the
+    /// campaign has ever had any.
+    pub(super) fn remove_unattributed_coverage(
+        &mut self,
+        campaign: CampaignId,
+    ) -> Result<bool, StoreError> {
+        let marker_key = key::encode_data(campaign, CampaignData::RemovedCoverageMarker);
+        if self.contains(&marker_key)? {
+            return Ok(true);
+        }
+        let prefix = key::encode_data(campaign, CampaignData::MachineCoverage);
+        let key = key::encode_machine(&prefix, UNKNOWN_MACHINE);
+        let coverage = match self.get(&key)? {
+            Some(Embedded(part)) => part,
+            None => self.get_coverage(campaign)?,
+        };
+        if coverage == Coverage::default() {
+            return Ok(false);
+        }
+        self.put(marker_key, &());
+        self.put(key, &Embedded(Coverage::default()));
+        self.sum_coverage_parts(campaign)?;
+        Ok(true)
+    }
+
     /// Makes the campaign's coverage the sum of what machines other than `machine` have reported.
     pub(super) fn remove_coverage(
         &mut self,
@@ -86,9 +111,15 @@ impl Rows {
         let key = key::encode_machine(&prefix, machine);
         if self.contains(&key)? {
             self.remove(key);
-            let parts = self.list(&prefix)?.into_iter().map(|Embedded(part)| part);
-            self.put_coverage(campaign, parts.fold(Coverage::default(), merge_coverage));
+            self.sum_coverage_parts(campaign)?;
         }
+        Ok(())
+    }
+
+    fn sum_coverage_parts(&mut self, campaign: CampaignId) -> Result<(), StoreError> {
+        let prefix = key::encode_data(campaign, CampaignData::MachineCoverage);
+        let parts = self.list(&prefix)?.into_iter().map(|Embedded(part)| part);
+        self.put_coverage(campaign, parts.fold(Coverage::default(), merge_coverage));
         Ok(())
     }
 }

@@ -60,6 +60,10 @@ pub enum CampaignData {
     SavedLease = 20,
     /// For each machine whose unfinished discard has already raised the campaign's revision.
     RevisedMarkers = 21,
+    /// Exists once a discard has removed the coverage from before version 4.
+    RemovedCoverageMarker = 22,
+    /// For each seed with a shrink mismatch, the failure that it contradicts.
+    ContradictedFailures = 23,
 }
 
 /// Enough of a digest to make a collision infeasible.

@@ -262,6 +262,14 @@ impl Transaction<'_> {
             self.rows.remove(encode_key(CampaignData::SeedDetails));
         }
 
+        if state.detail.has_shrink_mismatch() && self.rows.has_version_4() {
+            let key = encode_key(CampaignData::ContradictedFailures);
+            match state.detail.contradicted_failure {
+                Some(failure) => self.rows.put(key, &failure),
+                None => self.rows.remove(key),
+            }
+        }
+
         let after = Contribution::new(state, campaign.execution_count);
         before.add_to_counts(&mut campaign.overview.counts, -1);
         after.add_to_counts(&mut campaign.overview.counts, 1);

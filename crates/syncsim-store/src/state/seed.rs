@@ -48,6 +48,9 @@ pub(super) struct SeedDetail {
     /// before version 4, when all attempts count as successive.
     #[serde(default, with = "since_version_4")]
     pub attempt_count_at_result: Option<usize>,
+    /// The failure that a mismatch in `shrink` is about. It has a row of its own, from version 4 on.
+    #[serde(skip)]
+    pub contradicted_failure: Option<Fingerprint>,
 }
 
 impl Default for SeedDetail {
@@ -61,6 +64,7 @@ impl Default for SeedDetail {
             attempt_machines: Vec::new(),
             shrink_machine: None,
             attempt_count_at_result: None,
+            contradicted_failure: None,
         }
     }
 }
@@ -71,6 +75,13 @@ impl SeedDetail {
             Outcome::Fail(violation) => Some(violation),
             _ => None,
         }
+    }
+
+    pub fn has_shrink_mismatch(&self) -> bool {
+        matches!(
+            self.shrink,
+            ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
+        )
     }
 
     /// Returns one machine for each of `attempts`.
@@ -167,15 +178,15 @@ impl Rows {
         seed: Seed,
         slot: Slot,
     ) -> Result<SeedState, StoreError> {
-        let detail = if slot.has_detail {
-            self.get_required(&key::encode_seed_data(
-                campaign,
-                CampaignData::SeedDetails,
-                seed,
-            ))?
-        } else {
-            SeedDetail::default()
+        let encode_key = |data| key::encode_seed_data(campaign, data, seed);
+        let mut detail: SeedDetail = match slot.has_detail {
+            true => self.get_required(&encode_key(CampaignData::SeedDetails))?,
+            false => SeedDetail::default(),
         };
+        if detail.has_shrink_mismatch() {
+            detail.contradicted_failure =
+                self.get(&encode_key(CampaignData::ContradictedFailures))?;
+        }
         Ok(SeedState { seed, slot, detail })
     }
 }
@@ -303,10 +314,11 @@ impl SeedState {
         for origin in origins {
             self.add_evidence(&records[usize::from(origin.record_index)], origin.machine);
         }
-        if matches!(
-            other.detail.shrink,
-            ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
-        ) {
+        // A discard may remove the other mismatch, and must then leave this one.
+        let has_own_mismatch =
+            self.detail.has_shrink_mismatch() && self.detail.contradicted_failure.is_some();
+        if other.detail.has_shrink_mismatch() && !has_own_mismatch {
+            self.detail.contradicted_failure = other.detail.contradicted_failure;
             self.detail.shrink = other.detail.shrink.clone();
             self.detail.shrink_machine = other.detail.shrink_machine;
         }
@@ -362,6 +374,7 @@ impl SeedState {
             result => result.clone(),
         });
         self.detail.shrink_machine = Some(machine);
+        self.detail.contradicted_failure = self.detail.results.first().map(Into::into);
         true
     }
 
@@ -380,10 +393,7 @@ impl SeedState {
         let evidence = Evidence {
             results: &self.list_own_fingerprints(),
             other_results: &distinct,
-            has_known_mismatch: matches!(
-                self.detail.shrink,
-                ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
-            ),
+            has_known_mismatch: self.detail.has_shrink_mismatch(),
             ..attempts.create_evidence()
         };
         let verdict = decide_verdict(self.slot.count_required_passes(execution_count), evidence);
@@ -396,6 +406,16 @@ impl SeedState {
             _ => {}
         }
         self.slot.has_detail = !self.detail.results.is_empty() || !self.detail.attempts.is_empty();
+    }
+
+    /// Makes a rerun report the seed's coverage, also if the remaining results are enough for a pass.
+    pub fn require_new_coverage(&mut self, execution_count: u8) {
+        let result_count = self.slot.execution_ids.len();
+        self.slot.missing_coverage_bits = !u64::MAX.unbounded_shl(result_count as u32);
+        self.update_verdict(execution_count);
+        if self.slot.verdict == Some(Verdict::Pass) && result_count + 2 <= MAX_EXECUTION_ID_COUNT {
+            self.slot.rerun_start = Some(result_count as u8);
+        }
     }
 
     /// Describes a pending seed to the scheduler.

@@ -325,17 +325,33 @@ fn the_free_pages_of_the_state_file_count_while_the_disk_has_room() {
     assert_eq!(usable, [1400, 1100, 99]);
 }
 
-#[test]
-fn a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence() {
-    const FAILURE: u8 = 1;
-    const MISMATCH: u8 = 8;
+fn create_version_3_campaign() -> (Rows, CampaignId) {
     let mut rows = create_rows(ProtocolVersion(3));
     let team: TeamName = "a".parse().unwrap();
     let manifest = BuildManifest::from_content(b"build");
     let submission = Box::new(create_submission(team.clone(), 0, &manifest));
     apply_operation(&mut rows, Operation::AddBuild { team, manifest }).unwrap();
     let id = apply_operation(&mut rows, Operation::SubmitCampaign(submission));
-    let id = id.unwrap().unwrap();
+    (rows, id.unwrap().unwrap())
+}
+
+fn discard_first_machine(rows: &mut Rows) {
+    let discard = Operation::StartDiscard {
+        idempotency_key: rows.enabled_version.to_string(),
+        machines: vec![MachineId(1)],
+        name: None,
+    };
+    apply_operation(rows, discard).unwrap();
+    while rows.has_pending_discard().unwrap() {
+        apply_operation(rows, Operation::ContinueDiscard).unwrap();
+    }
+}
+
+#[test]
+fn a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence() {
+    const FAILURE: u8 = 1;
+    const MISMATCH: u8 = 8;
+    let (mut rows, id) = create_version_3_campaign();
     for (machine, kind, number) in [(1, FAILURE, 1), (1, FAILURE, 2), (2, MISMATCH, 3)] {
         let mut batch = RecordBatch::new(id, MachineId(machine));
         add_record(&mut batch, Seed(63), kind, number);
@@ -343,17 +359,56 @@ fn a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence() {
     }
     for (version, expected_error_count) in [(3, 1), (4, 0)] {
         rows.enable_version(ProtocolVersion(version));
-        let discard = Operation::StartDiscard {
-            idempotency_key: version.to_string(),
-            machines: vec![MachineId(1)],
-            name: None,
-        };
-        apply_operation(&mut rows, discard).unwrap();
-        while rows.has_pending_discard().unwrap() {
-            apply_operation(&mut rows, Operation::ContinueDiscard).unwrap();
-        }
+        discard_first_machine(&mut rows);
         let counts = rows.get_campaign(id).unwrap().unwrap().overview.counts;
         assert_eq!(counts.harness_error_count, expected_error_count);
     }
     check_campaign(&rows, id);
+}
+
+#[test]
+fn a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns() {
+    const PASS: u8 = 0;
+    let save_pass = |rows: &mut Rows, id, seed, machine: u8, checked_edit_count| {
+        let mut batch = RecordBatch::new(id, MachineId(machine.into()));
+        add_record(&mut batch, Seed(seed), PASS, machine);
+        batch.coverage.checked_edit_count = checked_edit_count;
+        apply_operation(rows, Operation::SaveRecords(vec![batch])).unwrap();
+    };
+    // The machines of seed 63, and the checked edits and pending seeds after the discard of machine 1.
+    let cases: [(&[u8], _); 3] = [
+        (&[1, 2], (10, 1)),
+        (&[1, 2, 3], (10, 1)),
+        (&[2, 3], (11, 0)),
+    ];
+    for (machines, expected) in cases {
+        let (mut rows, id) = create_version_3_campaign();
+        for (index, &machine) in machines.iter().enumerate() {
+            save_pass(&mut rows, id, 63, machine, u64::from(index == 0));
+        }
+        rows.enable_version(ProtocolVersion(4));
+        save_pass(&mut rows, id, 64, 2, 10);
+        save_pass(&mut rows, id, 64, 3, 0);
+        let get_counts = |rows: &Rows| {
+            let counts = rows.get_campaign(id).unwrap().unwrap().overview.counts;
+            (
+                rows.get_coverage(id).unwrap().checked_edit_count,
+                counts.pending_count,
+            )
+        };
+        discard_first_machine(&mut rows);
+        assert_eq!(get_counts(&rows), expected, "{machines:?}");
+        check_campaign(&rows, id);
+        let campaign = rows.get_campaign(id).unwrap().unwrap();
+        let slot = rows
+            .get_block(&campaign, 0)
+            .unwrap()
+            .get_slot(Seed(63))
+            .clone();
+        assert_eq!(slot.has_coverage(0), expected.1 == 0);
+
+        save_pass(&mut rows, id, 63, 4, 100);
+        save_pass(&mut rows, id, 63, 5, 0);
+        assert_eq!(get_counts(&rows), (expected.0 + 100, 0));
+    }
 }

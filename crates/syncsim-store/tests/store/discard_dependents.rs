@@ -101,6 +101,23 @@ async fn a_shrink_mismatch_stays_only_with_the_failure_that_it_contradicts() {
 }
 
 #[tokio::test]
+async fn a_shrink_mismatch_outlasts_the_discard_of_a_copied_failure() {
+    let farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    let other = farm.submit_campaign("other", 0, 1).await;
+    for (id, machine) in (1..).zip(["a", "b", FAULTY]) {
+        save_result(&farm, campaign, machine, create_failure(0, id)).await;
+    }
+    let message = "message".into();
+    save_shrink(&farm, campaign, 0, ShrinkResult::Nondeterminism { message }).await;
+    save_result(&farm, other, "second", create_wrong_failure(0, 1)).await;
+    for machine in [FAULTY, "second"] {
+        discard_machine(&farm, machine).await;
+        assert_eq!(list_verdicts(&farm, campaign).await, [MISMATCH]);
+    }
+}
+
+#[tokio::test]
 async fn a_failure_does_not_keep_the_plan_of_a_discarded_hang() {
     let farm = TestFarm::start(1);
     let campaign = farm.submit_campaign("key", 0, 1).await;

@@ -51,6 +51,7 @@ impl SeedState {
             shrink => {
                 detail.shrink = shrink.clone();
                 detail.shrink_machine = self.detail.shrink_machine;
+                detail.contradicted_failure = self.detail.contradicted_failure;
             }
         }
         *self = remaining;
@@ -72,9 +73,12 @@ impl SeedState {
         }
     }
 
-    /// A shrink mismatch contradicts the first result, or a copy from the campaign that found it.
     fn has_lost_shrunk_failure(&self, previous: &Self) -> bool {
         let remaining = Vec::from_iter(self.list_results().iter().map(Fingerprint::from));
+        if let Some(failure) = &self.detail.contradicted_failure {
+            return !remaining.contains(failure);
+        }
+        // A mismatch from before version 4 contradicts the first result, or a copy from the campaign that found it.
         let own_origins = previous.slot.list_origins();
         let is_own = |index| {
             own_origins

@@ -275,6 +275,12 @@ impl Transaction<'_> {
             discarded.machine = discard.progress.machine.clone();
             let previous_verdict = change.previous.slot.verdict;
             (self.rows).add_revision(campaign, seed, previous_verdict, Some(discarded))?;
+            if result_count > 0
+                && self.rows.has_version_4()
+                && self.rows.remove_unattributed_coverage(campaign.get_id())?
+            {
+                change.state.require_new_coverage(campaign.execution_count);
+            }
             *block.get_slot_mut(seed) = self.save_changed_seed(campaign, change)?.slot;
         }
         Ok(())
@@ -287,7 +293,7 @@ impl Transaction<'_> {
         change: SeedChange,
     ) -> Result<SeedState, StoreError> {
         let mut state = change.state;
-        let had_detail = state.slot.has_detail;
+        let had_detail = change.previous.slot.has_detail;
         state.update_verdict(campaign.execution_count);
         if state.slot.verdict.is_none() {
             campaign.decided_at_unix_millis = None;
