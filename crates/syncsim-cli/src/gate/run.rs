@@ -43,6 +43,9 @@ pub struct GateRun {
     threads: GateThreads,
     pub dispatcher: Dispatcher,
     file_checks: Option<Vec<FileCheck>>,
+    /// The campaign's revision before the latest checks of the files started.
+    checked_revision: u64,
+    pending_check_count: usize,
     conclusions: BTreeMap<Digest, Conclusion>,
     saved_conclusion_count: usize,
     deadline: Option<Instant>,
@@ -67,6 +70,8 @@ impl GateRun {
             threads,
             dispatcher,
             file_checks: None,
+            checked_revision: 0,
+            pending_check_count: 1,
             saved_conclusion_count: conclusions.len(),
             conclusions,
             deadline,
@@ -76,6 +81,7 @@ impl GateRun {
 
     /// Returns the key of the conclusion. A discard raises `revision`, so no conclusion outlasts one.
     pub fn submit_failure(&mut self, failure: Failure, is_thorough: bool, revision: u64) -> Digest {
+        self.update_revision(revision);
         let key = compute_digest(&(
             &self.known_failures.digest,
             revision,
@@ -96,6 +102,16 @@ impl GateRun {
         key
     }
 
+    /// The checks of the files may rest on a machine that a new revision has discarded.
+    fn update_revision(&mut self, revision: u64) {
+        let has_failed = (self.file_checks.iter().flatten()).any(Result::is_err);
+        if std::mem::replace(&mut self.checked_revision, revision) != revision && !has_failed {
+            self.file_checks = None;
+            self.pending_check_count += 1;
+            self.threads.repeat_file_checks();
+        }
+    }
+
     /// Returns how many conclusions there are by now. A seed whose judgement has failed starts again at the end.
     pub fn count_conclusions(&mut self) -> usize {
         while let Ok(event) = self.threads.events.try_recv() {
@@ -108,6 +124,7 @@ impl GateRun {
     pub fn judge_failures(mut self, paths: &[PathBuf], revision: u64) -> CliResult<GateResult> {
         self.dispatcher.reserve_local_jobs(0);
         self.count_conclusions();
+        self.update_revision(revision);
         let mut seeds = Vec::new();
         visit_failure_files(paths, |failure| {
             let (seed, is_thorough) = (failure.seed, is_thorough_seed(failure.seed, seeds.len()));
@@ -192,7 +209,12 @@ impl GateRun {
 
     fn handle_event(&mut self, event: GateEvent) {
         match event {
-            GateEvent::FilesChecked(checks) => self.file_checks = Some(checks),
+            GateEvent::FilesChecked(checks) => {
+                self.pending_check_count -= 1;
+                // No further check follows an error.
+                let is_last = self.pending_check_count == 0 || checks.iter().any(Result::is_err);
+                self.file_checks = is_last.then_some(checks);
+            }
             GateEvent::SeedJudged(key, Ok(conclusion)) => {
                 self.conclusions.insert(key, conclusion);
             }

@@ -45,6 +45,7 @@ pub enum GateEvent {
 }
 
 enum Message {
+    CheckFiles,
     AddSeed(Box<SeedJob>),
     EndSeed(Seed, Digest, Result<Conclusion, GateError>),
     Stop,
@@ -88,6 +89,11 @@ impl GateThreads {
         Ok((threads, saved_conclusions))
     }
 
+    /// Checks the committed files again, before any seed that is submitted later.
+    pub fn repeat_file_checks(&self) {
+        _ = self.sender.send(Message::CheckFiles);
+    }
+
     /// Ignores a key that was submitted or saved before.
     pub fn submit_seed(&mut self, job: SeedJob) {
         if self.submitted_keys.insert(job.key) {
@@ -118,13 +124,17 @@ struct Coordinator {
 
 impl Coordinator {
     fn run_judgements(mut self, saved_failures: &[SavedFailure]) {
-        let Some(known_failures) = self.check_files(saved_failures) else {
+        let Some(mut known_failures) = self.check_files(saved_failures) else {
             return;
         };
         let mut waiting_jobs = VecDeque::new();
         let mut thread_count = 0;
         loop {
             match self.messages.recv_timeout(POLL_INTERVAL) {
+                Ok(Message::CheckFiles) => match self.check_files(saved_failures) {
+                    Some(checked_failures) => known_failures = checked_failures,
+                    None => return,
+                },
                 Ok(Message::AddSeed(job)) => waiting_jobs.push_back(job),
                 Ok(Message::EndSeed(seed, key, result)) => {
                     thread_count -= 1;
