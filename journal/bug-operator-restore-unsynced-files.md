@@ -9,3 +9,6 @@
 **Cost.** That many fsyncs at each start.
 
 **Test.** `node_syncs_the_files_that_it_finds_at_its_start`, seen to fail before.
+
+**A parent directory without fsync** then stopped the node at its start, as a review of this fix found. The parent of a mount point can be on squashfs or another read-only file system.
+`EINVAL`, `EROFS` and `ENOTSUP` from the parent are now ignored. Test: `a_parent_directory_without_fsync_is_no_error`, not run without the fix.

@@ -76,7 +76,8 @@ impl DataDirectory {
                 .map_err(|error| add_path(error, &path))?;
         }
         // Without the right to read the parent, its entries cannot be synced.
-        File::open(self.path.join("..")).map_or(Ok(()), |parent| parent.sync_all())
+        let result = File::open(self.path.join("..")).map_or(Ok(()), |parent| parent.sync_all());
+        ignore_unsupported_sync(result)
     }
 
     fn open_with_options(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
@@ -127,6 +128,14 @@ fn retry_until_descriptor_is_free<T>(mut open: impl FnMut() -> io::Result<T>) ->
             }
             result => return result,
         }
+    }
+}
+
+/// The parent of a mount point is on another file system, which may be read-only or have no fsync.
+fn ignore_unsupported_sync(result: io::Result<()>) -> io::Result<()> {
+    match result.as_ref().err().and_then(Errno::from_io_error) {
+        Some(Errno::INVAL | Errno::ROFS | Errno::NOTSUP) => Ok(()),
+        _ => result,
     }
 }
 
@@ -244,6 +253,13 @@ impl DiskFile for NamedFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_parent_directory_without_fsync_is_no_error() {
+        let directory = DataDirectory::open(Path::new("/proc/self/task")).unwrap();
+        directory.sync_files().unwrap();
+    }
 
     #[test]
     fn only_a_lack_of_descriptors_is_retried() {
