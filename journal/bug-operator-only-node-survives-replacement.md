@@ -16,3 +16,7 @@ stops, and stays connected to confirm. Without any confirmation the status is 4.
 **A machine that was down at its replacement** was not reached by `farm publish` after a further move or a rotation. The registry now keeps each address at which
 a node was revoked, and a revoked key of an earlier authority is recognized as such. Test, seen to fail before:
 `publication_stops_a_replaced_node_at_any_earlier_address`.
+
+**Replaced machines that are a majority** formed a second farm when they returned, and confirmed the campaigns of clients with old files until the next `farm publish`. An independent test of the operator's tools found
+that with all three nodes replaced. Those machines and clients cannot know of a replacement unless somebody tells them, so each node now sends the registry to every earlier address each 5 s, for good.
+What the old machines confirm within that time, or while no current node reaches them, is not in the farm. Test: `replacement_stops_the_old_machine_without_a_command`.

@@ -1,6 +1,7 @@
 //! HTTP over mutual TLS. There is no other transport between farm processes.
 
 mod admitted_peer;
+mod chunk_limiter;
 mod connection;
 mod policy;
 mod registry_exchange;
@@ -12,7 +13,7 @@ mod verifier;
 
 pub use self::connection::{Connection, HttpTransport};
 pub use self::policy::Rejection;
-pub use self::registry_exchange::{ExchangeError, fetch_peer_registries};
+pub use self::registry_exchange::{ExchangeError, fetch_peer_registries, notify_replaced_machines};
 pub use self::server::{bind_listener, create_rpc_router, serve_router};
 pub use self::tls::TlsContext;
 

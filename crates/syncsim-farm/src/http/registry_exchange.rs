@@ -10,6 +10,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::{Extension, Router, routing};
 use futures_util::future::join_all;
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{Connection, JSON_CONTENT_TYPE, TlsContext};
 use crate::client::TransportError;
@@ -21,6 +22,7 @@ use crate::registry::{HolderRecords, RegistryError, SignedRegistry};
 const REGISTRY_PATH: &str = "/v1/registry";
 const RETAINED_RECORDS_PATH: &str = "/v1/retained-revocations";
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const NOTIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a node has not confirmed this process's registry.
 #[derive(Debug, thiserror::Error)]
@@ -85,8 +87,23 @@ pub fn fetch_peer_registries(
                 connection.accept_registry(registry).await;
             }
         });
-        _ = tokio::time::timeout(PEER_QUERY_TIMEOUT, join_all(queries)).await;
+        _ = timeout(PEER_QUERY_TIMEOUT, join_all(queries)).await;
         drop(guard);
+    }
+}
+
+/// Keeps sending the registry to the earlier addresses of store nodes. Replaced machines that are a
+/// majority would otherwise run a second farm, because none of them asks a current node.
+pub async fn notify_replaced_machines(tls: TlsContext) {
+    loop {
+        let addresses = tls.list_earlier_addresses();
+        let notifications = addresses.iter().map(|(id, address)| async {
+            let connection = Connection::to_revoked_store(&tls, address, *id);
+            _ = connection.exchange_registry().await;
+        });
+        let deadline = Instant::now() + NOTIFICATION_INTERVAL;
+        _ = timeout_at(deadline, join_all(notifications)).await;
+        sleep_until(deadline).await;
     }
 }
 

@@ -1,13 +1,14 @@
 //! The server side: accepts mutual TLS connections and decodes requests.
 
+use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Router};
-use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::chunk_limiter::{ChunkBytes, ChunkLimiter, is_send_queue_empty};
 use super::registry_exchange::create_registry_router;
 use super::{
     BoxError, JSON_CONTENT_TYPE, POSTCARD_CONTENT_TYPE, REGISTRY_HEADER, REVOKED_HEADER, Rejection,
@@ -27,7 +29,7 @@ use crate::encoding::ProtocolVersion;
 use crate::id::ClusterId;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::message::{FarmError, Reply, Request, format_rpc_path};
+use crate::message::{FarmError, Reply, Request, Response, format_rpc_path};
 
 /// Room for a whole fleet that connects at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -49,6 +51,8 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    // Accepted connections inherit it. hyper notices a dead peer only on HTTP/2.
+    socket.set_keepalive(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
@@ -58,6 +62,7 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 /// certificate expires or is revoked.
 pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
     let router = router.merge(create_registry_router(tls.clone()));
+    let limiter = matches!(tls.get_identity(), Identity::Store(_)).then(ChunkLimiter::new);
     let mut connections = JoinSet::new();
     let mut has_warned = false;
     loop {
@@ -75,7 +80,8 @@ pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router
         }
         match listener.accept().await {
             Ok((stream, peer_address)) => {
-                let connection = serve_connection(stream, tls.clone(), router.clone());
+                let connection =
+                    serve_connection(stream, tls.clone(), router.clone(), limiter.clone());
                 connections.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer_address, %error, "connection ended");
@@ -100,6 +106,7 @@ async fn serve_connection(
     stream: TcpStream,
     tls: TlsContext,
     router: Router,
+    limiter: Option<ChunkLimiter>,
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(tls.get_server_config());
@@ -111,13 +118,16 @@ async fn serve_connection(
             tokio::select! {
                 biased;
                 rejection = peer.wait_for_rejection() => Err(rejection.into()),
-                result = serve_requests(stream, tls, router, Some(identity)) => result,
+                result = serve_requests(stream, tls, router, Some(identity), limiter) => result,
             }
         }
         Err(rejection) => {
             let router = create_rejection_router(tls.get_cluster_id(), &rejection);
-            _ = tokio::time::timeout(REJECTION_PERIOD, serve_requests(stream, tls, router, None))
-                .await;
+            _ = tokio::time::timeout(
+                REJECTION_PERIOD,
+                serve_requests(stream, tls, router, None, None),
+            )
+            .await;
             Err(rejection.into())
         }
     }
@@ -129,21 +139,28 @@ async fn serve_requests(
     tls: TlsContext,
     router: Router,
     identity: Option<Identity>,
+    limiter: Option<ChunkLimiter>,
 ) -> Result<(), BoxError> {
+    let socket = stream.as_raw_fd();
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         let admitted_tls = identity.clone().map(|identity| {
             request.extensions_mut().insert(identity);
             tls.clone()
         });
-        router.call(request).map_ok(move |mut response| {
+        let (response, limiter) = (router.call(request), limiter.clone());
+        async move {
+            let mut response = response.await?;
+            if let (Some(limiter), Some(&bytes)) = (limiter, response.extensions().get()) {
+                (limiter.admit_chunk(bytes, move || is_send_queue_empty(socket))).await;
+            }
             if let Some(tls) = admitted_tls {
                 response
                     .headers_mut()
                     .insert(REGISTRY_HEADER, tls.get_registry_tag());
             }
-            response
-        })
+            Ok::<_, Infallible>(response)
+        }
     });
     auto::Builder::new(TokioExecutor::new())
         .http2()
@@ -264,8 +281,10 @@ fn encode_reply(mut reply: Reply, version: ProtocolVersion, is_json: bool) -> im
         Err(FarmError::NotFound(_)) => StatusCode::NOT_FOUND,
         Err(FarmError::UploadIncomplete) => StatusCode::CONFLICT,
     };
+    let is_chunk = matches!(reply.result, Ok(Response::BuildChunk(_)));
     (
         status,
+        is_chunk.then_some(Extension(ChunkBytes(body.len()))),
         [(header::CONTENT_TYPE, content_type)],
         Bytes::from(body),
     )

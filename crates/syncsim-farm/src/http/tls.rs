@@ -17,7 +17,7 @@ use super::registry_files::RegistryFiles;
 use super::tls_state::TlsState;
 use crate::config::file::{read_certificate, read_text};
 use crate::config::{ConfigError, FarmAccess};
-use crate::id::ClusterId;
+use crate::id::{ClusterId, StoreId};
 use crate::identity::Identity;
 use crate::registry::{
     Certificate, ENFORCED_REGISTRY_FILE_NAME, Expiry, HolderRecords, REGISTRY_FILE_NAME,
@@ -165,6 +165,27 @@ impl TlsContext {
             .get(peer)?
             .address
             .clone()
+    }
+
+    /// Returns where store nodes were before they moved.
+    pub(super) fn list_earlier_addresses(&self) -> Vec<(StoreId, String)> {
+        let state = self.get_state();
+        let mut addresses = Vec::new();
+        for (holder, record) in state
+            .policy
+            .get_registry()
+            .iter()
+            .flat_map(|known| &known.holders)
+        {
+            if let (&Identity::Store(id), Some(current)) = (holder, &record.address) {
+                let earlier = record
+                    .revoked_addresses
+                    .iter()
+                    .filter(|address| *address != current);
+                addresses.extend(earlier.map(|address| (id, address.clone())));
+            }
+        }
+        addresses
     }
 
     /// Returns whether the registry has revoked every key of `holder`.

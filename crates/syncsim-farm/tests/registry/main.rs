@@ -303,3 +303,18 @@ async fn publication_stops_a_replaced_node_at_any_earlier_address() {
     assert_eq!(authority.notify_revoked_stores().await.unwrap(), [1].into());
     assert!(TlsContext::load(&store).unwrap().is_revoked());
 }
+
+#[tokio::test]
+async fn replacement_stops_the_old_machine_without_a_command() {
+    let (farm, listener) = TestFarm::create().await;
+    let old_tls = TlsContext::load(&farm.copy_role(&Identity::Store(1))).unwrap();
+    tokio::spawn(serve_router(listener, old_tls.clone(), axum::Router::new()));
+    let (_listener, address) = bind_loopback().await;
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.replace_store(1, &address).unwrap();
+    authority.save().unwrap();
+    let tls = TlsContext::load(&farm.copy_role(&Identity::Store(1))).unwrap();
+    tokio::spawn(notify_replaced_machines(tls));
+    let revocation = tokio::time::timeout(Duration::from_secs(120), old_tls.wait_until_revoked());
+    revocation.await.unwrap();
+}

@@ -13,7 +13,8 @@ use axum::{Extension, Router, routing};
 use bytes::Bytes;
 use syncsim_farm::config::{ConfigFile, StoreConfig};
 use syncsim_farm::http::{
-    TlsContext, bind_listener, create_rpc_router, fetch_peer_registries, serve_router,
+    TlsContext, bind_listener, create_rpc_router, fetch_peer_registries, notify_replaced_machines,
+    serve_router,
 };
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
@@ -200,6 +201,7 @@ async fn run_node(
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
     let mut server = JoinSet::new();
     server.spawn(fetch_peer_registries(&config.farm, tls));
+    server.spawn(notify_replaced_machines(tls.clone()));
     match open_listener(listener, &config.listen_address).await {
         Ok(listener) => drop(server.spawn(serve_router(
             listener,
