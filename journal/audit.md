@@ -144,6 +144,9 @@ Several tests had been changed together with the code, and were compared with th
 | An unknown oracle, a small rejected plan, a shrunk hang, a replay with an option | Each regained an assertion |
 | The others | As strict as before |
 
+The late checkpoints were measured again on 5,000 `quick` seeds: the two designs fail 35 and 27, first at seed 226, and every failure has the expected kind. At those rates, 150 seeds find them with a probability
+of 65% and 56%, and 1,000 with over 99%. The defect needs an offline restart minutes after a received edit, so the limit of 150 stays with the scenario that has such restarts.
+
 ### Cost
 
 On 32 cores with a load average of 100 to 180, the three audits of `audit.sh` take 88 s together, and 230 s of CPU time. The audit of an upgrade

@@ -15,12 +15,23 @@ that reaches a majority adopts those revocations, but no keys, and makes it fina
 earlier revocations, the old key could still revoke through a node that had missed the rotation.
 
 **A revocation that only a stopped minority had** was still lost. Such a node's registry looks the same whether the operator revoked before the rotation or a
-thief after it, so only a clock can tell them apart. The registry now lists each node that has missed a rotation, with the rotation's time. That node keeps a
-registry with further revocations if it got it earlier, and the next command adopts them. Test, seen to fail before:
-`node_that_missed_a_rotation_keeps_only_the_revocations_from_before_it`.
+thief after it. The first fix compared the node's time of receipt with the rotation's time, which the registry listed. Independent tests of the operator's tools broke it
+with a copy that was written again, and with a command of 0.2.0 before `farm publish`, which dropped the list (reproduced: the revoked key got exit status 0). Wrong clocks broke it too.
+A second rotation overwrote the time, which by reading only favored a thief.
 
-An independent test of this fix lost the time of receipt when a copy of the registry was written again. Equal copies now have the time of the earliest
-(`equal_copies_have_the_time_of_the_earliest`). A command of an earlier release between the rotation and `farm publish` drops the list.
+**Fix without clocks:** The two cases cannot be told apart, so the node keeps both. It takes every final rotation, which ends the old key there, and retains each record
+whose revocations the new registry lacks. Every command adopts the retained records. This needs no field in the registry, so no earlier release can drop it.
+Refusing the rotation until it has those revocations was simpler, but a thief could then block it for good by revoking something between each query and delivery.
+A node that starts asks its peers for up to 1 s before it accepts a registry, so the old key revokes nothing on a node that was merely stopped.
 
-**Limits:** The other nodes enforce that revocation only after the next command. It is lost if the node's clock is ahead of the operator's by more than
-the time between the two commands. Exiting with 4 for a revocation without a majority needs no clock, but breaks the documented statuses.
+**Cost:** A thief who reaches a running node that is cut off from the rotation can revoke keys for the whole farm, as on any node before the rotation. One more file.
+
+**Tests:** `node_that_missed_rotations_keeps_its_revocations_but_not_the_old_authority`, seen to fail before, and
+`old_authority_revokes_nothing_on_a_node_that_starts_after_the_rotation`. They replace `node_that_missed_a_rotation_keeps_only_the_revocations_from_before_it`, whose second
+case demanded the loss of a revocation under a clock that was behind, and the test of the time of receipt. The case with 0.2.0 was rerun by a script and now gives 2.
+
+**A key that `--old-keys` had kept** was dropped by a rotation from a copy from before that command, as an independent test of the operator's tools found. The copy adopted the
+raised `min_generation` but no certificate. It now certifies its own key again at the generation at which the other record lists it. Test, not run without the fix, though the finder's script was:
+`rotation_from_a_restored_directory_keeps_the_key_that_has_outlasted_the_old_ones`.
+
+**Limits:** The other nodes enforce a retained revocation only after the next command. A node of 0.2.0 retains nothing.

@@ -21,4 +21,13 @@ the upper ones to at least its own time. If every node answers, `--old-keys` cer
 An independent test of this fix found two regressions, both from a restored directory while no node answered. `--old-keys` lifted a revoked key above its revocation,
 and upper bits in hours let two revocations outrun a later one. Test: `restored_directory_without_a_node_neither_revives_nor_misses_a_key`.
 
-**Limits:** Revocations that do not know of each other are ordered by their clocks. So are keys under `--old-keys` while a node is silent, now only to 16 s.
+**Revocations that did not know of each other** were still ordered by their clocks, so a key after the one with the faster clock survived the other. No single number
+can order them. Each revocation now has a random ID, and each certificate states the IDs that its issuer knew. A key is revoked if a record has an ID that the certificate lacks,
+unless that record lists the key, as after `--old-keys`. The generations stay, for nodes of 0.2.0. Tests, seen to fail before:
+`revocation_covers_a_key_that_another_copy_issued_after_its_own_revocation` and `revocation_of_old_keys_covers_an_unreported_key_while_a_node_is_silent`.
+Two runs of 70 random commands, outages and restores, with clients of three releases, agreed with a model of the keys.
+
+**Cost:** A revocation also ends a key that was issued later in real time, by a directory that lacked it and reached no node; the next command warns. A certificate grows by
+9 bytes for each revocation of its holder, so the 64 KiB of a handshake message allow about 7,000.
+
+**Limits:** Of two keys from copies that do not know of each other, `--old-keys` takes the one with the later clock for the newest, if both have been reported.

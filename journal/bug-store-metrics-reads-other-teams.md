@@ -6,11 +6,29 @@ team's name, campaigns and pending seeds.
 **Fix.** A team gets only its own entries. A store node's certificate gets all series of the metrics. `farm status` on a farm's
 directory asks once with each team's certificate, so it shows the operator what it did, against a leader of any release.
 
-**Not fixed.** The names of the teams are still in the registry, which every holder gets whole because it is signed whole and passed on by any peer. Two designs
-were worked through, and neither is compatible with the released programs:
+**Test.** `only_a_store_node_and_the_team_itself_see_its_queue`.
+
+## The names in the registry
+
+Every holder got the registry whole, because it is signed whole and passed on by any peer. Two designs were rejected first:
 
 - A signed view for each team. A released client refuses a registry that lacks a record which it knows, so it would never learn a replaced node's address. Serving
   it the whole registry hides nothing, because any client can claim to be old. A released store node would take a rotated view for the whole, and forget revocations.
 - Hashed names. A released store node could no longer enforce a team's revocation, the certificates name their teams, and a list of likely names undoes a hash.
 
-**Test.** `only_a_store_node_and_the_team_itself_see_its_queue`.
+**Fix.** The first design, with an answer to each objection:
+
+- A view keeps a record without certificates for each team that its team has already been told of, so a released client accepts it. A new farm has no such teams.
+- Views begin only when every store node has shown that it knows them, and end if one shows that it does not.
+- Clients had also carried changes to nodes, which `add-team` and the renewal of a loopback farm rely on. So a view contains the whole registry, encrypted with a key that is only in the whole.
+
+The registry has one signature for each view, and a node derives the view again. Embedding the views would have grown with the square of the number of teams.
+The first version gave a team that the node did not list yet the old teams' names, which a test caught.
+
+**Cost.** A team's `registry.json` is larger than the whole, and its size shows roughly how many teams there are. A released client exchanges registries once on each connection, because it computes another tag.
+One that has more names than its view takes no further registry.
+
+**Tests.** `tests/registry/views.rs` of `syncsim-farm`; the former known-issue test failed before and passes now. By a script, a client of 0.2.0 followed a renewal, a revocation, a replacement and a rotation, in an
+upgraded farm and in a new one.
+
+**Workers** keep the whole registry. They must refuse a revoked team's request for metrics, and their key already downloads every team's builds.
