@@ -16,14 +16,20 @@ write after the last edit; the second engine now fails 14 of 1,000 seeds.
 
 **Other options and limits.** Wiping all clients of a large plan would make each download its notebooks at once.
 
-**Small campaigns.** That stage ran in 1 seed of 8. It matters only if the power loss destroys a write, which the simulated disk knows. So it
-now also runs in half of such seeds, with a member of the last acknowledged edit's notebook among the wiped clients. A backend that syncs all its
-writes pays nothing; for any other, the wiped clients do not restart on their own disks in those seeds. The first test now demands 24
-failures in 64 seeds instead of 4. The first attempt used 7 seeds in 8, and the second engine then failed 33 of 1,000 seeds instead of 14. But an
-independent test showed its cost: beside a backend with an unsynced log, a client's defect in a restart failed 3 of 32 seeds instead of 27.
+**Two attempts for small campaigns.** That stage ran in 1 seed of 8. The first attempt also ran it in 7 seeds of 8 whose power loss destroys a
+write, and the second engine failed 33 of 1,000 seeds instead of 14. But wiped clients did not restart on their own disks then: beside a backend
+with an unsynced log, a client's defect in a restart failed 3 of 32 seeds instead of 27. The second attempt used half of those seeds, which only halved that
+cost. A missing sync of recovered data still needed a crash at the plan's last write, and an answer to every edit.
 
-**Not fixed.** A missing sync of recovered data still needs a process crash at the last write, and an answer to every edit. A small campaign
-thus often misses it. Crashing the backend at a repeated edit in every seed was not tried; it would cost two more settlement timeouts a seed.
+**The probe.** The recovery stage has its first order again. After all other oracles, 1 seed in 4 makes one more edit, and crashes the backend's
+processes at the start of their next sync. So do 3 in 8 if the earlier power loss has destroyed a write. The probe ends at the acknowledgement, unless a disk of
+the backend then has an unsynced write from after the edit. Only then does it settle, cut the power, and wipe clients. It does not depend on the plan's faults or acknowledgements.
 
-[oracles_unsynced_recovery_rarely_fails](../tests/known-issues/bugs/oracles_unsynced_recovery_rarely_fails) has another such backend, which failed 1 of 300 `quick` seeds in the first attempt. With client crashes
-and the other default faults in its contract, it failed none of 600.
+The second engine now fails 263 of 1,000 `quick` seeds.
+
+**Cost.** A backend that syncs pays for one edit and one restart in 1 seed of 4. One with unsynced writes pays two more settlement timeouts in 3 of 8. Passing seeds
+with the probe have another trace hash on a new build.
+
+**Test.** `recovery_without_sync_fails_*` now demands 150 failures instead of 15, and
+`oracles::unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client` covers the restart. They were not run without the probe; the
+expected-failure test showed the first bug before it.

@@ -11,7 +11,10 @@ messages carry, and the check was not listed as untested.
 
 **Test.** `isolation::encrypted_message_that_only_repeats_values_is_counted` in tests/verdicts. It was not run without the fix.
 
-**Not fixed.** The leak itself passes, because no search can read an encoding that it does not know. A shorter message, or an encoding that
-does not look random, such as reversed strings, is not listed either: it equals a message without values.
+**Encodings that do not look random.** A snapshot of all notebooks in reversed bytes still passed without being listed. Any encoding of a snapshot grows with
+its content, so the check is also listed if a client's longest message grows twice in a row, with no further value in it, while only edits that the client may not read
+are made. The first attempt watched only messages without any value, and missed a leak that is appended to a response. Adding decodings, such as reversal, would
+only have moved the hole. The test is `isolation::leak_in_an_unknown_encoding_that_does_not_look_random_is_counted`, which failed on the first attempt.
 
-[oracles_isolation_misses_opaque_leak](../tests/known-issues/bugs/oracles_isolation_misses_opaque_leak) is expected to fail.
+**What no search can do.** A leak of constant size in an unknown encoding equals a heartbeat or a notification without content. `summary.json` counts all
+messages without a value in `isolation_messages_without_values`.

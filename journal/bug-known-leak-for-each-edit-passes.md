@@ -16,10 +16,17 @@ connection for each item.
 **Other options and limits.** A limit on the count after settlement would fail pools.
 
 **Timers.** A process with 8 timers of one name after settlement gets the same rounds, and fails `timer_leak` by the same criteria. The test is
-`leaks::timer_for_each_edit_fails_unless_it_ends`, which was not run without the fix. A leak for each creation equals a timer for each item, and
-still passes in [oracles_timer_leak_for_each_edit_passes](../tests/known-issues/bugs/oracles_timer_leak_for_each_edit_passes). Storage that grows a little with each edit is no bug of syncsim. Every
+`leaks::timer_for_each_edit_fails_unless_it_ends`, which was not run without the fix. Storage that grows a little with each edit is no bug of syncsim. Every
 log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.
 
 **Custom kinds.** An independent test of the oracles showed a false alarm of this fix. Every custom kind counted as an update, so the probe
-created 144 documents, each with its own connection. It now repeats only the update of a declared field. The same test has that case. A
-custom model's leak for each edit thus passes, as it did before.
+created 144 documents, each with its own connection.
+ The first remedy repeated only the update of a declared field, so a leak for each creation
+or custom edit passed.
+
+What tells the two apart is a restart. An engine that needs a connection or a timer for each item needs them again once it shows those items, and a leak is
+gone. So after one round of a creation or a custom kind, all processes restart and are read. The rounds go on only if the node then has less than half of its count. This costs
+16 edits and a restart in 1 seed of 8 with a suspect.
+
+The correct case of the test opened its documents' connections only in edits, unlike the engine that had shown the false alarm. It now opens them at a start too,
+and its earlier form is one of the leaks. The expected-failure test showed the bug before the fix.

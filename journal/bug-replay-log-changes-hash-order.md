@@ -1,22 +1,19 @@
-# Formatting a log line changed the order of later hash maps
+# Formatting a log line changed a trace
 
 **Found.** An independent test of replays. A logged value created a `HashSet` in its `Display`, and `trace` showed another execution for 8
-of 8 failures.
+of 8 failures. Any other side effect of formatting did the same.
 
-**Cause.** Only a trace formats a log line, and each `RandomState` advances a thread-local key of the standard library.
+**Cause.** Only a trace formatted a log line, and each `RandomState` advances a thread-local key of the standard library.
 
-**Fix.** On x86_64 Linux, the runner finds that key as the words of its thread-local variables that one `RandomState` changes, and restores
-them after formatting.
+**First fix.** The runner found that key among its thread-local variables, or among the statics of wasm, and restored it after formatting, together with the
+counters of entropy. That left macOS, aarch64, the engine's own statics and caches, and panics.
 
-**Cost.** One copy of the thread-local variables for each line of a trace.
+**Fix.** Every execution formats each line once, on the engine's heap. Without a trace the text is discarded. With one, only the text is on the observer's heap.
+The code that restored the keys is gone.
 
-**Test.** The action `read_hash_order` of `observations_are_equal_only_when_contained` in tests/runner.
+**Other options.** Restoring all thread-local variables would leave dangling pointers. A fork for each line is not possible in wasm or under the system call filter.
 
-**Other options and limits.** Restoring all thread-local variables would leave dangling pointers in those that the formatting code has
-grown. Formatting in every execution would make logging costly. On macOS and aarch64 the order still changes, and any other effect
-of formatting code, such as a panic, still happens only in a trace.
+**Cost.** A log line is no longer free.
 
-**Wasm.** Thread-local variables are statics there. The runner finds the key among them by its value, and restores it too. The action
-`read_hash_order` of `hash_order_and_addresses_are_equal_for_run_replay_and_trace` covers that.
-
-**Not fixed** for other effects: [replay_log_side_effect_changes_trace](../tests/known-issues/bugs/replay_log_side_effect_changes_trace).
+**Test.** `oracles::log_line_is_formatted_once_with_and_without_a_trace` in the simulator tests, and the action `read_hash_order` in tests/runner, natively and in
+wasm. The expected-failure test showed the bug before the fix.

@@ -10,7 +10,14 @@
 
 **Test.** `typescript_node_defects::uptime_restarts_after_a_power_loss`. The expected-failure test showed the bug before the fix.
 
-**Not fixed for linked Rust engines.** The same subtraction in `Context::get_monotonic_time` was tried, and failed 22 tests of four suites. Their engines take that call for the simulator's time, to compare
-it between nodes and across restarts, and the released manual calls it exact. It would need a second call for that purpose, and would break such engines. `Instant` is global too, but cannot be stored.
+**Linked Rust engines.** The same subtraction in `Context::get_monotonic_time` first failed 22 tests of four suites. Their scripted engines used that
+call as the simulator's time, to compare it between nodes and across restarts. They now call `get_simulator_time`, which is also the upgrade step for such
+code. `get_suspended_time` restarts too, because it is a part of that clock.
 
-[sdk_linked_monotonic_clock_survives_reboot](../tests/known-issues/bugs/sdk_linked_monotonic_clock_survives_reboot) shows it.
+The subtraction is on the engine's side of the boundary. The calls on the pipes keep the simulator's time, so a saved build that runs as a previous version
+behaves as before. A device boots at the first start of a process, and no longer at the first call.
+
+`Instant` and a raw `clock_gettime` keep the simulator's time. All linked nodes share their statics, in which libraries keep an `Instant` from their
+first use, and a clock that went back would break those. An `Instant` cannot be stored.
+
+The test is `devices::monotonic_clock_restarts_after_a_power_loss_but_not_after_a_process_crash`. The expected-failure test showed the bug before the fix.

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::contract::Check;
 use crate::result::{Oracle, Violation};
 
+/// Ends the message of a violation of the `recovery` oracle that a probe has found.
+pub(crate) const RECOVERY_PROBE_SUFFIX: &str = ", which includes one more edit than the plan";
+
 /// The stages in their order. No stage depends on a later one, so an execution that ends early is a
 /// prefix of the complete one: a violation that it finds has the same message and trace hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub enum Stage {
     /// The oracles of the whole history: `acknowledgement`, `view` and `isolation`. They follow
     /// `Recovery`, so that a bug which damages a state is reported with that damage.
     History,
-    /// Control runs and the searches for leaks.
+    /// Control runs, the searches for leaks, and a power loss of the backend after a further edit.
     Probes,
 }
 
@@ -44,6 +47,7 @@ impl Stage {
     pub fn from_violation(violation: &Violation) -> Self {
         match violation.oracle {
             Oracle::Convergence | Oracle::Durability => Self::FinalState,
+            Oracle::Recovery if violation.message.ends_with(RECOVERY_PROBE_SUFFIX) => Self::Probes,
             Oracle::Recovery => Self::Recovery,
             Oracle::View if violation.kind == Check::LeakedState.to_string() => Self::Probes,
             Oracle::Acknowledgement | Oracle::View | Oracle::Isolation => Self::History,

@@ -31,14 +31,16 @@ impl Engine for ReferenceEngine {
     }
 
     /// The default contract is the strictest one: unordered transport, both acknowledgement levels
-    /// and every fault kind.
+    /// and every fault kind. It adds the optional ones, except that a start trusts the page cache.
     fn get_contract(&self) -> Contract {
         Contract {
             edit_kinds: EditKind::list_model_kinds(NotebookModel::NAME),
             forbids_interleaving: true,
             sometimes_assertions: sometimes::ALL.map(String::from).into(),
             fault_points: fault_point::ALL.map(String::from).into(),
-            survived_faults: FaultKind::KNOWN.iter().copied().collect(),
+            survived_faults: (FaultKind::KNOWN.iter().copied())
+                .filter(|&kind| kind != FaultKind::DelayedWriteLoss)
+                .collect(),
             isolates_notebooks: true,
             services: list_services(),
             previous_versions: list_previous_versions(),

@@ -32,7 +32,7 @@ impl RecordingEngine {
     }
 
     fn record_start(&self, context: &Context<'_>) {
-        let seconds = context.get_monotonic_time().as_secs();
+        let seconds = context.get_simulator_time().as_secs();
         let start = format!(
             "{seconds}s {} age {}",
             context.get_node_id(),

@@ -10,6 +10,7 @@ use syncsim::model::NotebookState;
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::*;
 use syncsim_core::contract::Check;
+use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
@@ -43,6 +44,10 @@ enum Design {
     /// While a batch is pending, a read looks at the state and returns it after the next frame. The last
     /// frame applies the batch first.
     FrameRead,
+    /// Like `SlowRead`, but a notebook is listed before the timer, and its notes are read after it.
+    SplitRead,
+    /// Like `SplitRead`, with a defect: a note with tags reads as absent.
+    UnreadableNote,
 }
 
 struct WaitingEngine(ReferenceEngine, Design);
@@ -304,9 +309,24 @@ impl Client<NotebookModel> for WaitingClient {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<NotebookModel>> {
-        self.run_read(context, format!("read {notebook}"), |client, context| {
+        let state = self.run_read(context, format!("read {notebook}"), |client, context| {
             client.read_notebook(context, notebook)
-        })
+        })?;
+        if !matches!(self.design, Design::SplitRead | Design::UnreadableNote) {
+            return Ok(state);
+        }
+        let mut entries = Vec::new();
+        for id in state.into_keys() {
+            let is_readable =
+                |note: &Note| self.design == Design::SplitRead || note.tags.is_empty();
+            entries.push((
+                id,
+                self.inner
+                    .read_item(context, notebook, id)?
+                    .filter(is_readable),
+            ));
+        }
+        Ok(collect_items::<NotebookModel>(entries)?)
     }
 }
 
@@ -330,6 +350,7 @@ fn correct_engine_that_waits_passes() {
         Design::Lock,
         Design::SlowEdit,
         Design::FrameRead,
+        Design::SplitRead,
     ] {
         for (seed, outcome) in execute_seeds(design, None).enumerate() {
             assert_eq!(outcome, Outcome::Pass, "{design:?}, seed {seed}");
@@ -352,6 +373,7 @@ fn defects_of_an_engine_that_waits_fail() {
             Oracle::Convergence,
         ),
         (Design::FrameRead, Some(Bug::Utf16Index), Oracle::Durability),
+        (Design::UnreadableNote, None, Oracle::Model),
         (Design::EmptyWhileOffline, None, Oracle::View),
     ] {
         let is_expected =
@@ -363,17 +385,9 @@ fn defects_of_an_engine_that_waits_fail() {
     }
 }
 
-/// Executes a plan in which tab-2 renews a lease from 5 s on, and inserts text at `insertion_millis`.
+/// Returns a plan in which tab-2 renews a lease from 5 s on, and inserts text at `insertion_millis`.
 /// Later, tab-1 gets `extra_edit_count` further insertions.
-fn execute_with_lease(
-    design: Design,
-    insertion_millis: u64,
-    extra_edit_count: u64,
-) -> ExecutionResult {
-    let engine = WaitingEngine(
-        ReferenceEngine::configure(&Default::default()).unwrap(),
-        design,
-    );
+fn create_lease_plan(insertion_millis: u64, extra_edit_count: u64) -> Plan {
     let create_edit = |kind: &str, selector: u64| {
         json!({"edit": {"client": 0, "notebook": 0, "kind": kind, "target": null,
             "selector": selector, "size_bytes": 40, "non_ascii": false}})
@@ -400,8 +414,26 @@ fn execute_with_lease(
         |index| json!({"id": 7 + index, "at": "50s", "action": create_edit("insert_text", index)}),
     );
     plan["steps"].as_array_mut().unwrap().extend(extra_steps);
-    let plan = serde_json::from_value(plan).unwrap();
-    execute_plan(&engine, &plan, Box::new(NullObserver))
+    serde_json::from_value(plan).unwrap()
+}
+
+fn execute_design(design: Design, plan: &Plan) -> ExecutionResult {
+    let engine = WaitingEngine(
+        ReferenceEngine::configure(&Default::default()).unwrap(),
+        design,
+    );
+    execute_plan(&engine, plan, Box::new(NullObserver))
+}
+
+fn execute_with_lease(
+    design: Design,
+    insertion_millis: u64,
+    extra_edit_count: u64,
+) -> ExecutionResult {
+    execute_design(
+        design,
+        &create_lease_plan(insertion_millis, extra_edit_count),
+    )
 }
 
 #[test]
@@ -432,4 +464,17 @@ fn skipped_edits_are_counted_as_not_judged_and_most_must_be_made() {
         matches!(&outcome, Outcome::HarnessError(error) if error.reason == HarnessErrorReason::VacuousExecution),
         "{outcome:?}"
     );
+}
+
+#[test]
+fn abandoned_read_is_counted_as_not_judged() {
+    let count_reads = |removed_ids: &[u32]| {
+        let mut plan = create_lease_plan(14_000, 0);
+        plan.steps.retain(|step| !removed_ids.contains(&step.id.0));
+        let result = execute_design(Design::LeaseDuringLongRead, &plan);
+        assert_eq!(result.outcome, Outcome::Pass);
+        result.coverage.excused_read_counts["concurrent_write"]
+    };
+    // Step 5 is the read, which edit 4 would keep waiting. Later stages have reads of their own.
+    assert_eq!(count_reads(&[4]), count_reads(&[4, 5]) + 1);
 }

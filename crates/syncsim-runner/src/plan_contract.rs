@@ -5,7 +5,9 @@
 use syncsim_core::contract::{Contract, EditKind, FaultKind};
 use syncsim_core::id::{NodeId, StepId};
 use syncsim_core::index::ProcessIndex;
-use syncsim_core::plan::{Action, NetworkCondition, Plan, Step, Topology, UnsyncedWrites};
+use syncsim_core::plan::{
+    Action, NetworkCondition, Plan, Step, StorageFailure, Topology, UnsyncedWrites,
+};
 use syncsim_core::result::{HarnessError, HarnessErrorReason};
 
 /// What a plan uses although the contract does not declare it.
@@ -112,7 +114,12 @@ fn check_step(step: &Step, contract: &Contract) -> Result<(), ContractMismatch> 
         Action::FailRequests(_) => FaultKind::ErrorResponse,
         Action::Upgrade(_) => FaultKind::Upgrade,
         Action::ServiceCrash(_) => FaultKind::ServiceCrash,
-        Action::StorageError(_) => FaultKind::StorageError,
+        Action::StorageError(error) => {
+            if error.condition.failure == StorageFailure::SyncWithDelayedLoss {
+                require_any(&[FaultKind::DelayedWriteLoss])?;
+            }
+            FaultKind::StorageError
+        }
         Action::Evict(_) => FaultKind::Eviction,
         Action::Tab(_) => FaultKind::Tab,
         Action::RefuseRequest(_) => FaultKind::PermanentError,

@@ -31,6 +31,9 @@ pub use self::wasm_hash_keys::set_hash_keys;
 /// The second word of a runner's marker: the version of what it shares with a runner that embeds it.
 pub const EMBEDDING_VERSION: u32 = 1;
 
+/// A longer line of the engine's log is cut, so that no reader of the trace has to hold it.
+const MAX_LOG_MESSAGE_BYTES: usize = 1 << 20;
+
 /// The only input of a task, whichever command asked for it.
 #[derive(Clone, Copy, Debug)]
 pub struct TaskBytes<'a> {
@@ -90,13 +93,23 @@ macro_rules! define_unwinding_override {
     () => {};
 }
 
-/// Formats a line of the engine's log. Only a trace does that, so the engine's code must neither draw
-/// entropy nor change the order of a later `HashMap`.
+/// Formats a line of the engine's log for a trace. The engine's formatting code runs on the engine's
+/// heap, as in an execution without a trace, and only the text is on the observer's.
 pub fn format_log_message(message: std::fmt::Arguments<'_>) -> String {
-    let format_message = || message.to_string();
-    #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
-    let format_message = || native::preserve_hash_keys(format_message);
-    #[cfg(target_family = "wasm")]
-    let format_message = || wasm_hash_keys::preserve_hash_keys(format_message);
-    get_progress().preserve_counters(format_message)
+    struct ObserverText(String);
+
+    impl std::fmt::Write for ObserverText {
+        fn write_str(&mut self, part: &str) -> std::fmt::Result {
+            run_on_observer_heap(&mut || {
+                let remaining_bytes = MAX_LOG_MESSAGE_BYTES - self.0.len();
+                (self.0).push_str(&part[..part.floor_char_boundary(remaining_bytes)]);
+            });
+            Ok(())
+        }
+    }
+
+    let mut text = ObserverText(String::new());
+    // An error of the engine's formatting code only cuts the line.
+    _ = std::fmt::write(&mut text, message);
+    text.0
 }

@@ -49,11 +49,3 @@ pub fn set_hash_keys(keys: [u64; 2]) {
         unsafe { with_exposed_provenance_mut::<u64>(address).write_volatile(key) };
     }
 }
-
-/// Runs `function`, and then restores the keys.
-pub(crate) fn preserve_hash_keys<T>(function: impl FnOnce() -> T) -> T {
-    let keys = KEY_ADDRESSES.map(|addresses| addresses.map(read_word));
-    let output = function();
-    keys.into_iter().for_each(set_hash_keys);
-    output
-}

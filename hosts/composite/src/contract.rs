@@ -41,6 +41,7 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::BackendRestore
         | FaultKind::Upgrade
         | FaultKind::ServiceCrash
+        | FaultKind::DelayedWriteLoss
         | FaultKind::StorageError => false,
     }
 }

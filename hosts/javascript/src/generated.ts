@@ -53,7 +53,8 @@ export type FaultKind =
   | "permanent_error"
   | "stale_response"
   | "altered_response"
-  | "read_only_member";
+  | "read_only_member"
+  | "delayed_write_loss";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -71,11 +71,10 @@ impl ChildNode {
     ) -> EngineResult<Option<T>> {
         self.is_request_deferred = false;
         let random = context.generate_random_u64() >> 11;
-        let (boot_time, _) = context.get_boot_times();
         let frame = Frame {
             node: NodeName(context.get_node_id()),
             process: &context.get_process_plan().name,
-            monotonic_micros: (context.get_monotonic_time() - boot_time).as_micros(),
+            monotonic_micros: context.get_monotonic_time().as_micros(),
             wall_clock_micros: context.get_wall_clock().as_micros(),
             is_online: context.is_online(),
             random,

@@ -3,7 +3,7 @@
 //!
 //! Each file in `designs` states a contract and configures one of four protocols: `log_sync`,
 //! `record_sync`, `delta_sync` or `gossip`. All replicate the same `record::Record`, which `models` converts to
-//! notes and rows.
+//! notes and rows. `list_engine` is a separate engine, for a schema and with delayed reads.
 
 mod background_client;
 mod delta_sync;
@@ -12,6 +12,7 @@ mod encoding;
 mod engine;
 mod gossip;
 mod link;
+mod list_engine;
 mod log_sync;
 mod models;
 mod record;
@@ -22,3 +23,4 @@ mod waiting_client;
 
 pub use designs::DESIGNS;
 pub use engine::CorrectEngine;
+pub use list_engine::ListEngine;

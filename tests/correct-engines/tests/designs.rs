@@ -40,6 +40,12 @@ fn plans_of_former_false_alarms_pass() {
 }
 
 #[test]
+fn schema_engine_with_delayed_reads_passes() {
+    TestRunner::start(env!("CARGO_BIN_EXE_correct-schema-engine"), &[])
+        .assert_seeds_pass("quick", 1_000..1_020);
+}
+
+#[test]
 fn pessimistic_engine_may_lose_every_unacknowledged_edit() {
     TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "pessimistic")])
         .assert_seeds_pass("tests/unreachable_backend.toml", 0..20);

@@ -85,7 +85,7 @@ impl Engine for MisbehavingEngine {
             } else if action == "write_large_record" {
                 actions::write_large_record(context);
             }
-            // Only a trace formats this, which must not change what the action observes.
+            // The action must observe the same side effects of this with and without a trace.
             let allocating_text = std::fmt::from_fn(|formatter| {
                 if action == "read_hash_order" {
                     std::hint::black_box(std::hash::RandomState::new());

@@ -95,7 +95,7 @@ impl NotesBackend {
             .into_iter()
             .flatten()
         {
-            let age = context.get_monotonic_time() - self.subscription_times[&connection];
+            let age = context.get_simulator_time() - self.subscription_times[&connection];
             if self.defect != Defect::SubscriptionExpires || age <= SUBSCRIPTION_LIFETIME {
                 send_message(context, connection, &response)?;
             }
@@ -116,7 +116,7 @@ impl NotesBackend {
             .or_default()
             .insert(connection);
         self.subscription_times
-            .insert(connection, context.get_monotonic_time());
+            .insert(connection, context.get_simulator_time());
         let log = self.logs.entry(notebook).or_default();
         let missed_operations = log
             .get(cursor..)

@@ -115,14 +115,10 @@ macro_rules! with_declared_calls {
             translated {
                 /// Returns the node whose handler is running.
                 fn get_node_id(&self) -> NodeId;
-                /// The monotonic clock. It does not advance inside a handler.
-                fn get_monotonic_time(&self) -> Duration;
-                /// The part of the monotonic clock for which the device was suspended.
-                fn get_suspended_time(&self) -> Duration;
-                /// Returns the monotonic clock and the suspended time at the device's latest boot. Both are 0 until a
-                /// power loss or a replacement of the disk. The first call after that counts as the next boot.
+                /// Returns the simulator's time and the device's total suspended time at its latest boot. Both are 0 until
+                /// a power loss or a replacement of the disk. The first start of a process after that is the next boot.
                 #[doc(hidden)]
-                fn get_boot_times(&mut self) -> (Duration, Duration);
+                fn get_boot_times(&self) -> (Duration, Duration);
                 /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
                 fn get_wall_clock(&self) -> Duration;
                 /// Returns a value that depends only on the seed and the execution.
@@ -287,8 +283,8 @@ macro_rules! with_declared_calls {
                 /// Releases the parts of the handle's locks that are within `range`.
                 fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()>;
             }
-            [custom: borrow_file, get_process_plan, list_service_names, log, read_file, read_stream, scan_prefix, set_timer,
-                write_batch, try_write_batch]
+            [custom: borrow_file, get_monotonic_time, get_process_plan, get_suspended_time, list_service_names, log, read_file,
+                read_stream, scan_prefix, set_timer, write_batch, try_write_batch]
         }
     };
 }

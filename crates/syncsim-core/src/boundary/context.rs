@@ -85,6 +85,35 @@ crate::with_declared_calls!(define_methods);
 
 /// Calls whose arguments or results are converted for a remote engine, and combinations of calls.
 impl Context<'_> {
+    /// Returns the device's monotonic clock, which restarts at 0 after a power loss, a wipe or a restore.
+    /// It does not advance inside a handler.
+    #[inline]
+    pub fn get_monotonic_time(&self) -> Duration {
+        self.get_simulator_time() - self.get_boot_times().0
+    }
+
+    /// Returns the part of the monotonic clock for which the device was suspended.
+    pub fn get_suspended_time(&self) -> Duration {
+        self.get_total_suspended_time() - self.get_boot_times().1
+    }
+
+    /// Returns the time since the start of the execution, which is equal on all nodes. No real device
+    /// has this clock, so use it only in test code, such as an assertion.
+    #[inline]
+    pub fn get_simulator_time(&self) -> Duration {
+        match &self.0 {
+            Target::World(world) => world.get_simulator_time(),
+            Target::Remote(link) => link.request_borrowed(Call::get_monotonic_time, ()),
+        }
+    }
+
+    pub(super) fn get_total_suspended_time(&self) -> Duration {
+        match &self.0 {
+            Target::World(world) => world.get_total_suspended_time(),
+            Target::Remote(link) => link.request_borrowed(Call::get_suspended_time, ()),
+        }
+    }
+
     /// Returns the row of the plan's topology that describes the running process.
     pub fn get_process_plan(&self) -> &ProcessPlan {
         match &self.0 {
@@ -102,7 +131,8 @@ impl Context<'_> {
         local_items.into_iter().flatten().chain(remote_items)
     }
 
-    /// Adds a line to the trace, but not to its hash. It is formatted only when tracing.
+    /// Adds a line to the trace, but not to its hash. Every execution formats it, so that
+    /// the side effects of formatting are the same with and without a trace.
     #[inline]
     pub fn log(&mut self, message: fmt::Arguments<'_>) {
         match &mut self.0 {

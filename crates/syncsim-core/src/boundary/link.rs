@@ -21,7 +21,7 @@ pub trait CallChannel {
     fn send_call(&self, call: Call, arguments: &[u8]);
     /// Waits for the result of the latest call, which replaces the content of `result`.
     fn receive_result(&self, result: &mut Vec<u8>);
-    /// Sends the call `log` if a trace is recorded, without a change of the engine's heap.
+    /// Formats `message`, and sends the call `log` if a trace is recorded. The text is not on the engine's heap.
     fn send_log(&self, message: fmt::Arguments<'_>);
 }
 

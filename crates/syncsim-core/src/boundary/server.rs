@@ -97,6 +97,16 @@ impl CallServer {
         self.encode_result((content.as_ptr().expose_provenance(), content.len()))
     }
 
+    /// The engine's side subtracts the time of the boot, except in the builds of earlier releases.
+    fn get_monotonic_time(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {
+        self.encode_result(call.context.get_simulator_time())
+    }
+
+    /// Like `get_monotonic_time`, it continues across boots.
+    fn get_suspended_time(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {
+        self.encode_result(call.context.get_total_suspended_time())
+    }
+
     fn get_process_plan(&mut self, call: PendingCall<'_, '_>) -> Answer<'_> {
         self.encode_result(serde_json::json!(call.context.get_process_plan()).to_string())
     }

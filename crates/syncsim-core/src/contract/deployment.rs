@@ -243,6 +243,11 @@ impl Contract {
             Some("needs --previous-engine, or `previous_versions` in the contract")
         } else if kind == FaultKind::ServiceCrash && self.services.len() < 2 {
             Some("needs several services")
+        } else if kind == FaultKind::DelayedWriteLoss
+            && self.survived_faults.contains(&kind)
+            && !self.survived_faults.contains(&FaultKind::StorageError)
+        {
+            Some("needs the fault `storage_error`")
         } else {
             None
         }

@@ -90,6 +90,8 @@ define_fault_kinds! {
         AlteredResponse,
         /// A member of a notebook may only read it.
         ReadOnlyMember,
+        /// The writes of a failed sync stay readable, as on Linux, but the next power loss destroys them.
+        DelayedWriteLoss,
     }
 }
 

@@ -20,7 +20,7 @@ use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
 use crate::world::storage::WRITEBACK_DELAY;
 
-const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
+pub(super) const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
 const MAX_WIPED_CLIENT_COUNT: usize = 8;
 /// No further client is wiped once the wiped ones must download as many edits as the plan has, and
 /// at least this many.
@@ -45,22 +45,14 @@ impl<E: Engine> Simulation<'_, E> {
     /// Checks that restarted and new clients reach the state `settled`.
     pub(super) fn check_recovery(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
         let full_wipe = self.draw_full_wipe();
-        let mut wipes_first = full_wipe == Some(FullWipe::BeforeRestarts);
+        let wipes_first = full_wipe == Some(FullWipe::BeforeRestarts);
         self.begin_recovery_stage();
         if self.survives_fault(FaultKind::BackendCrash) {
-            let is_acknowledged = self.is_state_acknowledged();
-            if !wipes_first || is_acknowledged {
+            if !wipes_first || self.is_state_acknowledged() {
                 self.limit_backend_writeback();
             }
-            let has_lost_writes =
+            self.has_backend_lost_writes =
                 self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
-            // Clients that upload again would hide what the power loss has destroyed. The other seeds
-            // restart the wiped clients on their own disks.
-            wipes_first |= has_lost_writes
-                && is_acknowledged
-                && self.draw_wipe_form() % 2 == 1
-                && self.may_wipe_beside_backend()
-                && self.survives_fault(FaultKind::ClientCrash);
         }
         if wipes_first {
             self.check_backend_copy(settled)?;
@@ -81,7 +73,7 @@ impl<E: Engine> Simulation<'_, E> {
         };
         let new_clients = match wipes_first {
             true => Vec::new(),
-            false => self.select_new_clients(excluded_clients, None),
+            false => self.select_new_clients(excluded_clients),
         };
         if !has_two_stages {
             self.start_with_empty_disks(&new_clients)?;
@@ -104,12 +96,18 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Checks that new clients reach the state `settled` while no other client runs.
-    fn check_backend_copy(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
+    pub(super) fn check_backend_copy(
+        &mut self,
+        settled: &ClientStates<E::Model>,
+    ) -> Result<(), Abort> {
         // The power loss destroys the latest writes.
         let records = self.checkers.get_ledger().get_records().iter();
         let last_record = records.max_by_key(|record| record.acknowledged_backend_at);
-        let new_clients = self.select_new_clients(&[], last_record.map(|record| record.notebook));
         let mut stopped_clients = Vec::from_iter(self.plan.clients.iter().map(|client| client.id));
+        let new_clients = match self.may_wipe_all_clients() {
+            true => stopped_clients.clone(),
+            false => self.select_wiped_clients(&[], last_record.map(|record| record.notebook)),
+        };
         stopped_clients.retain(|client| !new_clients.contains(client));
         let duration = RECOVERY_DOWNTIME + self.get_settlement_timeout();
         for &client in &stopped_clients {
@@ -132,7 +130,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Makes the backend's next power loss destroy what one right after the last `backend` acknowledgement
     /// could have. Settlement outlasts the writeback, which would otherwise hide every missing sync.
     /// What the backend wrote before that edit was made is written back in any case.
-    fn limit_backend_writeback(&mut self) {
+    pub(super) fn limit_backend_writeback(&mut self) {
         let records = self.checkers.get_ledger().get_records().iter();
         let candidates = records.map(|record| {
             let acknowledged_at = record.acknowledged_backend_at;
@@ -163,13 +161,13 @@ impl<E: Engine> Simulation<'_, E> {
             })
     }
 
-    fn begin_recovery_stage(&mut self) {
+    pub(super) fn begin_recovery_stage(&mut self) {
         self.begin_phase("recovery");
         self.begin_idle_period(self.world.now);
         self.resume_timers();
     }
 
-    fn finish_recovery_stage(&mut self) -> Result<(), Abort> {
+    pub(super) fn finish_recovery_stage(&mut self) -> Result<(), Abort> {
         self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
         self.drain_events()
     }
@@ -198,12 +196,12 @@ impl<E: Engine> Simulation<'_, E> {
         })
     }
 
-    fn derive_recovery_cause(&self, purpose: &str, process: ProcessIndex) -> Cause {
+    pub(super) fn derive_recovery_cause(&self, purpose: &str, process: ProcessIndex) -> Cause {
         let key = self.world.seed_key.derive_named(purpose);
         Cause::from_key(key.derive(self.world.processes[process].get_number()))
     }
 
-    fn restart_for_recovery(
+    pub(super) fn restart_for_recovery(
         &mut self,
         node: NodeId,
         unsynced_writes: UnsyncedWrites,
@@ -260,25 +258,22 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
-    /// Returns the clients that start with an empty disk, ascending. One is a member of `first_notebook`.
-    fn select_new_clients(
-        &self,
-        excluded_clients: &[ClientId],
-        first_notebook: Option<NotebookId>,
-    ) -> Vec<ClientId> {
+    /// Returns the clients that start with an empty disk, ascending.
+    fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
             None if self.draw_full_wipe().is_some() && self.may_wipe_all_clients() => {
                 self.plan.clients.iter().map(|client| client.id).collect()
             }
             None if self.survives_fault(FaultKind::Wipe) => {
-                self.select_wiped_clients(excluded_clients, first_notebook)
+                self.select_wiped_clients(excluded_clients, None)
             }
             Some(_) | None => Vec::new(),
         }
     }
 
-    fn draw_wipe_form(&self) -> u64 {
+    /// Returns a number below [`FULL_WIPE_INTERVAL`]. The forms 0 and 1 are the [`FullWipe`]s.
+    pub(super) fn draw_wipe_form(&self) -> u64 {
         let key = self.world.seed_key.derive_named("full wipe");
         key.draw_below(FULL_WIPE_INTERVAL)
     }
@@ -291,15 +286,17 @@ impl<E: Engine> Simulation<'_, E> {
             && levels.contains(&AcknowledgementLevel::Backend)
     }
 
+    /// Returns true if every client can be wiped, or else be stopped.
+    pub(super) fn may_check_backend_copy(&self) -> bool {
+        self.may_wipe_beside_backend()
+            && (self.may_wipe_all_clients() || self.survives_fault(FaultKind::ClientCrash))
+    }
+
     fn draw_full_wipe(&self) -> Option<FullWipe> {
         let is_possible = self.may_wipe_beside_backend();
         match self.draw_wipe_form() {
             0 if is_possible && self.may_wipe_all_clients() => Some(FullWipe::AfterRestarts),
-            1 if is_possible
-                && (self.may_wipe_all_clients() || self.survives_fault(FaultKind::ClientCrash)) =>
-            {
-                Some(FullWipe::BeforeRestarts)
-            }
+            1 if self.may_check_backend_copy() => Some(FullWipe::BeforeRestarts),
             _ => None,
         }
     }

@@ -79,6 +79,8 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) connection_suspect: Option<ProcessIndex>,
     /// The process with the most timers of one name at the settlement timeout, if it may leak them.
     pub(super) timer_suspect: Option<ProcessIndex>,
+    /// Whether the power loss of the recovery stage has destroyed a write of the backend.
+    pub(super) has_backend_lost_writes: bool,
     /// The edit of the plan that a probe repeats.
     pub(super) repeated_edit: Option<EditIntent>,
     pub(super) repeated_edit_count: u32,
@@ -131,6 +133,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             idle_writers: Vec::new(),
             connection_suspect: None,
             timer_suspect: None,
+            has_backend_lost_writes: false,
             repeated_edit: None,
             repeated_edit_count: 0,
             next_idle_check_event_count: 0,
@@ -290,6 +293,8 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Err(self.report_exceeded_limit(process, Cause::default()));
         }
         let world = &mut self.world;
+        let now = world.now;
+        world.get_device_mut(process).record_boot(now);
         let start_count = world.get_device_mut(process).count_start();
         let state = &mut world.processes[process];
         state.start(start_count);

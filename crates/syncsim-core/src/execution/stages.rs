@@ -190,6 +190,9 @@ impl<E: Engine> Progress<'_, E> {
                 simulation.check_fault_leaks()?;
                 simulation.check_edit_leaks()?;
                 let vacuity = simulation.find_vacuity(&self.settled)?;
+                if vacuity.is_none() {
+                    simulation.check_unsynced_acknowledgement()?;
+                }
                 simulation.check_leaked_state()?;
                 if let Some(message) = vacuity {
                     return Err(Abort::from_reason(

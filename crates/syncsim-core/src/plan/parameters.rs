@@ -117,6 +117,8 @@ pub enum StorageFailure {
     Sync,
     /// Syncs, which also undo the unsynced writes in their scope.
     SyncWithDataLoss,
+    /// Syncs. The unsynced writes of the files in their scope stay readable, but no later sync saves them.
+    SyncWithDelayedLoss,
 }
 
 /// Which storage calls of a device fail.

@@ -229,8 +229,13 @@ implement_open_enum!(HarnessErrorReason);
 pub const SETTLED_INVARIANTS_CHECK: &str = "settled_invariants";
 
 /// The key in [`Coverage::check_counts`] of the values that a client showed, although the `isolation`
-/// oracle found them in none of its deliveries. An execution with a compressed or encrypted delivery adds 1.
+/// oracle found them in none of its deliveries. An execution adds 1 if a delivery looks compressed or
+/// encrypted, or if deliveries grow with edits that their receiver may not read.
 pub const UNDECODED_VALUES_COUNTER: &str = "isolation_undecoded_values";
+
+/// The key in [`Coverage::check_counts`] of the deliveries to a client without access to some notebook, in
+/// which the `isolation` oracle found no value. It cannot tell what those carry.
+pub const VALUELESS_MESSAGES_COUNTER: &str = "isolation_messages_without_values";
 
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -115,18 +115,34 @@ pub trait Observer {
 
     fn record_trace(&mut self, _record: &TraceRecord<'_>) {}
 
-    /// Receives the engine's log, which is not part of the trace hash, if `Interest::trace` is set.
+    /// Receives the engine's log, which is not part of the trace hash, if `Interest::trace` is set. It
+    /// must format `message` exactly once.
     fn record_log(
         &mut self,
         _event_index: u64,
         _time: VirtualTime,
         _node: NodeId,
         _process: Option<&str>,
-        _message: fmt::Arguments<'_>,
+        message: fmt::Arguments<'_>,
     ) {
+        discard_log_message(message);
     }
 
     fn record_fired_fault(&mut self, _fault: &FiredFault) {}
+}
+
+/// Formats `message` for the side effects of the engine's formatting code, which a trace has too.
+pub fn discard_log_message(message: fmt::Arguments<'_>) {
+    struct NullWriter;
+
+    impl fmt::Write for NullWriter {
+        fn write_str(&mut self, _: &str) -> fmt::Result {
+            Ok(())
+        }
+    }
+
+    // An error of the engine's formatting code only cuts the line.
+    _ = fmt::write(&mut NullWriter, message);
 }
 
 /// The observer that asks for nothing.

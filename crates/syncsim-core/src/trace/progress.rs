@@ -138,17 +138,6 @@ impl Progress {
         }
     }
 
-    /// Runs `function` and then restores the counters that answered calls advance.
-    pub fn preserve_counters<T>(&self, function: impl FnOnce() -> T) -> T {
-        let counters = [DRAW_COUNT, CLOCK_CALL_COUNT, ENTROPY_CALL_COUNT]
-            .map(|index| (index, self.load(index)));
-        let output = function();
-        for (index, count) in counters {
-            self.store(index, count);
-        }
-        output
-    }
-
     pub fn get_event_count(&self) -> u64 {
         self.load(EVENT_COUNT)
     }
@@ -235,8 +224,7 @@ mod tests {
             buffer
         };
         progress.set_frame(&FRAME);
-        let first = progress.preserve_counters(draw_bytes);
-        assert_eq!(draw_bytes(), first);
+        let first = draw_bytes();
         assert_ne!(draw_bytes(), first);
         progress.set_frame(&FRAME);
         assert_eq!(draw_bytes(), first);

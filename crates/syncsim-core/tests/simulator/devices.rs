@@ -10,6 +10,42 @@ use crate::plans::*;
 use crate::scripted_engine::*;
 
 #[test]
+fn monotonic_clock_restarts_after_a_power_loss_but_not_after_a_process_crash() {
+    use syncsim_core::plan::UnsyncedWrites;
+    let suspension = action::Suspend {
+        client: AUTHOR,
+        duration: to_duration(5_000),
+    };
+    let plan = create_plan([
+        (1_000, suspension.into()),
+        (
+            10_000,
+            create_crash(AUTHOR_NODE, None, UnsyncedWrites::Keep),
+        ),
+        (
+            20_000,
+            create_crash(AUTHOR_NODE, None, UnsyncedWrites::Lose),
+        ),
+        (
+            30_000,
+            create_crash(AUTHOR_NODE, None, UnsyncedWrites::Keep),
+        ),
+        (40_000, create_edit(AUTHOR)),
+    ]);
+    let readings = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let recorded_readings = readings.clone();
+    let execution = execute_unrecorded(&plan, move |state, context, call| {
+        if matches!(call, Call::Start) && context.get_node_id() == AUTHOR_NODE {
+            let times = [context.get_monotonic_time(), context.get_suspended_time()];
+            (recorded_readings.borrow_mut()).push(times.map(|time| time.as_secs()));
+        }
+        run_correct_engine(state, context, call);
+    });
+    assert_eq!(execution.describe_outcome(), "pass");
+    assert_eq!(readings.borrow()[..4], [[0, 0], [12, 5], [0, 0], [10, 0]]);
+}
+
+#[test]
 fn suspended_device_runs_no_timer_and_canceled_timer_never_fires() {
     let plan = create_plan([(
         1_000,
@@ -130,7 +166,7 @@ fn clock_shift_moves_one_wall_clock_and_no_monotonic_clock() {
     });
     let plan = create_plan([(0, shift), (1_000, create_edit(AUTHOR))]);
     let execution = execute_script(&plan, |state, context, call| {
-        let start = context.get_wall_clock() - context.get_monotonic_time();
+        let start = context.get_wall_clock() - context.get_simulator_time();
         let expected = if context.get_node_id() == AUTHOR_NODE {
             1_798_758_000
         } else {

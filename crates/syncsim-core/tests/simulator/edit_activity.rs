@@ -38,7 +38,7 @@ fn create_script(
             return;
         }
         run_correct_engine(state, context, call);
-        let now = context.get_monotonic_time().as_secs();
+        let now = context.get_simulator_time().as_secs();
         let (name, end, delay) = match call {
             Call::Edit(_) => ("tick", now + 60 * minute_count, TICK),
             Call::Event(Event::Timer {
@@ -236,7 +236,7 @@ fn probe_that_passes_ends_no_suspension_or_outage() {
         // Each edit keeps the author busy for 8 minutes, which the contract allows.
         let execution = execute_script(&plan, move |state, context, call| {
             run_correct_engine(state, context, call);
-            let now = context.get_monotonic_time();
+            let now = context.get_simulator_time();
             match call {
                 Call::Edit(_)
                     if now.saturating_sub(last_edit_time.replace(now)).as_secs() < 480

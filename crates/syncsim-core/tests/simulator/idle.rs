@@ -163,7 +163,7 @@ fn contract_can_admit_endless_writes_by_its_idle_budget_or_by_disabling_the_chec
 #[test]
 fn compaction_in_many_steps_after_the_timeout_passes() {
     let script = add_ticks(Trigger::Start(AUTHOR_NODE), 20, |state, context| {
-        if (1_220..1_310).contains(&context.get_monotonic_time().as_secs()) {
+        if (1_220..1_310).contains(&context.get_simulator_time().as_secs()) {
             write_value(state, context);
         }
     });
@@ -197,7 +197,7 @@ fn plan_runs_again_as_written_after_a_probe_that_finds_no_livelock() {
     // Each edit keeps the author busy for 8 minutes, which the contract allows.
     let script = add_ticks(Trigger::Start(AUTHOR_NODE), 40, move |state, context| {
         if context
-            .get_monotonic_time()
+            .get_simulator_time()
             .saturating_sub(edit_time.get())
             .as_secs()
             < 480
@@ -209,7 +209,7 @@ fn plan_runs_again_as_written_after_a_probe_that_finds_no_livelock() {
     plan.barrier = plan.steps.last().unwrap().at;
     let execution = execute_script(&plan, move |state, context, call| {
         if matches!(call, Call::Edit(_)) {
-            last_edit_time.set(context.get_monotonic_time());
+            last_edit_time.set(context.get_simulator_time());
         }
         script(state, context, call);
     });
@@ -317,7 +317,7 @@ fn fixed_rate_interval_may_make_up_for_the_pause() {
     let period = Duration::from_secs(60);
     let execution = execute_script(&create_paused_plan(), move |state, context, call| {
         run_correct_engine(state, context, call);
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let due_time = match call {
             Call::Start if context.get_node_id() == NodeId::Backend => now + period,
             Call::Event(Event::Timer {

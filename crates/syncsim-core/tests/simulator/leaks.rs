@@ -85,13 +85,13 @@ fn create_heartbeat_script(cleanup: Cleanup) -> impl Fn(&mut State, &mut Context
         {
             return match context.get_node_id() {
                 NodeId::Backend => context.send(connection, b"ping"),
-                NodeId::Client(_) => last_message_time.set(context.get_monotonic_time()),
+                NodeId::Client(_) => last_message_time.set(context.get_simulator_time()),
             };
         }
         if context.get_node_id() != AUTHOR_NODE {
             return run_correct_engine(state, context, call);
         }
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let set_timer = |context: &mut Context<'_>| {
             timer.set(Some(context.set_timer(
                 "heartbeat",
@@ -203,7 +203,7 @@ fn backend_that_never_drops_a_closed_subscriber_fails() {
         let expiry_times = RefCell::new(BTreeMap::new());
         let execution =
             execute_unrecorded(&create_plan_with_resets(), move |state, context, call| {
-                let now = context.get_monotonic_time();
+                let now = context.get_simulator_time();
                 let mut expiry_times = expiry_times.borrow_mut();
                 if let (Call::Event(Event::ConnectionClosed { connection, .. }), NodeId::Backend) =
                     (call, context.get_node_id())
@@ -251,7 +251,7 @@ fn storage_that_grows_while_idle_fails_unless_it_is_compacted() {
             let is_due = match compaction {
                 Compaction::Never => false,
                 Compaction::AtBytes(max_length) => length > max_length,
-                Compaction::Daily => context.get_monotonic_time().as_secs() % 86_400 < 30,
+                Compaction::Daily => context.get_simulator_time().as_secs() % 86_400 < 30,
                 Compaction::AtStart => !is_tick,
             };
             if is_due {
@@ -272,12 +272,17 @@ fn storage_that_grows_while_idle_fails_unless_it_is_compacted() {
 
 #[test]
 fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
-    use syncsim_core::contract::EditKind::{Custom, SetTitle};
-    for (kind, pool_size, expected) in [
-        (SetTitle, 200, &["pass"][..]),
-        (SetTitle, usize::MAX, &["pass", CONNECTION_LEAK]),
+    use syncsim_core::contract::EditKind::{CreateNote, Custom, SetTitle};
+    let custom_kind = || Custom("create_document".into());
+    for (kind, pool_size, connects_each_item, expected) in [
+        (SetTitle, 200, false, &["pass"][..]),
+        (SetTitle, usize::MAX, false, &["pass", CONNECTION_LEAK]),
+        (CreateNote, 200, false, &["pass"]),
+        (CreateNote, usize::MAX, false, &["pass", CONNECTION_LEAK]),
+        (custom_kind(), usize::MAX, false, &["pass", CONNECTION_LEAK]),
         // Each document may have its own connection.
-        (Custom("create_document".into()), usize::MAX, &["pass"]),
+        (CreateNote, usize::MAX, true, &["pass"]),
+        (custom_kind(), usize::MAX, true, &["pass"]),
     ] {
         let mut update = create_edit(AUTHOR);
         if let Action::Edit(intent) = &mut update {
@@ -290,7 +295,13 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
             let execution = execute_unrecorded(&plan, move |state, context, call| {
                 let mut pool = pool.borrow_mut();
                 match call {
-                    Call::Start if context.get_node_id() == AUTHOR_NODE => pool.clear(),
+                    Call::Start if context.get_node_id() == AUTHOR_NODE => {
+                        let items = context.get_value(b"items").filter(|_| connects_each_item);
+                        let item_count = items.map_or(0, <[u8]>::len);
+                        *pool = (0..item_count)
+                            .map(|_| context.connect(NodeId::Backend))
+                            .collect();
+                    }
                     Call::Edit(_) if pool.len() < pool_size => {
                         pool.insert(context.connect(NodeId::Backend));
                     }
@@ -312,14 +323,17 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
 #[test]
 fn timer_for_each_edit_fails_unless_it_ends() {
     const PERIOD: Duration = Duration::from_secs(3_600);
-    let mut update = create_edit(AUTHOR);
-    if let Action::Edit(intent) = &mut update {
-        intent.kind = syncsim_core::contract::EditKind::SetTitle;
-    }
-    for (firing_count, expected) in [
-        (20, &["pass"][..]),
-        (u64::MAX, &["pass", "settlement/timer_leak"]),
+    use syncsim_core::contract::EditKind::{CreateNote, SetTitle};
+    for (kind, firing_count, expected) in [
+        (SetTitle, 20, &["pass"][..]),
+        (SetTitle, u64::MAX, &["pass", "settlement/timer_leak"]),
+        (CreateNote, 20, &["pass"]),
+        (CreateNote, u64::MAX, &["pass", "settlement/timer_leak"]),
     ] {
+        let mut update = create_edit(AUTHOR);
+        if let Action::Edit(intent) = &mut update {
+            intent.kind = kind;
+        }
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
             plan.seed = Seed(seed);

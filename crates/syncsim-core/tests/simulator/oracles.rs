@@ -20,6 +20,51 @@ fn execute_with_bug(
 }
 
 #[test]
+fn unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client() {
+    let count_failures = |has_log: bool| {
+        let is_failing = |seed: &u64| {
+            let mut plan = create_one_edit_plan();
+            plan.seed = syncsim_core::id::Seed(*seed);
+            let execution = execute_unrecorded(&plan, move |state, context, call| {
+                let is_backend = context.get_node_id() == syncsim_core::id::NodeId::Backend;
+                if is_backend && has_log {
+                    let file = context.open_file("access.log");
+                    context.append_file(file, b"request");
+                }
+                // The defect: the author does not start from a disk that holds its own edit.
+                let is_restart = matches!(call, Call::Start) && context.get_value(b"own").is_some();
+                if matches!(call, Call::Edit(_)) {
+                    context.put_value(b"own", b"");
+                }
+                if !is_restart {
+                    run_correct_engine(state, context, call);
+                }
+            });
+            execution.describe_outcome() == "recovery/restarted_client_differs"
+        };
+        (0..32).filter(is_failing).count()
+    };
+    let failure_count = count_failures(false);
+    assert!(failure_count >= 24, "{failure_count}");
+    assert_eq!(count_failures(true), failure_count);
+}
+
+#[test]
+fn log_line_is_formatted_once_with_and_without_a_trace() {
+    let execution = execute_script(&create_one_edit_plan(), |state, context, call| {
+        let format_count = std::cell::Cell::new(0);
+        let value = std::fmt::from_fn(|_| {
+            format_count.set(format_count.get() + 1);
+            Ok(())
+        });
+        context.log(format_args!("{value}"));
+        context.assert_always("formatted_once", format_count.get() == 1);
+        run_correct_engine(state, context, call);
+    });
+    assert_eq!(execution.describe_outcome(), "pass");
+}
+
+#[test]
 fn misuse_of_the_context_is_an_engine_error() {
     type Misuse = fn(&mut Context<'_>);
     let cases: [(Misuse, &str); 7] = [
@@ -134,7 +179,7 @@ fn recovery_checks_new_clients_among_many() {
         "pass"
     );
     let execution = execute_script(&plan, |state, context, call| {
-        let is_late = context.get_monotonic_time().as_secs() > 700;
+        let is_late = context.get_simulator_time().as_secs() > 700;
         if !is_late || context.get_value(b"items").is_some() {
             run_correct_engine(state, context, call);
         }
@@ -154,7 +199,7 @@ fn recovery_checks_new_and_restarted_clients() {
             } else {
                 context.get_node_id() == READER_NODE
             };
-            is_affected && context.get_monotonic_time().as_secs() > 700
+            is_affected && context.get_simulator_time().as_secs() > 700
         });
         assert_eq!(execution.describe_outcome(), expected);
     }

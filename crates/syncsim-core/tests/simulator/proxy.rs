@@ -58,10 +58,10 @@ fn execute_exchanges(plan: &Plan, requests: &[&str], response: &str) -> Received
     let client_stream = RefCell::new(None);
     execute_unobserved(plan, move |_, context, call| {
         let node = context.get_node_id();
-        let index = context.get_monotonic_time().as_secs() as usize / 9;
+        let index = context.get_simulator_time().as_secs() as usize / 9;
         let request = requests[index.min(requests.len() - 1)].as_str();
         match call {
-            _ if node == READER_NODE || context.get_monotonic_time().as_secs() >= 100 => {}
+            _ if node == READER_NODE || context.get_simulator_time().as_secs() >= 100 => {}
             Call::Start if node == NodeId::Backend => context.listen(PORT).unwrap(),
             Call::Start => {
                 client_stream.replace(Some(context.connect_stream(NodeId::Backend, PORT)));

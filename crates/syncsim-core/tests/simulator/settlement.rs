@@ -206,7 +206,7 @@ fn timeout_starts_when_the_last_delayed_message_has_arrived() {
 fn execute_with_reloads(end_seconds: u64, on_start: fn(&mut State, &mut Context<'_>)) -> String {
     let execution = execute_script(&create_one_edit_plan(), move |state, context, call| {
         run_correct_engine(state, context, call);
-        let is_active = context.get_monotonic_time().as_secs() < end_seconds;
+        let is_active = context.get_simulator_time().as_secs() < end_seconds;
         match call {
             Call::Start if is_active && context.get_node_id() == READER_NODE => {
                 on_start(state, context)
@@ -276,7 +276,7 @@ fn slow_read_of_one_client_gives_another_no_time_to_converge() {
     // The timeout is at 700 s, so a read that begins then sees the state of 750 s.
     for (delay_secs, expected) in [(690, "pass"), (770, "settlement/state_changed")] {
         let execution = execute_script(&create_one_edit_plan(), move |state, context, call| {
-            let seconds = context.get_monotonic_time().as_secs();
+            let seconds = context.get_simulator_time().as_secs();
             match call {
                 Call::Event(Event::Message { payload: [_], .. })
                     if context.get_node_id() == READER_NODE && seconds < 100 =>

@@ -353,3 +353,49 @@ fn failed_sync_keeps_the_writes_of_an_earlier_blocking_sync_in_its_handler() {
         assert_eq!(execution.result.coverage.fault_counts["storage_error"], 1);
     }
 }
+
+/// Appends each edit to a file, exits if its sync fails, and acknowledges what it finds there at a start.
+fn run_appending_engine(rewrites_file: bool) -> impl Fn(&mut State, &mut Context<'_>, Call<'_>) {
+    move |state, context, call| {
+        if !is_author(context) || !matches!(call, Call::Start | Call::Edit(_)) {
+            return run_correct_engine(state, context, call);
+        }
+        let file = context.open_file("outbox");
+        match call {
+            Call::Edit(edit) => context.append_file(file, &[edit.0 as u8]),
+            _ => run_correct_engine(state, context, call),
+        }
+        let mut content = context.read_file(file).to_vec();
+        if rewrites_file && matches!(call, Call::Start) {
+            context.write_file(file, 0, &content);
+        }
+        context.sync_blocking(SyncScope::All);
+        // A lost append reads as zeros.
+        content.retain(|&item| item != 0);
+        for item in content {
+            state.items.insert(item);
+            context.acknowledge_edit(EditId(item.into()), AcknowledgementLevel::Local);
+        }
+        broadcast_items(state, context);
+    }
+}
+
+#[test]
+fn engine_that_trusts_the_writes_of_a_failed_sync_after_a_restart_loses_them() {
+    for (failure, rewrites_file, expected) in [
+        (StorageFailure::SyncWithDataLoss, false, "pass"),
+        (
+            StorageFailure::SyncWithDelayedLoss,
+            false,
+            "durability/missing",
+        ),
+        (StorageFailure::SyncWithDelayedLoss, true, "pass"),
+    ] {
+        let execution = execute_with_contract(
+            &create_error_plan(failure, true),
+            create_exiting_contract(),
+            run_appending_engine(rewrites_file),
+        );
+        assert_eq!(execution.describe_outcome(), expected, "{failure:?}");
+    }
+}

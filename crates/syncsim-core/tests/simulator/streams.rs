@@ -38,7 +38,7 @@ fn run_plan(
     let script_log = log.clone();
     let latest_stream = RefCell::new(None);
     execute_unobserved(plan, move |_, context, call| {
-        let time = context.get_monotonic_time();
+        let time = context.get_simulator_time();
         let line = match (context.get_node_id(), call) {
             _ if time >= BARRIER => None,
             (READER_NODE, _) => None,

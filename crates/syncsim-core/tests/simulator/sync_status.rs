@@ -31,7 +31,7 @@ fn execute_reports(contract: Contract, fault: Option<Action>, reports: Reports) 
             Call::Start if context.get_node_id() == AUTHOR_NODE => {
                 for (token, report) in (0..).zip(reports) {
                     let time = Duration::from_millis(report.0);
-                    if let Some(delay) = time.checked_sub(context.get_monotonic_time()) {
+                    if let Some(delay) = time.checked_sub(context.get_simulator_time()) {
                         context.set_timer("status", token, delay);
                     }
                 }

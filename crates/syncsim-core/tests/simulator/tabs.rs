@@ -215,7 +215,7 @@ fn power_loss_drops_every_process_before_another_starts() {
     });
     let resource = std::rc::Rc::new(());
     let execution = execute_script(&plan, move |state, context, call| {
-        let is_before_barrier = context.get_monotonic_time().as_secs() < 10;
+        let is_before_barrier = context.get_simulator_time().as_secs() < 10;
         match (call, context.get_process_plan().name.as_str()) {
             (Call::Edit(_), _) => {
                 state.resource = Some(resource.clone());

@@ -69,7 +69,7 @@ fn collect_values<T: PartialEq + 'static>(
     let log = Rc::new(RefCell::new(Log::new()));
     let script_log = log.clone();
     execute_script(plan, move |_, context, call| {
-        let time = context.get_monotonic_time().as_millis() as u64;
+        let time = context.get_simulator_time().as_millis() as u64;
         // Each plan is executed twice.
         if time == 0 && matches!(call, Call::Start) && get_name(context) == "api" {
             script_log.borrow_mut().clear();
@@ -163,7 +163,7 @@ fn processes_of_a_device_share_its_clock_and_link_but_not_their_version() {
     });
     let plan = create_topology_plan([(0, SECOND_TAB, shift), (1_000, FIRST_TAB, offline)]);
     let log = collect_values(&plan, |context, _| {
-        let clock_error = (context.get_wall_clock() - context.get_monotonic_time()).as_secs() % 60;
+        let clock_error = (context.get_wall_clock() - context.get_simulator_time()).as_secs() % 60;
         Some((clock_error, context.is_online()))
     });
     for name in ["first", "second"] {

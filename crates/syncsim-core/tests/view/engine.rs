@@ -258,7 +258,7 @@ impl<M: EditModel> PollingClient<M> {
                 operations.entry(id).or_default().push(operation);
             }
         }
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let is_evicted = |id: ItemId| {
             design.evicts_items
                 && now < self.barrier

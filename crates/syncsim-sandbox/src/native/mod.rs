@@ -35,8 +35,6 @@ pub use self::platform::advise_huge_pages;
 pub use self::platform::embedding::{EmbeddedRunner, Image, Segment, contain_embedded_runners};
 #[doc(hidden)]
 pub use self::platform::overrides;
-#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
-pub(crate) use self::platform::preserve_hash_keys;
 #[cfg(target_os = "linux")]
 pub use self::platform::read_cpu_micros;
 #[cfg(target_os = "linux")]

@@ -13,9 +13,6 @@ use syncsim_sandbox::{
     run_on_observer_heap, set_leaked_parts, stop_in_debugger, write_message,
 };
 
-/// A longer message is cut, so that no reader of the trace has to hold it.
-const MAX_LOG_MESSAGE_BYTES: usize = 1 << 20;
-
 pub struct TaskObserver {
     progress: &'static Progress,
     settings: TaskSettings,
@@ -118,10 +115,9 @@ impl Observer for TaskObserver {
         process: Option<&str>,
         message: fmt::Arguments<'_>,
     ) {
+        let mut message = format_log_message(message);
         run_on_observer_heap(&mut || {
-            let mut message = format_log_message(message);
-            message.truncate(message.floor_char_boundary(MAX_LOG_MESSAGE_BYTES));
-            let message = message.into();
+            let message = std::mem::take(&mut message).into();
             write_message(&TaskMessage::Trace(TraceRecord {
                 event_index,
                 time,

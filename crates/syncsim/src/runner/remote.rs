@@ -55,14 +55,15 @@ impl CallChannel for Channel {
     }
 
     fn send_log(&self, message: fmt::Arguments<'_>) {
-        if self.records_logs {
-            run_on_observer_heap(&mut || {
-                let message = syncsim_sandbox::format_log_message(message);
-                self.send_call(Call::log, message.as_bytes());
-                // The handler may yet hang or exit.
-                (self.remote.flush_messages()).unwrap_or_else(|error| abandon_after_error(error));
-            });
+        if !self.records_logs {
+            return syncsim_core::trace::discard_log_message(message);
         }
+        let message = syncsim_sandbox::format_log_message(message);
+        run_on_observer_heap(&mut || {
+            self.send_call(Call::log, message.as_bytes());
+            // The handler may yet hang or exit.
+            (self.remote.flush_messages()).unwrap_or_else(|error| abandon_after_error(error));
+        });
     }
 }
 

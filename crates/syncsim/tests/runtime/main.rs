@@ -250,7 +250,7 @@ fn futures_of_the_api_are_send() {
 #[test]
 fn sleep_never_ends_before_its_deadline() {
     let client = async || {
-        let get_time = || runtime::with_context(|context| context.get_monotonic_time());
+        let get_time = || runtime::with_context(|context| context.get_simulator_time());
         for duration in [Duration::from_nanos(1), SECOND * 2 / 3] {
             let start = get_time();
             sleep(duration).await;

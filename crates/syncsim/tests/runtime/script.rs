@@ -22,7 +22,7 @@ thread_local! {
 
 /// Adds `line` and the time in milliseconds to the log, unless the barrier has passed.
 pub fn record_line(line: impl Display) {
-    let milliseconds = with_context(|context| context.get_monotonic_time().as_millis() as u64);
+    let milliseconds = with_context(|context| context.get_simulator_time().as_millis() as u64);
     if milliseconds < BARRIER_MILLISECONDS {
         LOG.with_borrow_mut(|log| log.push((milliseconds, line.to_string())));
     }

@@ -89,7 +89,7 @@ impl<const EDITS_MAY_WAIT: bool> AsyncClient<RowModel> for LocalClient<EDITS_MAY
             runtime::connect(NodeId::Backend).await.ok();
         }
         runtime::with_context(|context| {
-            let is_in_time = context.get_monotonic_time() < Duration::from_secs(30 * 3_600);
+            let is_in_time = context.get_simulator_time() < Duration::from_secs(30 * 3_600);
             context.assert_always("every read is within 30 hours", is_in_time);
         });
         let items = self.rows.lock().await.keys().copied().collect();
@@ -104,7 +104,7 @@ impl<const EDITS_MAY_WAIT: bool> AsyncClient<RowModel> for LocalClient<EDITS_MAY
 
     async fn read_item(&self, _: NotebookId, item: ItemId) -> EngineResult<Option<Row>> {
         runtime::storage::sync_all().await;
-        let time = runtime::with_context(|context| context.get_monotonic_time());
+        let time = runtime::with_context(|context| context.get_simulator_time());
         let is_loaded = self.design != Design::PartialCache || item.0 > 0 || time.as_secs() > 50;
         Ok((self.rows.lock().await.get(&item).cloned()).filter(|_| is_loaded))
     }

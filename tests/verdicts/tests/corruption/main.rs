@@ -242,33 +242,22 @@ fn forbidden_corruptions_of_rows_are_reported() {
     );
 }
 
-fn assert_no_schema_holes(seeds: impl Iterator<Item = u64>, saved_plans: &[&str]) {
-    let engine =
-        RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    assert_no_holes(engine.unwrap(), seeds, saved_plans, |deletion| {
-        deletion.collection == "folder" || deletion.field == "cards"
-    });
-}
-
-/// An open bug of the README: journal/bug-hidden-edit-after-recreation-passes.md.
-#[test]
-#[should_panic(expected = "seed 940244: Hide edit")]
-fn hidden_edit_after_a_recreation_is_reported() {
-    assert_no_schema_holes([940_244].into_iter(), &[]);
-}
-
 #[test]
 fn forbidden_corruptions_of_a_schema_are_reported() {
-    // These hide an own edit after a re-creation, under a shown parent, and after the re-creation of
-    // an item that another client deleted.
-    let hidden_edit_seeds = [1_371, 2_392, 20_867];
+    // These hide an own edit after a re-creation, under a shown parent, after the re-creation of an
+    // item that another client deleted, and after one whose author restarted since its deletion.
+    let hidden_edit_seeds = [1_371, 2_392, 20_867, 940_244];
     // These lose a move next to an element whose own neighbor was deleted concurrently.
     let lost_move_seeds = [31_202, 32_037];
     let seeds = get_seeds(300)
         .chain(hidden_edit_seeds)
         .chain(lost_move_seeds);
     let saved_plans = [include_str!("plans/own-deletion-before-recreation.json")];
-    assert_no_schema_holes(seeds, &saved_plans);
+    let engine =
+        RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
+    assert_no_holes(engine.unwrap(), seeds, &saved_plans, |deletion| {
+        deletion.collection == "folder" || deletion.field == "cards"
+    });
 }
 
 #[test]

@@ -277,7 +277,7 @@ impl<M: ConvertibleModel, C: Client<M>> Client<M> for CorruptingClient<C> {
                 recording.corrupted_reads.clear();
             }
             if item != correct_item && !recording.history.is_settled {
-                let now = VirtualTime(context.get_monotonic_time().as_micros() as u64);
+                let now = VirtualTime(context.get_simulator_time().as_micros() as u64);
                 recording
                     .corrupted_reads
                     .push((now, item.clone().map(M::convert_item)));

@@ -164,7 +164,7 @@ impl<C: Client<NotebookModel>> Client<NotebookModel> for HidingClient<C> {
         edit: &NoteEdit,
     ) -> EngineResult<()> {
         let note = edit.get_note_id();
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let history = &mut *self.history.borrow_mut();
         let key = (notebook, note);
         let is_affected =
@@ -206,7 +206,7 @@ impl<C: Client<NotebookModel>> Client<NotebookModel> for HidingClient<C> {
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
         self.hidden_notes
-            .retain(|_, end| context.get_monotonic_time() < *end);
+            .retain(|_, end| context.get_simulator_time() < *end);
         let mut notes = self.client.list_items(context, notebook)?;
         notes.retain(|note| !self.hidden_notes.contains_key(note));
         Ok(notes)
@@ -218,7 +218,7 @@ impl<C: Client<NotebookModel>> Client<NotebookModel> for HidingClient<C> {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<Note>> {
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let mut note = self.client.read_item(context, notebook, item)?;
         if let Some(note) = &mut note
             && let Some((previous, end)) = self.hidden_titles.get(&(item, note.title.clone()))

@@ -8,7 +8,9 @@ use base64::Engine as _;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::*;
-use syncsim_core::result::{ExecutionResult, Outcome, UNDECODED_VALUES_COUNTER};
+use syncsim_core::result::{
+    ExecutionResult, Outcome, UNDECODED_VALUES_COUNTER, VALUELESS_MESSAGES_COUNTER,
+};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
@@ -359,6 +361,26 @@ fn encrypted_message_that_only_repeats_values_is_counted() {
         assert!(results.any(|result| {
             let counts = &result.coverage.check_counts;
             counts["isolation"] > 0 && counts.contains_key(UNDECODED_VALUES_COUNTER)
+        }));
+    }
+}
+
+#[test]
+fn leak_in_an_unknown_encoding_that_does_not_look_random_is_counted() {
+    let encoders: [Encoder; 2] = [
+        |bytes| bytes.iter().rev().copied().collect(),
+        |bytes| bytes.iter().map(|byte| byte ^ 1).collect(),
+    ];
+    for encoder in encoders {
+        let mut results = execute_seeds(SnapshotEngine {
+            leak_encoder: Some(encoder),
+            ..SnapshotEngine::default()
+        });
+        assert!(results.any(|result| {
+            let counts = &result.coverage.check_counts;
+            counts["isolation"] > 0
+                && counts.contains_key(VALUELESS_MESSAGES_COUNTER)
+                && counts.contains_key(UNDECODED_VALUES_COUNTER)
         }));
     }
 }

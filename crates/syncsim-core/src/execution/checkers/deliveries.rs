@@ -15,7 +15,7 @@ use crate::id::{ClientId, ItemId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::Model;
 use crate::plan::Plan;
-use crate::result::{UNDECODED_VALUES_COUNTER, Violation};
+use crate::result::{UNDECODED_VALUES_COUNTER, VALUELESS_MESSAGES_COUNTER, Violation};
 use crate::time::VirtualTime;
 
 pub(super) struct DeliverySearch {
@@ -123,6 +123,9 @@ impl Checkers {
         coverage.count_check(&self.contract, Check::Isolation, oracle.found_value_count);
         if let Some(violation) = oracle.violation {
             return Err(violation);
+        }
+        if let count @ 1.. = oracle.valueless_message_count {
+            (coverage.check_counts).insert(VALUELESS_MESSAGES_COUNTER.into(), count);
         }
         if oracle.has_opaque_message {
             *(coverage.check_counts.entry(UNDECODED_VALUES_COUNTER.into())).or_default() += 1;

@@ -165,11 +165,22 @@ impl<E: Engine> Simulation<'_, E> {
         process: ProcessIndex,
         notebook: NotebookId,
     ) -> Result<Option<NotebookState<E::Model>>, Abort> {
-        let operation = self.world.processes[process].operation.as_deref_mut();
-        let loaded_items = operation.and_then(|operation| operation.loaded_items.take());
-        let result = match loaded_items.and_then(|items| items.downcast().ok()) {
-            Some(loaded_items) => self.read_loaded_items(process, notebook, *loaded_items),
-            None => self.call_read_notebook(process, notebook),
+        let result = loop {
+            let operation = self.world.processes[process].operation.as_deref_mut();
+            let loaded_items = operation.and_then(|operation| operation.loaded_items.take());
+            let result = match loaded_items.and_then(|items| items.downcast().ok()) {
+                Some(loaded_items) => self.read_loaded_items(process, notebook, *loaded_items),
+                None => self.call_read_notebook(process, notebook),
+            };
+            // An attempt may consist of several reads, between which the state has changed.
+            let invalid_read = (result.as_ref().err()).and_then(EngineError::get_invalid_read);
+            match invalid_read.map(|read| self.world.finish_attempt(process, read)) {
+                Some(AttemptOutcome::Repeated) => {
+                    self.world.get_operation(process).loaded_items = None;
+                    self.finish_handler(Ok(()))?;
+                }
+                _ => break result,
+            }
         };
         let state = self.finish_read(process, result)?;
         if let Some(state) = &state {

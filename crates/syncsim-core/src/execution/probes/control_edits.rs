@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use crate::contract::ItemEffect;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
-use crate::id::{ClientId, NotebookId};
+use crate::id::{ClientId, NotebookId, StepId};
 use crate::plan::EditIntent;
 
 /// The number of edits of each round. A correct engine may reject some.
@@ -18,14 +18,8 @@ impl<E: Engine> Simulation<'_, E> {
     /// Repeats edits of the plan under new IDs. Returns whether they change the settled state of one of
     /// their authors, or `None` if no author may still edit.
     pub(in crate::execution) fn run_control_edits(&mut self) -> Result<Option<bool>, Abort> {
-        let intents: Vec<EditIntent> = (self.plan.steps.iter())
-            .filter_map(|step| step.action.get_edit())
-            .filter(|intent| {
-                intent.kind.get_properties().effect != ItemEffect::Delete
-                    && self.access.is_member(intent.client, intent.notebook)
-                    && !(self.world.read_only_members).contains(&(intent.client, intent.notebook))
-            })
-            .flat_map(|intent| [simplify_intent(intent), intent.clone()])
+        let intents: Vec<EditIntent> = (self.list_repeatable_edits())
+            .flat_map(|(_, intent)| [simplify_intent(intent), intent.clone()])
             .take(ROUND_EDIT_COUNTS.iter().sum())
             .collect();
         if intents.is_empty() {
@@ -50,6 +44,17 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(Some(false))
     }
 
+    /// Returns the edits of the plan that delete nothing and whose authors may still edit.
+    pub(super) fn list_repeatable_edits(&self) -> impl Iterator<Item = (StepId, &EditIntent)> {
+        (self.plan.steps.iter())
+            .filter_map(|step| Some((step.id, step.action.get_edit()?)))
+            .filter(|(_, intent)| {
+                intent.kind.get_properties().effect != ItemEffect::Delete
+                    && self.access.is_member(intent.client, intent.notebook)
+                    && !(self.world.read_only_members).contains(&(intent.client, intent.notebook))
+            })
+    }
+
     fn read_digests(
         &mut self,
         clients: &[ClientId],
@@ -63,7 +68,7 @@ impl<E: Engine> Simulation<'_, E> {
 }
 
 /// An engine that validates content would reject the plan's own content again.
-fn simplify_intent(intent: &EditIntent) -> EditIntent {
+pub(super) fn simplify_intent(intent: &EditIntent) -> EditIntent {
     EditIntent {
         selector: 0,
         size_bytes: 1,

@@ -133,25 +133,65 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
-    /// Repeats one update, because a correct engine may need a connection or a timer for each item.
+    /// Repeats the update of a field, and then an edit that may create an item.
     fn check_edit_leak(&mut self, resource: Resource, suspect: ProcessIndex) -> Result<(), Abort> {
         let node = self.world.get_node_id(suspect);
-        let mut intents = (self.plan.steps.iter()).filter_map(|step| step.action.get_edit());
-        let update = intents.rfind(|intent| {
-            // Only the update of a field certainly creates no item. A custom kind may do anything.
-            intent.kind.get_properties().field.is_some()
-                && [NodeId::Backend, intent.client.into()].contains(&node)
-        });
-        let Some(intent) = update else {
-            return Ok(());
-        };
+        let (updates, others): (Vec<_>, Vec<_>) = (self.list_repeatable_edits())
+            .filter(|(_, intent)| [NodeId::Backend, intent.client.into()].contains(&node))
+            .map(|(id, intent)| (id, intent.clone()))
+            .partition(|(_, intent)| intent.kind.get_properties().field.is_some());
+        if let Some((_, intent)) = updates.last() {
+            self.check_repeated_edit(resource, intent, false)?;
+        }
+        let key = self.world.seed_key.derive_named("leaking edit");
+        match others.iter().min_by_key(|(id, _)| key.derive(id.0.into())) {
+            Some((_, intent)) if self.survives_all_crashes() => {
+                self.check_repeated_edit(resource, intent, true)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_repeated_edit(
+        &mut self,
+        resource: Resource,
+        intent: &EditIntent,
+        may_create_item: bool,
+    ) -> Result<(), Abort> {
         self.repeated_edit = Some(intent.clone());
         let author = self.find_author(intent);
         self.begin_leak_check();
         self.run_until(self.world.now + RECONNECTION_TIME)?;
-        let initial_counts = self.count_resources(resource);
+        let mut initial_counts = self.count_resources(resource);
         self.run_fault_round(author, Fault::Edits)?;
+        if may_create_item {
+            if !self.is_growth_released_by_restart(resource, &initial_counts)? {
+                return Ok(());
+            }
+            initial_counts = self.count_resources(resource);
+            self.run_fault_round(author, Fault::Edits)?;
+        }
         self.check_growth(resource, author, Fault::Edits, &initial_counts)
+    }
+
+    /// Returns true if a process has gained some of `resource` since `initial_counts`, and has less than
+    /// half of its count after all have restarted and shown their items. A correct engine may need a
+    /// connection or a timer for each item, but it needs those again after a restart.
+    fn is_growth_released_by_restart(
+        &mut self,
+        resource: Resource,
+        initial_counts: &Counts,
+    ) -> Result<bool, Abort> {
+        let counts = self.count_resources(resource);
+        let Some((process, _)) = find_growth(initial_counts, &counts) else {
+            return Ok(false);
+        };
+        self.restart_with_empty_disks(EmptyDisks::None)?;
+        self.run_until(self.world.now + RECONNECTION_TIME)?;
+        self.read_running_clients()?;
+        self.begin_leak_check();
+        self.run_until(self.world.now + self.get_settlement_timeout())?;
+        Ok(2 * self.count_resources(resource)[process] < counts[process])
     }
 
     /// Has its author make `repeated_edit` under a new ID, and waits for `RESET_INTERVAL`.

@@ -17,6 +17,7 @@ pub(super) mod idle_state;
 mod inactivity;
 mod storage_leak;
 mod suspension;
+mod unsynced_acknowledgement;
 
 use super::checkers::meters::timer::{Excess, MIN_WINDOW, Overload, Reading};
 use super::checkers::oracle::settlement::{self, ActivityEnd};

@@ -22,8 +22,8 @@ use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::ProcessPlan;
 use crate::time::VirtualDuration;
-use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
+use crate::trace::{TraceEvent, discard_log_message};
 
 /// Implements the calls of `boundary/calls.rs` on the world. They are documented there.
 pub(crate) struct WorldContext<'a> {
@@ -46,18 +46,17 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub fn get_monotonic_time(&self) -> Duration {
+    pub fn get_simulator_time(&self) -> Duration {
         Duration::from_micros(self.world.now.0)
     }
 
-    pub fn get_suspended_time(&self) -> Duration {
+    pub fn get_total_suspended_time(&self) -> Duration {
         Duration::from_micros(self.get_device().suspension_clock.get_total_micros())
     }
 
-    pub fn get_boot_times(&mut self) -> (Duration, Duration) {
-        let times = (self.get_monotonic_time(), self.get_suspended_time());
-        let device = self.world.get_device_mut(self.world.handler.process);
-        *device.boot_times.get_or_insert(times)
+    #[inline]
+    pub fn get_boot_times(&self) -> (Duration, Duration) {
+        (self.get_device().boot_times).expect("the device of a running process has booted")
     }
 
     #[inline]
@@ -296,6 +295,8 @@ impl WorldContext<'_> {
                     .find_process_name(self.world.handler.process),
                 message,
             );
+        } else {
+            discard_log_message(message);
         }
     }
 }

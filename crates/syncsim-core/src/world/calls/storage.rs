@@ -7,7 +7,7 @@ use super::WorldContext;
 use crate::engine::{FileId, SyncId, SyncScope};
 use crate::world::process::handler::Choice;
 use crate::world::scheduler::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
-use crate::world::storage::errors::{FailedCall, StorageCall};
+use crate::world::storage::errors::StorageCall;
 use crate::world::storage::{
     Disk, EntryDurability, EntryName, KEY_VALUE_FILE, PageRange, Rename, WriteAtomicity,
 };
@@ -157,12 +157,10 @@ impl WorldContext<'_> {
 
     pub fn sync_blocking(&mut self, scope: SyncScope) {
         if self.check_scope(scope) {
-            if self
-                .require_storage_call(StorageCall::Sync)
-                .is_some_and(FailedCall::drops_writes)
-            {
+            let failed_call = self.require_storage_call(StorageCall::Sync);
+            if let Some(loss) = failed_call.and_then(|call| call.find_write_loss(scope)) {
                 let process = &mut self.world.processes[self.world.handler.process];
-                process.storage_history.exit_scope = Some(scope);
+                process.storage_history.exit_loss = Some(loss);
             }
             self.emit_sync(scope, SyncCompletion::Blocking);
         }

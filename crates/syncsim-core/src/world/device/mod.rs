@@ -57,7 +57,7 @@ pub(crate) struct Device {
     /// See `DeviceSession::number`.
     pub(super) session_number: u32,
     pub(super) suspension_clock: SuspensionClock,
-    /// See `Context::get_boot_times`. It is `None` from a power loss until the next such call.
+    /// See `Context::get_boot_times`. It is `None` from a power loss until the next start of a process.
     pub(super) boot_times: Option<(Duration, Duration)>,
 }
 
@@ -107,6 +107,12 @@ impl Device {
     }
 
     /// Counts the start of a process, and returns its number, from 1 on.
+    /// Does nothing unless the device has lost power or its disk since its latest boot.
+    pub(crate) fn record_boot(&mut self, now: VirtualTime) {
+        let micros = [now.0, self.suspension_clock.get_total_micros()];
+        (self.boot_times).get_or_insert(micros.map(Duration::from_micros).into());
+    }
+
     pub(crate) fn count_start(&mut self) -> u32 {
         self.start_count += 1;
         self.start_count

@@ -114,12 +114,12 @@ impl World {
     /// Stops a process whose `Effect::Exit` has been applied.
     #[cold]
     pub(super) fn finish_exit(&mut self, process: ProcessIndex, crash: Crash) {
-        let dropped_scope = self.processes[process].storage_history.exit_scope;
+        let write_loss = self.processes[process].storage_history.exit_loss;
         self.record_trace(process, || TraceEvent::Exited);
         self.stop_process(process, crash.downtime, crash.cause);
         self.crash_device(process, crash);
-        if let Some(scope) = dropped_scope {
-            self.drop_unsynced_writes(process, scope);
+        if let Some(loss) = write_loss {
+            self.drop_unsynced_writes(process, loss);
         }
     }
 

@@ -17,10 +17,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use self::operation::state::Operation;
 use super::scheduler::pending::{Cause, DeviceInput, Effect, Input};
 use crate::engine::ConnectionId;
-use crate::engine::SyncScope;
 use crate::id::NodeId;
 use crate::index::DeviceIndex;
 use crate::process_table::ProcessRow;
+use crate::world::storage::errors::WriteLoss;
 
 /// What the current start of a process has met of storage errors and evictions.
 #[derive(Default)]
@@ -30,11 +30,10 @@ pub(crate) struct StorageHistory {
     pub(super) fault_event_count: u64,
     /// Whether no failed read of the client has been attributed to the latest error.
     pub(super) has_unreported_error: bool,
-    /// The scope of each failed sync whose writes are dropped when the process learns of the failure,
-    /// by its number.
-    pub(super) dropped_scopes: BTreeMap<u32, SyncScope>,
-    /// The scope whose writes are dropped when the process has exited.
-    pub(super) exit_scope: Option<SyncScope>,
+    /// What each failed sync loses when the process learns of the failure, by its number.
+    pub(super) write_losses: BTreeMap<u32, WriteLoss>,
+    /// What is lost when the process has exited.
+    pub(super) exit_loss: Option<WriteLoss>,
     /// Whether an `Effect::Exit` has been emitted.
     is_exiting: bool,
 }

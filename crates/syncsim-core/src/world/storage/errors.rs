@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use crate::engine::SyncScope;
 use crate::engine::file_system::StorageError;
 use crate::id::StepId;
 use crate::plan::{StorageCondition, StorageFailure};
@@ -18,6 +19,14 @@ pub(crate) enum StorageCall {
     Sync,
 }
 
+/// The unsynced writes that a failed sync loses.
+#[derive(Clone, Copy)]
+pub(in crate::world) struct WriteLoss {
+    pub scope: SyncScope,
+    /// Whether those of files stay readable until a power loss.
+    pub is_delayed: bool,
+}
+
 /// One failed call.
 #[derive(Clone, Copy)]
 pub(crate) struct FailedCall(pub(crate) StorageFailure);
@@ -29,7 +38,8 @@ impl FailedCall {
             StorageFailure::Read
             | StorageFailure::Write
             | StorageFailure::Sync
-            | StorageFailure::SyncWithDataLoss => StorageError::Io,
+            | StorageFailure::SyncWithDataLoss
+            | StorageFailure::SyncWithDelayedLoss => StorageError::Io,
         }
     }
 
@@ -37,12 +47,17 @@ impl FailedCall {
         match self.0 {
             StorageFailure::Read => "read",
             StorageFailure::DiskFull | StorageFailure::Write => "write",
-            StorageFailure::Sync | StorageFailure::SyncWithDataLoss => "sync",
+            StorageFailure::Sync
+            | StorageFailure::SyncWithDataLoss
+            | StorageFailure::SyncWithDelayedLoss => "sync",
         }
     }
 
-    pub(in crate::world) fn drops_writes(self) -> bool {
-        self.0 == StorageFailure::SyncWithDataLoss
+    /// Returns what this call loses, if it is a sync of `scope`.
+    pub(in crate::world) fn find_write_loss(self, scope: SyncScope) -> Option<WriteLoss> {
+        let is_delayed = self.0 == StorageFailure::SyncWithDelayedLoss;
+        (is_delayed || self.0 == StorageFailure::SyncWithDataLoss)
+            .then_some(WriteLoss { scope, is_delayed })
     }
 }
 
@@ -61,7 +76,9 @@ impl ActiveCondition {
             StorageFailure::DiskFull => call == StorageCall::Allocation,
             StorageFailure::Read => call == StorageCall::Read,
             StorageFailure::Write => matches!(call, StorageCall::Allocation | StorageCall::Change),
-            StorageFailure::Sync | StorageFailure::SyncWithDataLoss => call == StorageCall::Sync,
+            StorageFailure::Sync
+            | StorageFailure::SyncWithDataLoss
+            | StorageFailure::SyncWithDelayedLoss => call == StorageCall::Sync,
         };
         let index = self
             .call_count

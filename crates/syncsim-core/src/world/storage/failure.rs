@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::KEY_VALUE_FILE;
-use super::errors::{FailedCall, StorageCall};
+use super::errors::{FailedCall, StorageCall, WriteLoss};
 use crate::contract::FaultKind;
 use crate::engine::SyncScope;
 use crate::engine::file_system::{StorageError, StorageResult};
@@ -42,9 +42,9 @@ impl WorldContext<'_> {
         let Some(call) = self.count_storage_call(StorageCall::Sync) else {
             return Ok(());
         };
-        if call.drops_writes() {
+        if let Some(loss) = call.find_write_loss(scope) {
             self.world
-                .drop_unsynced_writes(self.world.handler.process, scope);
+                .drop_unsynced_writes(self.world.handler.process, loss);
         }
         Err(call.get_error())
     }
@@ -126,11 +126,8 @@ impl World {
         };
         self.record_failed_call(process, call);
         let state = &mut self.processes[process];
-        if call.drops_writes() {
-            state
-                .storage_history
-                .dropped_scopes
-                .insert(sync_number, sync.scope);
+        if let Some(loss) = call.find_write_loss(sync.scope) {
+            state.storage_history.write_losses.insert(sync_number, loss);
         }
         let input = state.create_device_input(DeviceInput::SyncFailed { sync_number });
         state.inbox.push_back((input, cause));
@@ -145,31 +142,32 @@ impl World {
     ) -> StorageError {
         self.record_storage_fault(process);
         let history = &mut self.processes[process].storage_history;
-        if let Some(scope) = history.dropped_scopes.remove(&sync_number) {
-            self.drop_unsynced_writes(process, scope);
+        if let Some(loss) = history.write_losses.remove(&sync_number) {
+            self.drop_unsynced_writes(process, loss);
         }
         StorageError::Io
     }
 
-    /// Undoes the unsynced writes in `scope`, unless they are in use by another running process, which
+    /// Applies `loss` to the disk, unless its writes are in use by another running process, which
     /// would not learn of it, or by effects that wait for a blocking sync, or unless a blocking sync
     /// has already returned success for them.
     pub(in crate::world) fn drop_unsynced_writes(
         &mut self,
         process: ProcessIndex,
-        scope: SyncScope,
+        loss: WriteLoss,
     ) {
         let now = self.now;
         let mut processes = self.table.list_device_processes(process).iter();
         if processes.any(|&other| other != process && self.processes[other].is_running())
-            || self.has_pending_blocking_sync(process, scope)
+            || self.has_pending_blocking_sync(process, loss.scope)
             || !self
                 .get_device_mut(process)
                 .disk
-                .drop_unsynced_writes(scope, now)
+                .drop_unsynced_writes(loss, now)
         {
             return;
         }
+        (self.counters).count_fault(FaultKind::DelayedWriteLoss, loss.is_delayed.into());
         self.processes[process].running_syncs.record_lost_writes();
         self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
         self.observe(process, Observation::UnsyncedWritesDropped);

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::lost_writes::LostWrites;
 use super::tearing::{RedoRecord, WriteAtomicity, select_surviving_changes};
 use crate::random::RandomKey;
 
@@ -37,6 +38,7 @@ pub(super) struct File {
     unsynced_changes: Vec<Change>,
     /// The bytes that `unsynced_changes` overwrote or removed, in their order.
     replaced_bytes: Vec<u8>,
+    lost_writes: LostWrites,
 }
 
 impl File {
@@ -50,6 +52,10 @@ impl File {
 
     pub(super) fn get_first_unsynced_sequence(&self) -> Option<u64> {
         self.unsynced_changes.first().map(|change| change.sequence)
+    }
+
+    pub(super) fn get_last_unsynced_sequence(&self) -> Option<u64> {
+        self.unsynced_changes.last().map(|change| change.sequence)
     }
 
     #[inline]
@@ -74,6 +80,12 @@ impl File {
         let count = self
             .unsynced_changes
             .partition_point(|change| change.sequence < end_sequence);
+        if !self.lost_writes.is_empty() {
+            for change in &self.unsynced_changes[..count] {
+                let written_length = change.atomicity.map(|_| change.written_length);
+                (self.lost_writes).remove_range(get_changed_range(change.offset, written_length));
+            }
+        }
         let committed = self.unsynced_changes.drain(..count);
         if !self.replaced_bytes.is_empty() {
             let byte_count: usize = committed
@@ -106,9 +118,9 @@ impl File {
                 unsynced_records = (unsynced_records.iter())
                     .filter_map(|earlier| earlier.clip_write(0..record.offset))
                     .collect();
-                self.apply_record(&record);
+                self.store_record(&record);
             } else if let Some(synced_part) = record.clip_write(range.clone()) {
-                self.apply_record(&synced_part);
+                self.store_record(&synced_part);
                 unsynced_records.extend(record.clip_write(0..range.start));
                 unsynced_records.extend(record.clip_write(range.end..usize::MAX));
             } else {
@@ -130,8 +142,38 @@ impl File {
     /// Keeps, loses or tears each unsynced change. Bytes outside the changes stay intact.
     pub(super) fn tear(&mut self, key: RandomKey) {
         for record in select_surviving_changes(self.undo_all_changes(), key) {
-            self.apply_record(&record);
+            self.store_record(&record);
         }
+    }
+
+    /// Makes the file look synced, although only its length reaches the disk.
+    pub(super) fn mark_writes_clean(&mut self) {
+        let cached_content = self.content.clone();
+        for record in self.undo_all_changes() {
+            let Some(data) = &record.data else {
+                self.store_record(&record);
+                continue;
+            };
+            let end = record.offset + data.len();
+            self.content.resize(self.content.len().max(end), 0);
+            (self.lost_writes).add_extent(record.offset, &self.content[record.offset..end]);
+        }
+        self.content = cached_content;
+    }
+
+    /// Destroys the writes of [`File::mark_writes_clean`] that were not repeated. The file must be synced.
+    /// Returns whether there were any.
+    pub(super) fn drop_page_cache(&mut self) -> bool {
+        let has_lost_writes = !self.lost_writes.is_empty();
+        std::mem::take(&mut self.lost_writes).revert_content(&mut self.content);
+        has_lost_writes
+    }
+
+    /// Applies `record` durably.
+    fn store_record(&mut self, record: &RedoRecord) {
+        let written_length = record.data.as_ref().map(Vec::len);
+        (self.lost_writes).remove_range(get_changed_range(record.offset, written_length));
+        self.apply_record(record);
     }
 
     /// Returns the unsynced changes in their order.
@@ -187,6 +229,11 @@ impl File {
         self.content[range].copy_from_slice(&self.replaced_bytes[start..]);
         self.replaced_bytes.truncate(start);
     }
+}
+
+/// Without `written_length`, the change sets the file's length to `offset`.
+fn get_changed_range(offset: usize, written_length: Option<usize>) -> Range<usize> {
+    offset..written_length.map_or(usize::MAX, |length| offset + length)
 }
 
 /// Fills a gap before `offset` with zeros.

@@ -9,6 +9,7 @@ mod failure;
 mod file;
 mod handles;
 mod key_value;
+mod lost_writes;
 mod path;
 mod tearing;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 use self::directory::{DirectoryChange, Entries, ROOT};
 pub(crate) use self::directory::{EntryDurability, EntryName};
+use self::errors::WriteLoss;
 use self::file::File;
 use self::handles::Handles;
 pub(crate) use self::handles::OpenFile;
@@ -200,6 +202,18 @@ impl Disk {
         std::mem::replace(&mut self.reported_change_count, self.change_count) != self.change_count
     }
 
+    /// Returns whether no sync has covered some change that followed the first `change_count`.
+    pub(crate) fn has_unsynced_change_since(&self, change_count: u64) -> bool {
+        (self.dirty_files.iter())
+            .filter_map(|file| {
+                self.inodes[file.0 as usize]
+                    .file
+                    .get_last_unsynced_sequence()
+            })
+            .chain(self.directory_changes.iter().map(|change| change.sequence))
+            .any(|sequence| sequence >= change_count)
+    }
+
     /// Makes the changes in `scope` before `end_sequence` durable.
     fn commit(&mut self, scope: SyncScope, end_sequence: u64) {
         match scope {
@@ -235,16 +249,16 @@ impl Disk {
         }
     }
 
-    /// Undoes the unsynced changes of the content in `scope`. Returns false if there are none, or if
+    /// Loses the unsynced changes of the content in the scope of `loss`. Returns false if there are none, or if
     /// some change is not issued.
-    pub(super) fn drop_unsynced_writes(&mut self, scope: SyncScope, now: VirtualTime) -> bool {
+    pub(super) fn drop_unsynced_writes(&mut self, loss: WriteLoss, now: VirtualTime) -> bool {
         if self.issued_count != self.change_count {
             return false;
         }
         self.complete_writebacks(now);
         let mut has_dropped = false;
         for &file in &self.dirty_files {
-            let is_in_scope = match scope {
+            let is_in_scope = match loss.scope {
                 SyncScope::All => true,
                 SyncScope::File(synced_file) => file == synced_file,
                 SyncScope::KeyValueStore => file == KEY_VALUE_FILE,
@@ -253,9 +267,13 @@ impl Disk {
             let content = &mut self.inodes[file.0 as usize].file;
             if is_in_scope && !content.is_synced() {
                 has_dropped = true;
-                content.roll_back(0);
                 if file == KEY_VALUE_FILE {
+                    content.roll_back(0);
                     self.key_value_index = KeyValueIndex::recover(&mut content.content);
+                } else if loss.is_delayed {
+                    content.mark_writes_clean();
+                } else {
+                    content.roll_back(0);
                 }
             }
         }
@@ -305,14 +323,18 @@ impl Disk {
         }
         self.key_value_index =
             KeyValueIndex::recover(&mut self.inodes[KEY_VALUE_FILE.0 as usize].file.content);
+        let mut has_lost_writes = unsynced_count > 0;
         if unsynced_writes == UnsyncedWrites::Keep {
             self.change_count = self.issued_count;
         } else {
             self.issued_count = self.change_count;
             self.close_matching_handles(|_| true);
             self.commit(SyncScope::All, self.change_count);
+            for inode in &mut self.inodes {
+                has_lost_writes |= inode.file.drop_page_cache();
+            }
         }
-        unsynced_count > 0
+        has_lost_writes
     }
 
     fn add_inode(&mut self, entries: Option<Box<Entries>>) -> FileId {

@@ -408,3 +408,60 @@ fn range_sync_makes_its_pages_durable_and_changes_no_read() {
         "only {lossy_count} crashes lost a change"
     );
 }
+
+#[test]
+fn delayed_loss_destroys_exactly_the_bytes_that_no_later_sync_has_covered() {
+    for seed in 0..300 {
+        let mut disk = Disk::new();
+        let file = disk.create_file(disk.resolve_name("a"), EntryDurability::AnySync);
+        disk.issued_count = disk.change_count;
+        disk.commit(SyncScope::All, disk.change_count);
+        // The content on the disk, and the unsynced changes: an offset with data, or a length.
+        let mut expected = Vec::new();
+        let mut changes = Vec::<(usize, Option<Vec<u8>>)>::new();
+        for step in 1..40 {
+            let draw =
+                |id, bound| RandomKey(seed).derive(step).derive(id).draw_below(bound) as usize;
+            let offset = draw(0, 30);
+            match draw(1, 8) {
+                0 => {
+                    disk.set_file_length(file, offset);
+                    changes.push((offset, None));
+                }
+                choice @ (1 | 2) => {
+                    disk.issued_count = disk.change_count;
+                    let is_failed = choice == 1;
+                    let scope = SyncScope::File(file);
+                    if is_failed {
+                        let cached_content = disk.read_file(file).to_vec();
+                        let loss = WriteLoss {
+                            scope,
+                            is_delayed: true,
+                        };
+                        disk.drop_unsynced_writes(loss, VirtualTime(0));
+                        assert_eq!(disk.read_file(file), cached_content);
+                    }
+                    disk.commit(scope, disk.change_count);
+                    for (offset, data) in changes.drain(..) {
+                        let Some(data) = data else {
+                            expected.resize(offset, 0);
+                            continue;
+                        };
+                        expected.resize(expected.len().max(offset + data.len()), 0);
+                        if !is_failed {
+                            expected[offset..][..data.len()].copy_from_slice(&data);
+                        }
+                    }
+                }
+                _ => {
+                    let data = vec![step as u8; 1 + draw(2, 12)];
+                    disk.write_file(file, offset, &data, WriteAtomicity::Byte);
+                    changes.push((offset, Some(data)));
+                }
+            }
+        }
+        disk.issued_count = disk.change_count;
+        disk.crash(UnsyncedWrites::Lose, RandomKey(seed), VirtualTime(0));
+        assert_eq!(disk.read_file(file), expected, "seed {seed}");
+    }
+}

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::contract::FaultKind::{self, BackendCrash, ClientCrash, Offline, TornWrite};
-use syncsim_core::plan::Action;
+use syncsim_core::contract::FaultKind::{self, BackendCrash, ClientCrash, Offline, Tab, TornWrite};
 use syncsim_core::plan::EffectKind::{Delete, FileStart, Send, Storage, SyncCompletion, Write};
 use syncsim_core::plan::UnsyncedWrites::{Keep, Tear};
+use syncsim_core::plan::action::{self, TabChange};
+use syncsim_core::plan::{Action, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualDuration;
 
@@ -28,7 +29,7 @@ struct Chain {
     sequence: Sequence,
 }
 
-const CHAINS: [Chain; 4] = [
+const CHAINS: [Chain; 5] = [
     // A power loss tears a file that is being written, and another crash follows the next rename. The
     // second start reads what the compaction after the first has made of the torn file, before a third
     // compaction replaces it. An engine without files fires neither trigger.
@@ -84,6 +85,15 @@ const CHAINS: [Chain; 4] = [
         list_cursors: select_last_edit,
         divisor: 2,
         sequence: &[SelectBackend, Crash(&[(Write, 1)], &[Keep])],
+    },
+    // A tab makes its client's last edit before it has connected, and closes. The other tabs keep their
+    // connections, so no reconnection makes them look for that edit.
+    Chain {
+        name: "connected_handover",
+        required_fault: Tab,
+        list_cursors: list_unaimed_last_edits,
+        divisor: 1,
+        sequence: &[Wait(5, 100), StopAtBarrier, CloseAuthorTab, ReloadAuthorTab],
     },
 ];
 
@@ -173,6 +183,27 @@ fn list_backend_restarts(generator: &Generator<'_>, key: RandomKey) -> Vec<Curso
         cursor
     };
     (0..).zip(restarts).map(create_cursor).collect()
+}
+
+/// Returns those of [`list_last_edits_in_tabs`] that no earlier chain has given to a tab. It omits a client
+/// that is revoked, whose edit may be excused, and one with a tab that a reload would take out of its freeze.
+fn list_unaimed_last_edits(generator: &Generator<'_>, key: RandomKey) -> Vec<Cursor> {
+    let mut cursors = list_last_edits_in_tabs(generator, key);
+    cursors.retain(|cursor| {
+        let edit = &generator.steps[cursor.get_edit_index()];
+        let is_conflicting = |step: &Step| match step.action {
+            Action::Revoke(_) => true,
+            Action::Tab(action::Tab {
+                change: TabChange::Freeze(duration),
+                ..
+            }) => step.at + duration >= edit.at,
+            _ => false,
+        };
+        let mut conflicts = generator.steps.iter().filter(|step| is_conflicting(step));
+        edit.process.is_none()
+            && conflicts.all(|step| step.action.find_node() != edit.action.find_node())
+    });
+    cursors
 }
 
 /// Returns the last edit of each client that opens a tab, if the scenario closes tabs.

@@ -14,6 +14,8 @@ use super::targeting::EditTarget;
 use crate::generator::faults::is_fault_stated;
 use crate::generator::{Generator, choose_value};
 
+const RELOAD_DOWNTIME: VirtualDuration = VirtualDuration::from_millis(1);
+
 pub(super) type Sequence = &'static [Element];
 
 /// An element moves the [`Cursor`], or adds a fault where the cursor is.
@@ -59,6 +61,8 @@ pub(super) enum Element {
     },
     /// Gives the edit to a tab, and closes that tab.
     CloseAuthorTab,
+    /// Reloads the tab that has been given the edit, so that it starts at the time of the edit.
+    ReloadAuthorTab,
     /// In half of the sequences, writes fail for the first half of the time since the edit.
     FailWritesSinceEdit,
 }
@@ -83,6 +87,11 @@ impl Cursor {
             key,
             second_key: key,
         }
+    }
+
+    /// Returns the index of the edit among the generator's steps.
+    pub fn get_edit_index(&self) -> usize {
+        self.edit.step_index as usize
     }
 
     fn get_client(&self) -> ClientId {
@@ -186,12 +195,21 @@ impl Generator<'_> {
             Element::CloseAuthorTab => {
                 let tabs = self.topology.list_node_processes(edit.client.into());
                 let tab = Some(choose_value(key.derive_named("tab"), &tabs));
-                self.steps[edit.step_index as usize].process = tab;
+                self.steps[cursor.get_edit_index()].process = tab;
                 let close = action::Tab {
                     client: edit.client,
                     change: TabChange::Close,
                 };
                 self.add_process_step(time, close.into(), tab);
+            }
+            Element::ReloadAuthorTab => {
+                let reload_time = VirtualTime(edit.time.0.saturating_sub(RELOAD_DOWNTIME.0));
+                let reload = action::Tab {
+                    client: edit.client,
+                    change: TabChange::Reload(RELOAD_DOWNTIME),
+                };
+                let tab = self.steps[cursor.get_edit_index()].process;
+                self.add_process_step(reload_time, reload.into(), tab);
             }
             Element::FailWritesSinceEdit => {
                 self.add_failed_writes(edit, VirtualDuration(elapsed.0 / 2), key)

@@ -83,6 +83,7 @@ register_faults! {
     PermanentError => proxy::PERMANENT_ERROR,
     StaleResponse => proxy::STALE_RESPONSE,
     AlteredResponse => proxy::ALTERED_RESPONSE,
+    DelayedWriteLoss => storage_error::DELAYED_WRITE_LOSS,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

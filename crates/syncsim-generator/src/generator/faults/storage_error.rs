@@ -23,6 +23,13 @@ pub(super) const STORAGE_ERROR: FaultGenerator = FaultGenerator {
     }),
 };
 
+/// A delayed loss is a property of a storage error, and has no step of its own.
+pub(super) const DELAYED_WRITE_LOSS: FaultGenerator = FaultGenerator {
+    is_stated: STORAGE_ERROR.is_stated,
+    add_initial_steps: None,
+    add_aimed_steps: None,
+};
+
 const FAILURES: [StorageFailure; 5] = [
     StorageFailure::DiskFull,
     StorageFailure::Read,
@@ -58,7 +65,16 @@ impl Generator<'_> {
         let services = self.topology.list_node_processes(NodeId::Backend);
         let failures = self.list_weighted_failures();
         for key in keys {
-            let condition = draw_condition(&failures, key);
+            let mut condition = draw_condition(&failures, key);
+            // It takes half of the failures of both kinds of sync.
+            if matches!(
+                condition.failure,
+                StorageFailure::Sync | StorageFailure::SyncWithDataLoss
+            ) && self.features.is_fault_allowed(FaultKind::DelayedWriteLoss)
+                && key.derive_named("delayed_loss").draw_below(2) == 0
+            {
+                condition.failure = StorageFailure::SyncWithDelayedLoss;
+            }
             let is_at_restart = !restarts.is_empty()
                 && self.targeting.draw_is_aimed(key.derive_named("aimed"))
                 && (condition.failure == StorageFailure::Read

@@ -41,15 +41,6 @@ pub fn is_position_dependent() -> bool {
     get_load_bias() == 0
 }
 
-/// Returns the size of the runner's own thread-local variables, with their padding.
-#[cfg(target_arch = "x86_64")]
-pub fn get_thread_local_bytes() -> usize {
-    let mut headers = find_executable().headers.iter();
-    (headers.find(|header| header.p_type == libc::PT_TLS)).map_or(0, |header| {
-        header.p_memsz.next_multiple_of(header.p_align.max(1)) as usize
-    })
-}
-
 /// Converts an address in this process into one in the runner file, unless it is in a library.
 pub fn find_file_address(address: usize) -> Option<u64> {
     let executable = find_executable();

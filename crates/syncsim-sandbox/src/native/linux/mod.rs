@@ -36,7 +36,7 @@ pub use self::image::get_load_bias;
 use self::registers::call_kernel;
 pub use self::reuse::ProcessReuse;
 #[cfg(target_arch = "x86_64")]
-pub use self::thread_local::{move_thread_locals, preserve_hash_keys};
+pub use self::thread_local::move_thread_locals;
 use super::self_test::{Probe, has_finished, require};
 use super::{check_status, terminate_task};
 

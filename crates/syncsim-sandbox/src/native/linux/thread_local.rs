@@ -6,13 +6,8 @@
 
 use std::arch::asm;
 use std::ffi::{c_int, c_long, c_void};
-use std::hash::RandomState;
-use std::hint::black_box;
 use std::ptr::{with_exposed_provenance, with_exposed_provenance_mut};
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::compiler_fence;
 
-use super::image::get_thread_local_bytes;
 use super::registers::call_kernel;
 use crate::native::{map_memory, role};
 
@@ -117,29 +112,4 @@ pub fn move_thread_locals() {
         }
         write_thread_pointer(new_pointer);
     }
-}
-
-/// Runs `function`, and then restores the thread-local keys that each new `RandomState` advances.
-///
-/// The standard library hides them, so they are found as the words that one `RandomState` changes.
-pub fn preserve_hash_keys<T>(function: impl FnOnce() -> T) -> T {
-    #[inline(never)]
-    fn advance_keys() {
-        black_box(RandomState::new());
-    }
-    let word_count = get_thread_local_bytes().div_ceil(size_of::<u64>());
-    let end = with_exposed_provenance_mut::<u64>(read_thread_pointer());
-    let addresses = (1..=word_count).map(|index| end.wrapping_sub(index));
-    // SAFETY: the runner's variables end at the thread pointer, which is aligned.
-    let read_word = |address: *mut u64| unsafe { address.read_volatile() };
-    let mut words = Vec::from_iter(addresses.map(|address| (address, read_word(address))));
-    advance_keys();
-    words.retain(|&(address, word)| read_word(address) != word);
-    let output = function();
-    for (address, word) in words {
-        // SAFETY: the word belongs to the keys, which own no memory and are not borrowed.
-        unsafe { address.write_volatile(word) };
-    }
-    compiler_fence(SeqCst);
-    output
 }

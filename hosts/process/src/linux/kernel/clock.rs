@@ -20,21 +20,16 @@ const BOOT_DURATION: Duration = Duration::from_secs(60);
 pub struct Boot {
     /// Differs between devices and between boots.
     pub id: u128,
-    /// The simulator's monotonic clock when the device had `uptime`.
-    time: Duration,
-    /// The simulator's suspended time of the device at `time`.
-    suspended_time: Duration,
+    /// The device's uptime when the simulator's monotonic clock of it was 0.
     uptime: Duration,
 }
 
 impl Boot {
     pub fn read_latest(context: &mut Context<'_>, device: DeviceIndex) -> Self {
-        let (time, suspended_time) = context.get_boot_times();
+        let (time, _) = context.get_boot_times();
         let key = RandomKey(time.as_micros() as u64).derive(device.0.into());
         Self {
             id: u128::from(key.derive(0).0) << 64 | u128::from(key.derive(1).0),
-            time,
-            suspended_time,
             uptime: match time.is_zero() {
                 true => INITIAL_UPTIME + UPTIME_DIFFERENCE * device.0,
                 false => BOOT_DURATION,
@@ -44,12 +39,12 @@ impl Boot {
 
     /// Returns the simulator's time on the scale of `Kernel::now`.
     pub fn get_simulator_time(&self, context: &Context<'_>) -> u64 {
-        (context.get_monotonic_time() - self.time + self.uptime).as_nanos() as u64
+        (context.get_monotonic_time() + self.uptime).as_nanos() as u64
     }
 
     /// Returns for how long the device has been suspended since this boot.
     pub fn get_suspended_time(&self, context: &Context<'_>) -> u64 {
-        (context.get_suspended_time() - self.suspended_time).as_nanos() as u64
+        context.get_suspended_time().as_nanos() as u64
     }
 }
 

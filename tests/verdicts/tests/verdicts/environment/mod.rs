@@ -122,7 +122,8 @@ fn recovery_without_sync_fails_although_clients_refill_the_backend() {
         assert!(!is_failing(SetEngine::Correct, plan));
     }
     let failure_count = failing_plans.len();
-    assert!(failure_count >= 15, "only {failure_count} seeds failed");
+    println!("{failure_count} seeds failed");
+    assert!(failure_count >= 150, "only {failure_count} seeds failed");
 }
 
 #[test]

@@ -78,3 +78,27 @@ fn tab_that_purges_the_outbox_for_a_stale_revocation_fails() {
     let faults = &[FaultKind::Tab, FaultKind::Grant, FaultKind::Revoke];
     assert_quick_seeds_reveal(OutboxDefect::StaleRevocationPurges, faults);
 }
+
+#[test]
+fn connected_tab_that_does_not_push_the_outbox_of_a_closed_one_fails() {
+    let scenario = Scenario::get_preset(QUICK.scenario).unwrap();
+    let execute_seed = |defect, seed| {
+        let engine = OutboxEngine {
+            defect,
+            optional_faults: &[FaultKind::Tab],
+        };
+        let mut contract = engine.get_contract();
+        contract.survived_faults = [FaultKind::Tab].into();
+        let plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
+        execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+    };
+    let defect = Some(OutboxDefect::OutboxLoadedOnlyOnConnect);
+    let seeds = Vec::from_iter((0..100).filter(|&seed| {
+        matches!(execute_seed(defect, seed), Outcome::Fail(violation) if violation.kind == "missing_edit")
+    }));
+    println!("failing seeds: {seeds:?}");
+    assert!(seeds.len() >= 5, "failing seeds: {seeds:?}");
+    for seed in seeds {
+        assert_eq!(execute_seed(None, seed), Outcome::Pass, "seed {seed}");
+    }
+}

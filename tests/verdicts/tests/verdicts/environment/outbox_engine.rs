@@ -24,6 +24,8 @@ pub enum OutboxDefect {
     ReuploadNotStored,
     /// The other tabs are not told of an edit that only a retry has stored.
     RetryWithoutNotification,
+    /// A tab looks for the edits of other tabs only when it starts or connects.
+    OutboxLoadedOnlyOnConnect,
     /// Each tab purges the outbox of all tabs when it handles a revocation, however old that is.
     StaleRevocationPurges,
     /// After one failed write, a process stores no operation that it receives from another client.
@@ -263,6 +265,9 @@ impl OutboxClient {
         }
         context.sync_blocking(SyncScope::All);
         if is_first_update {
+            if self.defect == Some(OutboxDefect::OutboxLoadedOnlyOnConnect) {
+                self.load_outbox(context);
+            }
             self.send_outbox(context);
         }
     }
@@ -344,7 +349,9 @@ impl Node for OutboxClient {
         {
             self.purge_outbox(context, |notebook| notebook == purged);
         }
-        self.load_outbox(context);
+        if self.defect != Some(OutboxDefect::OutboxLoadedOnlyOnConnect) {
+            self.load_outbox(context);
+        }
         self.send_outbox(context);
         Ok(())
     }

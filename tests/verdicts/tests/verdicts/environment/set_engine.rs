@@ -101,7 +101,7 @@ impl SetBackend {
             let is_ignored = self.engine == SetEngine::FutureOperationsIgnored
                 && operation.author_wall_clock > context.get_wall_clock() + 366 * DAY;
             if !is_ignored && !self.operations.contains_key(&operation.id) {
-                operation.commit_time = Some(context.get_monotonic_time());
+                operation.commit_time = Some(context.get_simulator_time());
                 new_ids.push(operation.id);
                 store_operation(context, &mut self.operations, operation);
             }
@@ -138,7 +138,7 @@ impl SetBackend {
     }
 
     fn purge_tombstones(&mut self, context: &mut Context<'_>) {
-        let now = context.get_monotonic_time();
+        let now = context.get_simulator_time();
         let purged_notes: BTreeSet<_> = (self.operations.values())
             .filter(|operation| operation.title.is_none())
             .filter(|deletion| {

@@ -42,6 +42,10 @@ impl ActionKind for StorageError {
             StorageFailure::Write => ("write", "fails"),
             StorageFailure::Sync => ("sync", "fails"),
             StorageFailure::SyncWithDataLoss => ("sync", "fails and drops its unsynced writes"),
+            StorageFailure::SyncWithDelayedLoss => (
+                "sync",
+                "fails and leaves its unsynced writes only in the page cache",
+            ),
         };
         let node = describe_node(self.node);
         let ordinal = format_ordinal(u64::from(self.condition.skip_count) + 1);
@@ -77,7 +81,9 @@ impl ActionKind for StorageError {
         let failure = match current.failure {
             StorageFailure::DiskFull | StorageFailure::Write => StorageFailure::DiskFull,
             StorageFailure::Read => StorageFailure::Read,
-            StorageFailure::Sync | StorageFailure::SyncWithDataLoss => StorageFailure::Sync,
+            StorageFailure::Sync
+            | StorageFailure::SyncWithDataLoss
+            | StorageFailure::SyncWithDelayedLoss => StorageFailure::Sync,
         };
         (0..current.skip_count.min(12))
             .map(|skip_count| StorageCondition {

@@ -6,12 +6,14 @@
 //! no delivery contained it proves that the search misses some messages, and the outputs say so.
 
 mod decoding;
+mod growth;
 mod opacity;
 mod suffix;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use self::growth::{MessageGrowth, MessageSize};
 pub(crate) use self::suffix::MIN_VALUE_BYTES;
 use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::execution::checkers::membership::Memberships;
@@ -94,7 +96,12 @@ pub(crate) struct IsolationOracle {
     unauthorized_edits: Vec<EditId>,
     /// The values that were found in deliveries.
     pub found_value_count: u64,
-    /// Whether a part of a delivery looked compressed or encrypted.
+    /// The deliveries to the clients of `received_edits` in which no value was found.
+    pub valueless_message_count: u64,
+    /// By client ID, as `received_edits`.
+    message_growths: Vec<MessageGrowth>,
+    /// Whether a part of a delivery looked compressed or encrypted, or deliveries grew with
+    /// unreadable edits.
     pub has_opaque_message: bool,
     /// The first one. It is reported after the oracles that judge the final state.
     pub violation: Option<Box<Violation>>,
@@ -119,6 +126,7 @@ impl IsolationOracle {
             searched_clients.insert(client.id);
         }
         let client_ids = 0..searched_clients.last().map_or(0, |client| client.0 + 1);
+        let message_growths = vec![MessageGrowth::default(); client_ids.len()];
         let received_edits = client_ids
             .map(|id| {
                 searched_clients
@@ -134,6 +142,8 @@ impl IsolationOracle {
             value_ranges: Vec::new(),
             search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
+            valueless_message_count: 0,
+            message_growths,
             has_opaque_message: false,
             violation: None,
         }
@@ -184,7 +194,31 @@ impl IsolationOracle {
         for &occurrence in &occurrences {
             self.check_occurrence(delivery, occurrence);
         }
+        if self.is_searched(delivery.receiver) {
+            self.record_message_size(delivery, bytes.len(), occurrences.len());
+        }
         self.search_cache[slot] = (Some(hash), occurrences);
+    }
+
+    fn record_message_size(
+        &mut self,
+        delivery: Delivery<'_>,
+        byte_count: usize,
+        value_count: usize,
+    ) {
+        self.valueless_message_count += u64::from(value_count == 0);
+        let records = delivery.ledger.get_records();
+        let size = MessageSize {
+            byte_count,
+            value_count,
+            edit_count: records.len(),
+        };
+        let index = delivery.receiver.0 as usize;
+        let mut growth = self.message_growths[index];
+        self.has_opaque_message |= growth.record_message(size, |indexes| {
+            (records[indexes].iter()).all(|record| !self.is_readable(delivery, record.id))
+        });
+        self.message_growths[index] = growth;
     }
 
     /// Returns how many of the values in `json`, which `clients` show, were in none of their deliveries.
@@ -399,6 +433,8 @@ mod tests {
             value_ranges: Vec::new(),
             search_cache: vec![Default::default(); SEARCH_CACHE_SLOT_COUNT],
             found_value_count: 0,
+            valueless_message_count: 0,
+            message_growths: vec![MessageGrowth::default(); 2],
             has_opaque_message: false,
             violation: None,
         };

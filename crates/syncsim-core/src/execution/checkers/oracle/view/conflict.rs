@@ -117,10 +117,17 @@ impl ReadContext<'_> {
                 && (record.acknowledged_backend_at).is_some_and(|time| time < later.time)
                 && self.evidence.ledger.is_due_before(record.id, later.id)
         };
+        // The creation's author had made it before a restart, and had to show it.
+        let precedes_creation = |other: &Write| {
+            let [record, later] = [other, &writes[last_index]].map(|write| self.get_record(write));
+            later.has_replica_of(record) && self.evidence.ledger.is_due_before(record.id, later.id)
+        };
         let has_won = || {
             (presence.list_ancestors(1, last_index).into_iter())
                 .zip(&writes[1..last_index])
-                .all(|(is_ancestor, other)| is_ancestor || has_lost_to_creation(other))
+                .all(|(is_ancestor, other)| {
+                    is_ancestor || precedes_creation(other) || has_lost_to_creation(other)
+                })
         };
         let mut cells = self.item.cells.iter();
         writes[last_index].value == Value::PRESENT
