@@ -16,6 +16,7 @@ mod database;
 mod protocol;
 
 use rusqlite::Connection;
+use rusqlite::config::DbConfig;
 use syncsim::model::rows::RowModel;
 use syncsim::runtime::AsyncEngine;
 use syncsim::{
@@ -39,6 +40,9 @@ impl SqliteRows {
     fn open_database(&self, schema: &str) -> EngineResult<Connection> {
         syncsim_sqlite::install()?;
         let database = Connection::open("rows.db")?;
+        // A connection closes after a storage error. If a failed sync has dropped frames of the WAL, a
+        // checkpoint would then copy the older frames in their place into the database.
+        database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         database.pragma_update(None, "synchronous", &self.synchronous)?;
         // `pragma_update` stops at the first row, before the commit, and would hide its error.
         let pragma = format!("PRAGMA journal_mode = {}", self.journal_mode);

@@ -237,3 +237,19 @@ fn rare_plans_with_two_processes_pass() {
         assert_eq!(result.outcome, Outcome::Pass, "{text}");
     }
 }
+
+/// The WAL must have wrapped around, which takes hundreds of edits.
+#[test]
+fn failed_sync_that_drops_recovered_frames_is_not_followed_by_a_checkpoint() {
+    let scenario = r#"
+        client_count = 2
+        edit_count = 600
+        duration = "10m"
+        notebooks = [{ notebook_count = 1, member_count = 2 }]
+        storage = { client_error_count = 60, backend_error_count = 30, error_duration = "2s" }
+    "#;
+    let engine = create_engine(&[]);
+    let scenario = Scenario::parse(scenario).unwrap();
+    let plan = generate_plan(&scenario, &engine.get_contract(), Seed(161)).unwrap();
+    assert_eq!(execute_exclusively(&engine, &plan).outcome, Outcome::Pass);
+}
