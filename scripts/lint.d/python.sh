@@ -26,6 +26,7 @@ run_mypy --ignore-missing-imports --follow-imports=skip tests/conformance/proces
 run_mypy --ignore-missing-imports --allow-untyped-decorators tests/conformance/process/runtimes/fastapi/api/main.py
 run_mypy tests/conformance/process/failed-read
 run_mypy tests/conformance/process/outbox
+run_mypy tests/conformance/process/shared-file
 run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
 run_mypy scripts/benchmark-builds

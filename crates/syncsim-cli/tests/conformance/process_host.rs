@@ -252,6 +252,16 @@ fn read_that_fails_after_a_storage_error_is_repeated() {
     assert_seeds_pass("tests/conformance/process/failed-read", 6..10);
 }
 
+#[test]
+fn read_is_not_unchanged_after_another_tab_has_written() {
+    assert_seeds_pass("tests/conformance/process/shared-file", 0..10);
+}
+
+#[test]
+fn jump_to_the_instruction_after_a_frequent_system_call_works() {
+    assert_eq!(observe_seed(&mut start_action("shared_check"), 0), "50");
+}
+
 /// Executes the project in `directory` with its own scenario.
 fn assert_seeds_pass(directory: &'static str, seeds: std::ops::Range<u64>) {
     let text = std::fs::read_to_string(resolve_path(directory).join("scenario.toml")).unwrap();

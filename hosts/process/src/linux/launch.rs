@@ -1,7 +1,6 @@
 //! Starts the main process of a node: its initial files, its environment and its descriptors.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use syncsim_core::engine::file_system::{Access, OpenMode};
 use syncsim_core::engine::overlay::{create_durable_directory, get_parent};
@@ -66,7 +65,7 @@ fn remove_entries(context: &mut Context<'_>, directory: &str) -> CallResult<()> 
 impl Kernel {
     /// Empties the directories that Linux keeps in memory, unless another node of the device is running.
     pub fn clear_volatile_directories(&self, context: &mut Context<'_>) -> CallResult<()> {
-        if Rc::strong_count(&self.settings.device_token) == 1 {
+        if !self.shares_device() {
             for directory in VOLATILE_DIRECTORIES {
                 // A disk lacks each of them until a program creates an entry there.
                 if (context.get_path_metadata(directory)).is_ok_and(|entry| entry.is_directory) {

@@ -187,8 +187,9 @@ impl ProcessNode {
                 is_unchanged,
             }),
         )?;
-        // The request itself wakes the driver's thread.
+        // The request itself wakes the driver's thread. Another tab may write at the same time.
         let is_quiet = is_read
+            && !self.kernel.shares_device()
             && result.is_some()
             && self.kernel.wake_count == wake_count + 1
             && !was_runnable;

@@ -16,6 +16,7 @@ unsafe extern "C" {
     fn signal(number: i32, handler: extern "C" fn(i32)) -> usize;
     fn alarm(seconds: u32) -> u32;
     fn read_processor(values: &mut [u32; 3]);
+    fn get_process_id(skips_call: bool) -> i64;
     fn pause() -> i32;
     fn fork() -> i32;
     fn wait(status: &mut i32) -> i32;
@@ -76,6 +77,16 @@ std::arch::global_asm!(
     "push rbx; mov eax, 1; cpuid; mov [rdi], eax; pop rbx",
     "xor ecx, ecx; xgetbv; mov [rdi + 4], eax",
     "rdtsc; mov [rdi + 8], edx",
+    "ret",
+);
+
+// Two paths share the check of the result, as after a compiler has merged them.
+std::arch::global_asm!(
+    ".globl get_process_id",
+    "get_process_id:",
+    "mov eax, 39; test dil, dil; jnz 2f",
+    "syscall",
+    "2: cmp rax, -4096",
     "ret",
 );
 
@@ -273,6 +284,10 @@ fn main() {
         "machine" => observation = describe_machine(),
         "processor" => observation = describe_processor(),
         "generated_code" => observation = run_generated_code(),
+        "shared_check" => {
+            let results = (0..100).map(|index| unsafe { get_process_id(index >= 50) });
+            observation = results.filter(|&result| result == SYS_GETPID).count().to_string();
+        }
         "leak" => observation = leak_environment(),
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),

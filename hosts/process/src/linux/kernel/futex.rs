@@ -94,7 +94,7 @@ impl Kernel {
     #[inline]
     pub fn announce_woken_futexes(&mut self, context: &mut Context<'_>) {
         let futexes = std::mem::take(&mut self.woken_file_futexes);
-        if !futexes.is_empty() && Rc::strong_count(&self.settings.device_token) > 1 {
+        if !futexes.is_empty() && self.shares_device() {
             let mut payload = WAKE_NOTIFICATION_PREFIX.to_vec();
             payload.extend(futexes.into_iter().flatten().flat_map(u64::to_le_bytes));
             context.notify_device_processes(&payload);

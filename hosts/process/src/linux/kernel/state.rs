@@ -237,6 +237,11 @@ impl Kernel {
         (self.descriptions.get_mut(&id)).expect("a description lasts while it is referred to")
     }
 
+    /// Returns true if another node of the device is running.
+    pub fn shares_device(&self) -> bool {
+        Rc::strong_count(&self.settings.device_token) > 1
+    }
+
     #[inline]
     pub fn get_thread(&mut self, thread_id: u32) -> &mut Thread {
         self.threads.get_mut(&thread_id).expect("the thread exists")

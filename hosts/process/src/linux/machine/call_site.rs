@@ -17,6 +17,8 @@ use super::region::{Backing, Region};
 pub const CALL_BYTES: u64 = 2;
 /// A site is patched once it has trapped this often in the execution, because patching costs several traps.
 const PATCH_THRESHOLD: u32 = 6;
+/// How far from a site the jumps of its function are searched.
+const MAX_JUMP_DISTANCE: u64 = 4096;
 const JUMP_BYTES: u64 = 5;
 const STUB_BYTES: u64 = 64;
 /// Where a stub keeps the address after the original `syscall`.
@@ -122,6 +124,7 @@ impl AddressSpace {
         if replaced.start < region.range.start
             || replaced.end > region.range.end.min(CODE_AREA.end)
             || !STUB_AREA.contains(&stub_address)
+            || (replaced.end > return_address && self.may_be_jump_target(region, return_address))
         {
             return None;
         }
@@ -157,6 +160,24 @@ impl AddressSpace {
             .then(origin)
             .and_then(Result::ok)
             .unwrap_or(address)
+    }
+
+    /// Returns true if any bytes near `address` would jump to it. The jump to a stub would cover that target.
+    fn may_be_jump_target(&self, region: &Region, address: u64) -> bool {
+        let start = (address.saturating_sub(MAX_JUMP_DISTANCE)).max(region.range.start);
+        let end = (address + MAX_JUMP_DISTANCE).min(region.range.end);
+        let Ok(code) = self.read_bytes(start, end - start) else {
+            return true;
+        };
+        (0..code.len()).any(|index| {
+            let (length, offset) = match code[index..] {
+                // `jmp` and the conditional jumps, with an offset of 8 or 32 bits.
+                [0xeb | 0x70..=0x7f, offset, ..] => (2, i32::from(offset as i8)),
+                [0xe9 | 0x80..=0x8f, a, b, c, d, ..] => (5, i32::from_le_bytes([a, b, c, d])),
+                _ => return false,
+            };
+            (start + index as u64 + length).wrapping_add_signed(offset.into()) == address
+        })
     }
 
     /// Recognizes `mov eax, number` or `mov rax, number` before the call, or `cmp rax` or `cmp eax` after it.
