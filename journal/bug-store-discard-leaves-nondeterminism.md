@@ -12,3 +12,7 @@ Any later discard also reruns the seeds that 0.2.0 left without evidence.
 **Tests.** `a_shrink_mismatch_stays_only_with_the_failure_that_it_contradicts`,
 `a_failure_does_not_keep_the_plan_of_a_discarded_hang`, and
 `a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence`.
+
+**A seed with five distinct results** was skipped, as a review of the code had suspected. Only four are stored, and the fifth proves a mismatch with any stored result of another machine, so the discard left
+the seed alone. With two faulty boots, each kept the other's results for good. Such a seed now loses the records of all discarded machines at once, if no other stored result remains. Test, seen to fail before:
+`the_discard_of_a_host_covers_a_seed_with_more_distinct_results_than_are_stored`.

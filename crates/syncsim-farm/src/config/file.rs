@@ -82,7 +82,8 @@ pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
-    read_text_file(path, MAX_FILE_BYTES).map_err(ConfigError::from_io("read", path))
+    let text = read_text_file(path, MAX_FILE_BYTES).map_err(ConfigError::from_io("read", path))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 pub(crate) fn read_certificate(path: &Path) -> Result<Certificate, ConfigError> {

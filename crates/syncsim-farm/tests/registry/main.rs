@@ -318,3 +318,15 @@ async fn replacement_stops_the_old_machine_without_a_command() {
     let revocation = tokio::time::timeout(Duration::from_secs(120), old_tls.wait_until_revoked());
     revocation.await.unwrap();
 }
+
+#[tokio::test]
+async fn files_with_a_byte_order_mark_are_read() {
+    let (farm, _) = TestFarm::create().await;
+    let client = farm.copy_role(&get_team());
+    for name in ["ca.pem", "certificate.pem", "private.key", "registry.json"] {
+        let path = client.certificate_file.with_file_name(name);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+    assert_eq!(TlsContext::load(&client).unwrap().get_registry_version(), 1);
+}

@@ -118,6 +118,23 @@ async fn a_shrink_mismatch_outlasts_the_discard_of_a_copied_failure() {
 }
 
 #[tokio::test]
+async fn the_discard_of_a_host_covers_a_seed_with_more_distinct_results_than_are_stored() {
+    let farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 2).await;
+    for (seed, third_machine) in [(0, "faulty/2"), (1, "b")] {
+        for (id, machine) in (1..).zip(["faulty/1", "faulty/2", third_machine, "faulty/1", "a"]) {
+            let result = ResultRecord {
+                trace_hash: TraceHash(id.into()),
+                ..create_pass(seed, id)
+            };
+            save_result(&farm, campaign, machine, result).await;
+        }
+    }
+    discard_machine(&farm, "faulty").await;
+    assert_eq!(list_verdicts(&farm, campaign).await, [None, MISMATCH]);
+}
+
+#[tokio::test]
 async fn a_failure_does_not_keep_the_plan_of_a_discarded_hang() {
     let farm = TestFarm::start(1);
     let campaign = farm.submit_campaign("key", 0, 1).await;

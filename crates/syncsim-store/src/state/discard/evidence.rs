@@ -9,19 +9,17 @@ use crate::state::seed::{SeedDetail, SeedState};
 use crate::state::slot::Slot;
 
 impl SeedState {
-    fn has_record_of(&self, machine: MachineId) -> bool {
+    pub(super) fn has_record_of(&self, machine: MachineId) -> bool {
         let mut origins = self.slot.origins.iter().chain(&self.detail.origins);
         origins.any(|origin| origin.machine == machine)
             || self.detail.attempt_machines.contains(&machine)
             || self.detail.shrink_machine == Some(machine)
     }
 
-    /// Makes the evidence what it would be had `machine` reported nothing, and returns what that
+    /// Makes the evidence what it would be had `machines` reported nothing, and returns what that
     /// removes. The caller decides the verdict.
-    pub(super) fn remove_records(&mut self, machine: MachineId) -> Option<DiscardedRecords> {
-        if !self.has_record_of(machine) {
-            return None;
-        }
+    pub(super) fn remove_records(&mut self, machines: &[MachineId]) -> Option<DiscardedRecords> {
+        let is_discarded = |machine: &MachineId| machines.contains(machine);
         let mut discarded = DiscardedRecords::default();
         let mut remaining = Self {
             seed: self.seed,
@@ -31,12 +29,12 @@ impl SeedState {
             },
             detail: SeedDetail::default(),
         };
-        self.split_results(machine, &mut remaining, &mut discarded.results)?;
+        self.split_results(machines, &mut remaining, &mut discarded.results)?;
 
         // The ID of an attempt derives from the number of earlier ones, so a remaining attempt
         // could be taken for the next one.
         let detail = &mut remaining.detail;
-        if self.detail.attempt_machines.contains(&machine) {
+        if self.detail.attempt_machines.iter().any(is_discarded) {
             discarded.attempts = self.detail.attempts.clone();
         } else {
             detail.attempts = self.detail.attempts.clone();
@@ -44,7 +42,7 @@ impl SeedState {
             detail.attempt_count_at_result = self.detail.attempt_count_at_result;
         }
         match &self.detail.shrink {
-            ShrinkState::Ended(result) if self.detail.shrink_machine == Some(machine) => {
+            ShrinkState::Ended(result) if self.detail.shrink_machine.iter().any(is_discarded) => {
                 discarded.shrink = Some(result.clone());
             }
             ShrinkState::AttemptsExhausted if !discarded.attempts.is_empty() => {}
@@ -109,7 +107,7 @@ impl SeedState {
     /// Returns `None` if that would lose a mismatch among the results of other machines.
     fn split_results(
         &self,
-        machine: MachineId,
+        machines: &[MachineId],
         remaining: &mut Self,
         discarded: &mut Vec<ResultRecord>,
     ) -> Option<()> {
@@ -119,14 +117,14 @@ impl SeedState {
         let own_results = self.slot.execution_ids.iter().zip(&own_origins);
         for (index, (&execution_id, origin)) in own_results.enumerate() {
             let Some(record) = records.get(usize::from(origin.record_index)) else {
-                has_unstored_result |= origin.machine != machine;
+                has_unstored_result |= !machines.contains(&origin.machine);
                 continue;
             };
             let record = ResultRecord {
                 execution_id,
                 ..record.clone()
             };
-            if origin.machine == machine {
+            if machines.contains(&origin.machine) {
                 discarded.push(record);
             } else {
                 remaining.add_result(&record, origin.machine, self.slot.has_coverage(index));
@@ -135,7 +133,7 @@ impl SeedState {
         let origins = self.list_origins().into_iter();
         for origin in origins.filter(|origin| !own_origins.contains(origin)) {
             let record = &records[usize::from(origin.record_index)];
-            if origin.machine == machine {
+            if machines.contains(&origin.machine) {
                 discarded.push(record.clone());
             } else {
                 remaining.add_evidence(record, origin.machine);

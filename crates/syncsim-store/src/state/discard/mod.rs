@@ -61,6 +61,12 @@ impl Rows {
         )
     }
 
+    fn list_discarded_machines(&self, campaign: CampaignId) -> Result<Vec<MachineId>, StoreError> {
+        let discards = self.list::<Discard>(key::DISCARDS)?.into_iter();
+        let discards = discards.filter(|discard| campaign <= discard.last_campaign);
+        Ok(discards.map(|discard| discard.machine).collect())
+    }
+
     pub fn has_pending_discard(&self) -> Result<bool, StoreError> {
         Ok(self.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?.is_some())
     }
@@ -234,7 +240,18 @@ impl Transaction<'_> {
             let mut previous = (self.rows).load_seed(id, seed, block.get_slot(seed).clone())?;
             let mut state = previous.clone();
             let applies = id <= discard.last_campaign || !has_new_result;
-            let mut discarded = (applies.then(|| state.remove_records(discard.machine))).flatten();
+            let mut discarded = None;
+            if applies && state.has_record_of(discard.machine) {
+                discarded = state.remove_records(&[discard.machine]);
+                // The seed has a result beyond the stored ones, which may differ only from discarded ones.
+                if discarded.is_none() && self.rows.has_version_4() {
+                    let machines = self.rows.list_discarded_machines(id)?;
+                    discarded = state.remove_records(&machines);
+                    for machine in machines {
+                        self.rows.remove_coverage(id, machine)?;
+                    }
+                }
+            }
             if self.rows.has_version_4() {
                 if discarded.is_some() {
                     state.remove_unfounded_shrink(&previous);
