@@ -24,6 +24,8 @@ Every holder got the registry whole, because it is signed whole and passed on by
 
 The registry has one signature for each view, and a node derives the view again. Embedding the views would have grown with the square of the number of teams.
 The first version gave a team that the node did not list yet the old teams' names, which a test caught.
+An independent review found that a directory from before views merged another team's record without certificates, and so revoked that team's newer key. Such records are now skipped
+(`view_in_a_restored_directory_revokes_no_key_of_another_team`, seen to fail before).
 
 **Cost.** A team's `registry.json` is larger than the whole, and its size shows roughly how many teams there are. A released client exchanges registries once on each connection, because it computes another tag.
 One that has more names than its view takes no further registry.

@@ -112,7 +112,12 @@ impl Authority {
                 // A damaged copy is overwritten later.
                 if let Ok(Some(registry)) = SignedRegistry::load(&path) {
                     let whole = registry.clone().into_whole(Some(&self.registry));
-                    let registry = whole.unwrap_or(registry);
+                    let mut registry = whole.unwrap_or(registry);
+                    // Another team's record in a view has no keys, and would look revoked.
+                    if registry.content.is_view {
+                        (registry.content.holders)
+                            .retain(|holder, _| holder == identity || !holder.is_team());
+                    }
                     self.merge_registry(&registry)?;
                 }
             }

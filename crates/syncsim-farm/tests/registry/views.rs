@@ -3,7 +3,7 @@
 use std::fs;
 
 use syncsim_farm::authority::Authority;
-use syncsim_farm::config::FarmAccess;
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmAccess};
 use syncsim_farm::http::TlsContext;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::registry::SignedRegistry;
@@ -81,4 +81,28 @@ async fn teams_from_before_views_keep_only_the_names_that_they_had() {
     for text in read_registries(&client).await {
         assert!(text.contains("early-team") && !text.contains("late-team"));
     }
+}
+
+#[tokio::test]
+async fn view_in_a_restored_directory_revokes_no_key_of_another_team() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.remove_registry();
+    let other_team = add_team(&farm, "other-team");
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let restored = farm.copy_directory();
+    farm.run_command(|authority| {
+        authority.issue_key(&other_team, None)?;
+        authority.revoke_old_keys(&other_team)
+    })
+    .await;
+    // A client saves its view in the restored directory, which lacks the key to the whole.
+    let path = restored
+        .directory
+        .get_client_config_path(&Default::default());
+    assert_eq!(
+        probe_access(&ClientConfig::load(&path).unwrap().farm).await,
+        "ok"
+    );
+    restored.run_command(|_| Ok(())).await;
+    assert_eq!(probe_access(&farm.copy_role(&other_team)).await, "ok");
 }
