@@ -121,7 +121,10 @@ impl<E: Engine> Simulation<'_, E> {
             Instance::Stopped => return Ok(None),
         };
         world.enter_read(process, 0);
+        // The real engine never makes this call, so it meets no storage error.
+        let storage_errors = std::mem::take(&mut world.get_device_mut(process).storage_errors);
         let mut result = node.report_state(&mut Context::new(world));
+        world.get_device_mut(process).storage_errors = storage_errors;
         if world.is_operation_deferred(process) {
             result = Err(EngineError::with_kind(
                 "deferred_state",
