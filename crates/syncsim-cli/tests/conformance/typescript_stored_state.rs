@@ -1,6 +1,6 @@
 //! Reads of the disk by `exposeState`, by a reloaded tab and under storage errors.
 
-use syncsim_core::result::{HarnessErrorReason, Outcome};
+use syncsim_core::result::Outcome;
 use syncsim_generator::scenario::Scenario;
 
 use crate::project::{assert_contains, create_minimal_scenario, execute_seed, find_failure};
@@ -27,16 +27,32 @@ fn exposed_state_reads_the_disk_of_its_node() {
     assert_contains(&violation.message, r#"["value",["log"],"line"]"#);
 }
 
+const STORAGE_ERROR_SCENARIO: &str = "client_count = 1
+    edit_count = 40
+    duration = '3m'
+    storage = { client_error_count = 8, error_duration = '20s' }";
+
 #[test]
-fn storage_error_in_the_exposed_state_does_not_blame_the_engine() {
-    let entry = "export function startBackend(node) {
-            node.exposeState(() => { throw Object.assign(new Error('read failed'), { code: 'EIO' }); });
-        }";
-    let engine = create_reporting_engine();
-    let mut executor = start_backend(&[("src/backend.js", entry), ("src/engine.ts", &engine)]);
-    match execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome {
-        Outcome::HarnessError(error) => assert_eq!(error.reason, HarnessErrorReason::Unsupported),
-        outcome => panic!("{outcome:?}"),
+fn exposed_state_meets_no_storage_error() {
+    let engine = "export default {
+        name: 'exposing',
+        model: 'custom',
+        contract: { editKinds: ['add'], acknowledgementLevels: [], survivedFaults: ['storage_error'] },
+        invariants: { is_readable: ({ clients }) => clients.find(({ state }) => state !== 2)?.state },
+        startClient(node) {
+            node.files.write('settings', 0, '{}');
+            node.exposeState(() => {
+                try { return node.files.read('settings').length; } catch (error) { return String(error); }
+            });
+            let isEdited = false;
+            return { applyEdit: () => void (isEdited = true), readState: () => isEdited };
+        },
+    };";
+    let scenario = Scenario::parse(STORAGE_ERROR_SCENARIO).unwrap();
+    let mut executor = start_backend(&[("src/backend.js", ""), ("src/engine.ts", engine)]);
+    for seed in 0..4 {
+        let outcome = execute_seed(&mut executor, &scenario, seed).outcome;
+        assert_eq!(outcome, Outcome::Pass, "seed {seed}");
     }
 }
 
@@ -116,13 +132,7 @@ const READING_CLIENT: &str = r#"export default {
 
 #[test]
 fn read_that_throws_a_storage_error_is_repeated() {
-    let scenario = Scenario::parse(
-        "client_count = 1
-        edit_count = 40
-        duration = '3m'
-        storage = { client_error_count = 8, error_duration = '20s' }",
-    )
-    .unwrap();
+    let scenario = Scenario::parse(STORAGE_ERROR_SCENARIO).unwrap();
     for delay in ["", "await new Promise((resolve) => setTimeout(resolve, 1))"] {
         let start_client = |defect| {
             let engine = (READING_CLIENT.replace("DELAY", delay)).replace("DEFECT", defect);

@@ -115,7 +115,7 @@ export class RunningNode {
       case "report_state":
         return runtime.startQuery(id, {
           subject: "the function of `exposeState`",
-          run: () => copyAsJson("the exposed state", this.#readExposedState()),
+          run: () => copyAsJson("the exposed state", this.#getState?.()),
         });
       case "apply_edit":
         return this.#applyEdit(id, request);
@@ -150,20 +150,6 @@ export class RunningNode {
       run: () => this.#driver.read(request),
       describe: () => this.#driver.describeLastCall(),
     });
-  }
-
-  /** The real engine never makes this call, so a storage error in it is no defect. */
-  #readExposedState(): unknown {
-    try {
-      return this.#getState?.();
-    } catch (error) {
-      if ((Object(error) as NodeJS.ErrnoException).code !== "EIO") throw error;
-      const advice = "catch the error, or answer from memory";
-      return this.#runtime.rejectUnsupported(
-        "a storage error in the function of `exposeState`",
-        advice,
-      );
-    }
   }
 
   #applyEdit(id: number, request: EditRequest): Handler {
