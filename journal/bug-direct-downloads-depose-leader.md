@@ -8,7 +8,8 @@ In a private network namespace, 1,000 connections downloaded over a link of 1 Gb
 50 ms it did not, so the queue's delay is the likely cause: the election timeout is 400 to 800 ms. See [Distributing builds](build-distribution.md).
 
 **Fix.** A store node sends a chunk only while fewer than 8 MiB are on their way. A chunk counts until its socket's send queue is empty, or for 250 ms, so that slow or dead
-receivers cannot stop the others. The same experiment then kept its term in every run. The fleet of 994 workers was not run again.
+receivers cannot stop the others. The same experiment then kept its term in 6 of 6 runs, against 2 of 7 without the fix.
+On loopback, 100 connections got 286 to 398 MB/s, and 296 to 324 without the fix. The fleet of 994 workers was not run again.
 
 **Rejected,** by calculation. A fixed rate would slow a fast network. A smaller `SO_SNDBUF` still lets each connection queue one write of 64 KiB, which is 64 MB for 1,000.
 
