@@ -25,6 +25,9 @@ cost. A missing sync of recovered data still needed a crash at the plan's last w
 processes at the start of their next sync. So do 3 in 8 if the earlier power loss has destroyed a write. The probe ends at the acknowledgement, unless a disk of
 the backend then has an unsynced write from after the edit. Only then does it settle, cut the power, and wipe clients. It does not depend on the plan's faults or acknowledgements.
 
+An independent reading found two faults in its first form. It crashed every service, although `backend_crash` alone allows only the main one to crash by itself. And it
+always made a creation, which misses a backend that omits the sync only for updates. After a destroyed write it now repeats the plan's last edit.
+
 The second engine now fails 263 of 1,000 `quick` seeds.
 
 **Cost.** A backend that syncs pays for one edit and one restart in 1 seed of 4. One with unsynced writes pays two more settlement timeouts in 3 of 8. Passing seeds

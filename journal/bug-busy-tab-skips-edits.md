@@ -14,3 +14,6 @@ An execution that still skips most of its edits is `vacuous_execution`.
 crates/syncsim-reference/tests/waiting_operations.rs. The first replaces a test that expected a skipped edit in the same plans, and which passed before.
 
 **Other options and limits.** Freezing in every attempt would starve a read that waits for the other tab's lock.
+
+**A freeze without `suspension`.** A review asked whether these freezes inject an undeclared fault. They do not: a device has several processes only under `tab`, which
+includes freezes. `abandoned_read_is_counted_as_not_judged` checks that a read without a result is counted.

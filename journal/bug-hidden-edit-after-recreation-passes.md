@@ -11,3 +11,8 @@ counted as concurrent, and the excuse `deletion` did not end.
 **Cost.** None.
 
 **Test.** That seed in `forbidden_corruptions_of_a_schema_are_reported`. It was an expected failure before the fix.
+
+**Not fixed for an author who may never have had the item.** In 81,000,822, client 1 creates an item and deletes it two minutes later. Client 2 re-creates it, inserts text, and
+its reads hide that text. The specification assumes that a confirmed deletion is known. The oracle needs evidence, and the edits of that item give none: a correct client that lacks the
+item creates it in the same way, and may empty its fields when the deletion arrives. No fix was built. The item's presence in the final state would show that the deletion has lost,
+but not that a replica may not apply it for a while. `hidden_edit_after_a_recreation_of_an_unseen_item_is_reported` is expected to fail.

@@ -22,3 +22,7 @@ text or lists, and ignores own edits. The edits that queue up meanwhile run as a
 **Not fixed.** An engine with such reads that shows its own edits late, or received edits more than 10 s late, can still be blamed, as in
 [known_waiting_read_blames_correct_engine](../tests/known-issues/bugs/known_waiting_read_blames_correct_engine). The contract's only bound is
 `max_convergence_time`, and waiting 10 minutes for each edit would move all edits behind the plan's faults. Making only edits without offsets would hide every misplaced insertion of such an engine.
+
+Two further designs were considered, and not built. Using offsets only if the snapshot reflects every edit of the item would remove all concurrent text edits
+of such an engine, and so pass its defects in merging. Executing a failed plan again with longer waits would move its edits behind its faults, and so
+pass a lost edit. No read can tell either: each result is one tick old, and the tick that returns it may have changed the state.

@@ -20,6 +20,37 @@ fn execute_with_bug(
 }
 
 #[test]
+fn probe_repeats_the_last_edit_if_the_backend_has_lost_a_write() {
+    for has_log in [false, true] {
+        let mut update = create_edit(AUTHOR);
+        if let syncsim_core::plan::Action::Edit(intent) = &mut update {
+            intent.kind = syncsim_core::contract::EditKind::SetTitle;
+        }
+        let mut plan = create_plan([(1_000, create_edit(READER)), (2_000, update)]);
+        let authors = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+        for seed in 0..16 {
+            plan.seed = syncsim_core::id::Seed(seed);
+            let authors = authors.clone();
+            let execution = execute_unrecorded(&plan, move |state, context, call| {
+                let node = context.get_node_id();
+                if has_log && node == syncsim_core::id::NodeId::Backend {
+                    let file = context.open_file("access.log");
+                    context.append_file(file, b"request");
+                }
+                if matches!(call, Call::Edit(edit) if edit.0 == 2) {
+                    authors.borrow_mut().push(node);
+                }
+                run_correct_engine(state, context, call);
+            });
+            assert_eq!(execution.describe_outcome(), "pass");
+        }
+        let mut authors = authors.take();
+        authors.dedup();
+        assert_eq!(authors, [if has_log { AUTHOR_NODE } else { READER_NODE }]);
+    }
+}
+
+#[test]
 fn unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client() {
     let count_failures = |has_log: bool| {
         let is_failing = |seed: &u64| {

@@ -225,8 +225,22 @@ fn forbidden_corruptions_of_notes_are_reported() {
     let saved_plans = [include_str!("plans/own-text-deletion-after-restart.json")];
     assert_no_holes(
         ReferenceEngine::default(),
-        get_seeds(300),
+        // The first has a field that a deletion may have emptied. The second hides the removal of a tag
+        // that was added twice.
+        get_seeds(300).chain([81_004_411, 81_005_742]),
         &saved_plans,
+        |_| false,
+    );
+}
+
+/// An open bug of the README: journal/bug-hidden-edit-after-recreation-passes.md.
+#[test]
+#[should_panic(expected = "seed 81000822: Hide edit")]
+fn hidden_edit_after_a_recreation_of_an_unseen_item_is_reported() {
+    assert_no_holes(
+        ReferenceEngine::default(),
+        [81_000_822].into_iter(),
+        &[],
         |_| false,
     );
 }
@@ -242,6 +256,32 @@ fn forbidden_corruptions_of_rows_are_reported() {
     );
 }
 
+fn assert_no_schema_holes(seeds: impl Iterator<Item = u64>, saved_plans: &[&str]) {
+    let engine =
+        RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
+    assert_no_holes(engine.unwrap(), seeds, saved_plans, |deletion| {
+        deletion.collection == "folder" || deletion.field == "cards"
+    });
+}
+
+/// Open bugs of the README: journal/bug-list-corruptions-pass.md.
+macro_rules! expect_schema_holes {
+    ($($name:ident: $seed:literal,)*) => {$(
+        #[test]
+        #[should_panic(expected = "forbidden states passed")]
+        fn $name() {
+            assert_no_schema_holes([$seed].into_iter(), &[]);
+        }
+    )*};
+}
+
+expect_schema_holes! {
+    hidden_increment_of_an_element_that_is_deleted_later_is_reported: 81_000_830,
+    hidden_move_after_several_own_moves_is_reported: 81_002_591,
+    reverted_move_past_an_element_that_is_deleted_later_is_reported: 81_005_015,
+    hidden_insertion_after_a_restart_is_reported: 81_005_925,
+}
+
 #[test]
 fn forbidden_corruptions_of_a_schema_are_reported() {
     // These hide an own edit after a re-creation, under a shown parent, after the re-creation of an
@@ -253,11 +293,7 @@ fn forbidden_corruptions_of_a_schema_are_reported() {
         .chain(hidden_edit_seeds)
         .chain(lost_move_seeds);
     let saved_plans = [include_str!("plans/own-deletion-before-recreation.json")];
-    let engine =
-        RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    assert_no_holes(engine.unwrap(), seeds, &saved_plans, |deletion| {
-        deletion.collection == "folder" || deletion.field == "cards"
-    });
+    assert_no_schema_holes(seeds, &saved_plans);
 }
 
 #[test]

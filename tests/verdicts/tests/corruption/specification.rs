@@ -192,7 +192,8 @@ impl Specification<'_> {
                 .or_else(|| self.find_conflict_allowance(index, item, false)),
             CorruptionKind::Hide => self
                 .find_read_allowance(target, time)
-                .or_else(|| self.find_conflict_allowance(index, item, true)),
+                .or_else(|| self.find_conflict_allowance(index, item, true))
+                .or_else(|| self.find_deletion_allowance(target, time, item?)),
             CorruptionKind::Misplace if is_move(&unit) => self
                 .find_loss_allowance(target)
                 .or_else(|| self.find_dependency_allowance(index))
@@ -314,6 +315,22 @@ impl Specification<'_> {
                 .any(|event| event == NodeEvent::DiskLoss)
                 .then_some(Allowance::BackendRestore)
         }
+    }
+
+    /// Another client's deletion of the item may arrive field by field.
+    fn find_deletion_allowance(
+        &self,
+        edit: &ObservedEdit,
+        time: VirtualTime,
+        item: &Item,
+    ) -> Option<Allowance> {
+        let field = &edit.edit.field;
+        let last = (self.list_edits(edit.edit.item).map(|(_, other)| other))
+            .filter(|other| other.time <= time && other.edit.field.is_empty())
+            .last()?;
+        let is_empty = !field.is_empty() && !item.get_fields().contains_key(field);
+        (is_empty && !is_creation(&last.edit) && last.author != edit.author)
+            .then_some(Allowance::Superseded)
     }
 
     fn is_in_program_order(&self, first: &ObservedEdit, second: &ObservedEdit) -> bool {

@@ -44,15 +44,20 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(Some(false))
     }
 
-    /// Returns the edits of the plan that delete nothing and whose authors may still edit.
-    pub(super) fn list_repeatable_edits(&self) -> impl Iterator<Item = (StepId, &EditIntent)> {
+    /// Returns the edits of the plan whose authors may still edit.
+    pub(super) fn list_permitted_edits(&self) -> impl Iterator<Item = (StepId, &EditIntent)> {
         (self.plan.steps.iter())
             .filter_map(|step| Some((step.id, step.action.get_edit()?)))
             .filter(|(_, intent)| {
-                intent.kind.get_properties().effect != ItemEffect::Delete
-                    && self.access.is_member(intent.client, intent.notebook)
+                self.access.is_member(intent.client, intent.notebook)
                     && !(self.world.read_only_members).contains(&(intent.client, intent.notebook))
             })
+    }
+
+    /// Returns those of them that delete nothing.
+    pub(super) fn list_repeatable_edits(&self) -> impl Iterator<Item = (StepId, &EditIntent)> {
+        (self.list_permitted_edits())
+            .filter(|(_, intent)| intent.kind.get_properties().effect != ItemEffect::Delete)
     }
 
     fn read_digests(

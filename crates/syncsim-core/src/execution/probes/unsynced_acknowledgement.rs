@@ -78,21 +78,35 @@ impl<E: Engine> Simulation<'_, E> {
             && self.survives_fault(FaultKind::BackendCrash)
     }
 
-    /// Prefers a creation, because that certainly changes the state.
+    /// A write that the recovery stage has destroyed is usually that of the last edit, whose kind may be
+    /// the only one without a sync. Otherwise it prefers a creation, which certainly changes the state.
     fn select_probe_edit(&self) -> Option<EditIntent> {
-        (self.list_repeatable_edits())
-            .max_by_key(|(_, intent)| intent.kind.get_properties().effect == ItemEffect::Create)
-            .map(|(_, intent)| simplify_intent(intent))
+        let intents = self.list_permitted_edits().map(|(_, intent)| intent);
+        let is_creation =
+            |intent: &&EditIntent| intent.kind.get_properties().effect == ItemEffect::Create;
+        let intent = match self.has_backend_lost_writes {
+            true => intents.last(),
+            false => intents.max_by_key(is_creation),
+        }?;
+        // Its target may have been deleted.
+        Some(EditIntent {
+            target: None,
+            ..simplify_intent(intent)
+        })
     }
 
-    /// Makes `repeated_edit`, and crashes each of `services` at its next sync. Returns whether the edit
-    /// is acknowledged `backend` within the settlement timeout.
+    /// Makes `repeated_edit`, and crashes each of `services` at its next sync, if it may crash alone.
+    /// Returns whether the edit is acknowledged `backend` within the settlement timeout.
     fn repeat_edit_with_crashes(&mut self, services: &[ProcessIndex]) -> Result<bool, Abort> {
         let trigger = CrashTrigger {
             after_effect: EffectKind::SyncStart,
             count: 1,
         };
+        let main_process = self.world.table.get_main_process(NodeId::Backend);
         for &service in services {
+            if service != main_process && !self.survives_fault(FaultKind::ServiceCrash) {
+                continue;
+            }
             let crash = Crash {
                 unsynced_writes: UnsyncedWrites::Keep,
                 downtime: RECOVERY_DOWNTIME,

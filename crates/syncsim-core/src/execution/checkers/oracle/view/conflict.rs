@@ -165,6 +165,7 @@ impl ReadContext<'_> {
             && cell
                 .find_unique_write(value, self.reader.edit_count)
                 .is_none()
+            && !self.has_seen_all_additions(cell, write_index)
         {
             return true;
         }
@@ -173,6 +174,27 @@ impl ReadContext<'_> {
         }
         let candidates = cell.list_value_writes(value, self.reader.edit_count);
         self.may_any_write_win(cell, write_index, candidates)
+    }
+
+    /// Returns true if the author of the tag's removal at `write_index` had each addition of that tag in
+    /// its read: it had read that addition before, or had made it and had to show it.
+    fn has_seen_all_additions(&self, cell: &Cell, write_index: usize) -> bool {
+        if cell.kind != CellKind::Tag || self.evidence.contract.partial_cache {
+            return false;
+        }
+        let removal = self.get_record(&cell.writes[write_index]);
+        let is_ancestor = cell.list_ancestors(0, write_index);
+        (cell.list_value_writes(Value::PRESENT, self.reader.edit_count)).all(|index| {
+            let addition = &cell.writes[index];
+            let record = self.get_record(addition);
+            is_ancestor.get(index) == Some(&true)
+                && removal.replica_generation <= addition.origin.index
+                && self.find_loss(addition.origin).is_none()
+                && !self.may_be_uploaded_again(addition.origin)
+                && (record.client != removal.client
+                    || removal.has_replica_of(record)
+                        && self.evidence.ledger.is_due_before(record.id, removal.id))
+        })
     }
 
     /// Returns true if a write at one of the ascending `indexes` may win over the one at `write_index`.
