@@ -34,5 +34,8 @@ The second engine now fails 263 of 1,000 `quick` seeds.
 with the probe have another trace hash on a new build.
 
 **Test.** `recovery_without_sync_fails_*` now demands 150 failures instead of 15, and
-`oracles::unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client` covers the restart. They were not run without the probe; the
-expected-failure test showed the first bug before it.
+`oracles::unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client` covers the restart. `topology::no_probe_crashes_a_service_alone_without_service_crash` and
+`oracles::probe_repeats_the_last_edit_if_the_backend_has_lost_a_write` cover the two later faults. None was run without its fix.
+
+**A wrong guess.** The expected-failure test still failed none of 100 seeds with the probe. Its client sends again only after 60 s, by which time the background writeback has saved
+the recovered data, so its acknowledgement is true. With 10 s instead, 1 of 100 seeds fails without the probe, and 24 with it.

@@ -290,6 +290,28 @@ fn recovery_restarts_every_service() {
 }
 
 #[test]
+fn no_probe_crashes_a_service_alone_without_service_crash() {
+    let mut plan = create_topology_plan([(1_000, FIRST_TAB, create_edit(AUTHOR))]);
+    for seed in 0..16 {
+        plan.seed = Seed(seed);
+        let names = Rc::new(RefCell::new(Vec::new()));
+        let started_names = names.clone();
+        let execution = execute_script(&plan, move |state, context, call| {
+            if matches!(call, Call::Start) {
+                started_names.borrow_mut().push(get_name(context));
+            }
+            run_distributed_engine(state, context, call);
+        });
+        assert_eq!(execution.describe_outcome(), "pass");
+        let count_starts = |name| names.borrow().iter().filter(|other| *other == name).count();
+        assert!(
+            count_starts("database") <= count_starts("api"),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn connecting_to_an_unknown_service_is_an_engine_error() {
     let execution = execute_script(&create_topology_plan([]), |_, context, _| {
         context.connect_to_service("cache");
