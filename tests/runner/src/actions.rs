@@ -169,9 +169,10 @@ fn spin_with_calls() -> ! {
     }
 }
 
-/// Writes a record of 70 MiB. The observer's heap of a wasm runner has 64 MiB.
+/// Writes a log line and a record of 70 MiB each. The observer's heap of a wasm runner has 64 MiB.
 pub fn write_large_record(context: &mut syncsim::Context<'_>) {
     let text = "a".repeat(70 << 20);
+    context.log(format_args!("{text}"));
     let timer = context.set_timer(text.leak(), 0, Duration::from_secs(1));
     context.cancel_timer(timer);
 }

@@ -1,5 +1,6 @@
 //! Runs a wasm runner under wasmtime, with a new instance for each task.
 
+mod disk_cache;
 mod hang_detector;
 mod instance;
 mod module;

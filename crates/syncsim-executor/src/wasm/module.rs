@@ -5,12 +5,14 @@ use std::num::NonZero;
 use std::sync::{LazyLock, Mutex};
 
 use object::{Object, ObjectSection};
-use wasmtime::{Cache, CacheConfig, Config, Engine, Module};
+use wasmtime::{Config, Engine, Module};
 
+use super::disk_cache::load_or_compile_module;
 use super::instance::create_linker;
 use super::instance::{LinkedModule, MAX_BACKTRACE_LENGTH};
 use super::stubs::replace_stubs;
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
+use crate::build::find_user_cache_directory;
 
 /// So large that the module's own 1 MiB stack overflows first, which is the same on every host.
 /// Only a recursion that keeps nothing on that stack reaches this limit, at a depth that varies.
@@ -29,9 +31,7 @@ fn create_engine(uses_fuel: bool) -> wasmtime::Result<Engine> {
         .relaxed_simd_deterministic(true)
         .max_wasm_stack(MAX_NATIVE_STACK_BYTES)
         .async_stack_size(MAX_NATIVE_STACK_BYTES)
-        .wasm_backtrace_max_frames(NonZero::new(MAX_BACKTRACE_LENGTH))
-        // Without a writable cache directory, every process compiles for itself.
-        .cache(Cache::new(CacheConfig::new()).ok());
+        .wasm_backtrace_max_frames(NonZero::new(MAX_BACKTRACE_LENGTH));
     Engine::new(&config)
 }
 
@@ -67,7 +67,8 @@ fn compile_module(runner: &[u8], uses_fuel: bool) -> Result<LinkedModule, Execut
     let stubs = replace_stubs(&file, code_offset, &mut runner, |bytes| {
         Module::validate(engine, bytes).is_ok()
     });
-    let module = Module::new(engine, runner)
+    let directory = find_user_cache_directory().map(|directory| directory.join("wasm"));
+    let module = load_or_compile_module(engine, &runner, directory.as_deref())
         .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
     let instantiator = create_linker(&module).and_then(|linker| linker.instantiate_pre(&module));
     Ok(LinkedModule {
