@@ -94,6 +94,14 @@ impl HandlerWatchdog {
         self.wall_millis = self.wall_millis.saturating_sub(added_millis);
     }
 
+    /// Restarts the wall time if `total_cpu_micros` has grown since the latest check. It is for an execution that
+    /// cannot sleep, and so waits only if it is stopped or has no core.
+    pub fn restart_wall_time_after_progress(&mut self, total_cpu_micros: u64) {
+        if total_cpu_micros > self.total_cpu_micros {
+            self.wall_millis = 0;
+        }
+    }
+
     /// Returns the limit that the current activity has exceeded.
     ///
     /// `total_cpu_micros` is that of the execution. `waited_millis` is how long the caller asked
@@ -160,6 +168,26 @@ mod tests {
         assert_eq!(watch_activities(|_| (7, false), 100), expected);
         let expected = Some((HandlerLimit::WallTime(60_000), 601));
         assert_eq!(watch_activities(|_| (7, false), 1), expected);
+    }
+
+    #[test]
+    fn handler_that_cannot_sleep_exceeds_its_wall_time_only_without_progress() {
+        let activity = Activity {
+            event_count: 7,
+            is_in_model: false,
+        };
+        for (max_cpu_micros, expected) in [
+            (u64::MAX, HandlerLimit::CpuTime(10_000)),
+            (5_000_000, HandlerLimit::WallTime(60_000)),
+        ] {
+            let mut watchdog = HandlerWatchdog::new(10_000);
+            let limit = (0..10_000).find_map(|index| {
+                let cpu_micros = max_cpu_micros.min(index / 10 * 20_000);
+                watchdog.restart_wall_time_after_progress(cpu_micros);
+                watchdog.check_limits(activity, cpu_micros, 100)
+            });
+            assert_eq!(limit, Some(expected));
+        }
     }
 
     #[test]

@@ -56,6 +56,7 @@ impl RunningTask {
     pub fn wait_until_ended(
         &mut self,
         socket: RawFd,
+        level: ContainmentLevel,
         settings: &TaskSettings,
         chunk: &mut [u8],
         forward_output: OutputSink<'_>,
@@ -96,6 +97,10 @@ impl RunningTask {
                     interval_millis
                 }
             };
+            // A confined server cannot read the run queue time of a linked task. At this level, the task cannot sleep.
+            if level == ContainmentLevel::Full && !get_shared_state().has_children() {
+                watchdog.restart_wall_time_after_progress(cpu_micros);
+            }
             if let Some(limit) = watchdog.check_limits(activity, cpu_micros, waited_millis) {
                 let hang = locate_hang(self.process_id, limit)?;
                 // The host may answer that the hang is due to something that it does not simulate.

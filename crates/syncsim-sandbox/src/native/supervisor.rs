@@ -84,6 +84,7 @@ impl Supervisor {
         let mut task = RunningTask::new(process_id, pipe, 0);
         let interruption = task.wait_until_ended(
             self.socket,
+            self.level,
             settings,
             &mut self.chunk,
             forward_output,

@@ -199,7 +199,11 @@ fn timeout_ends_a_reused_process() {
     let Ok(Attempt::Failed(attempt)) = attempt else {
         panic!("expected a failed attempt: {attempt:?}");
     };
-    assert_eq!(attempt.cause, AttemptFailureCause::HandlerTimeout);
+    assert_eq!(
+        attempt.cause,
+        AttemptFailureCause::HandlerTimeout,
+        "{attempt:?}"
+    );
     assert_eq!(list_children(runner), []);
     assert_eq!(execute_source(&mut executor, get_source(0)), expected);
 }

@@ -141,6 +141,7 @@ impl ProcessReuse {
             RunningTask::new(process.process_id, completions, process.charged_cpu_micros);
         let interruption = running.wait_until_ended(
             supervisor.socket,
+            supervisor.level,
             settings,
             &mut supervisor.chunk,
             &mut |_| Ok(()),
