@@ -9,6 +9,6 @@ gave `internal_error` with another trace hash.
 
 **Cost.** The files are not compressed, so the cache keeps only 16. Loading one needs an `unsafe` call. Each module is compiled once more after the upgrade.
 
-**Test.** `damaged_file_is_replaced_and_an_intact_one_is_used` in the executor's `wasm/disk_cache.rs`. It tests the new code, so only the replays ran without the fix.
+**Test.** `damaged_file_is_replaced_and_an_intact_one_is_used` in the executor's `wasm/disk_cache.rs`. It tests the new code, so only the replays ran without the fix. With it, 6 of 6 replays after a flipped bit had the right hash.
 
 **Other options.** A digest beside wasmtime's cache could be compared only after wasmtime has parsed the damaged file.
