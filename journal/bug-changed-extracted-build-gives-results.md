@@ -4,7 +4,7 @@
 
 **Cause.** After the extraction, only the metadata is checked.
 
-**Fix.** The executor reads the files again before it returns the first failure of each kind, and periodically. On a difference it drops the result and extracts the build again.
+**Fix.** The executor reads the files again before it returns the first failure of each kind, and periodically. On a difference it drops the result and extracts the build again. Our first version took the expected content from the build file, so an independent test ended a long `replay` by overwriting that file. The extraction now keeps the digests.
 
 **Cost.** One reading of the build for each of at most 64 kinds, and at most 1% of the time otherwise, by construction.
 

@@ -8,7 +8,7 @@
 
 **Fixed in the process host.** Priorities, policies and affinities are kept for each thread, and their calls and `prlimit` check their arguments. `root` has a name, and a terminal
 is `unsupported`. Buffer sizes limit connections within a node. scheduling_probes.py and socket_probes.py compare these with the real kernel; the two expected-failure tests
-passed with the fix. No cost was measured.
+passed with the fix. No cost was measured. An independent test of it found `ESRCH` for a zombie, for init and for `prlimit` of a thread, which now have a probe too.
 
 **The five remaining CPython tests.** Three have a child that aborts on purpose, which is a verdict by design. `memfd_create` fails as on a kernel without it, so that its callers fall back.
 One is [a wait loop](bug-process-wait-loop-times-out.md).

@@ -24,3 +24,7 @@ expected-failure test passed once the trap existed. It costs one trap for each p
 
 **Not fixed** for a stripped program with such a hook: [process_silent_panic_passes](../tests/known-issues/bugs/process_silent_panic_passes). It has no symbol for the function. `_Unwind_RaiseException`
 has one, but there a panic cannot be told from `resume_unwind` without symbols either.
+
+An independent test of that fix found that each `resume_unwind` loaded the symbol tables again, for 9 ms, so 3,000 of them were a `handler_timeout`. The host now remembers
+such a call's return address. The test's program makes 5,000.
+It also found that Debian's standard library, in `/usr/src/rustc-VERSION`, counted as the engine's code, which ended the search for `resume_unwind`. The search no longer depends on that.

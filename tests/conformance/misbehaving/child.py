@@ -67,6 +67,9 @@ def misbehave(misbehavior: str, request_id: int) -> None:
             message = "`os.mkdir` at child.py:1 cannot be simulated"
             error = {"kind": "mkdir", "message": message, "is_unsupported": True}
             print(json.dumps({"id": request_id, "error": error}))
+        case "large_error":
+            failure = {"kind": "large", "message": "word " * (2 << 20)}
+            print(json.dumps({"id": request_id, "error": failure}))
         case "partial_result":
             print(json.dumps({"id": request_id, "is_partial": True, "result": 1}))
         case "endless_line" | "endless_response":

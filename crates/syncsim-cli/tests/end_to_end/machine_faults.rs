@@ -182,3 +182,21 @@ fn farm_status_says_that_no_worker_can_run_a_build_and_tells_only_its_team_why()
         "{status}"
     );
 }
+
+#[test]
+fn failure_with_a_huge_message_is_shrunk() {
+    let workspace = Workspace::new();
+    workspace.write_file(
+        "tiny.toml",
+        "client_count = 1\nedit_count = 2\nduration = \"1m\"\n",
+    );
+    let engine = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/conformance/misbehaving"
+    );
+    let run = format!(
+        "run --engine '{engine}' --engine-option misbehavior=large_error --scenario tiny.toml \
+         --seed-count 1 --jobs 1 --timeout 5m"
+    );
+    assert_contains(&workspace.run_command(&run, 1).stdout, ", 1 shrunk");
+}

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use syncsim_blob::BlobCache;
+use syncsim_blob::{BlobCache, BlobId};
 use syncsim_runner::{Attempt, BuildDigest};
 
 use self::content_check::ContentCheck;
@@ -38,6 +38,8 @@ pub struct Extraction {
     directory: ExtractionDirectory,
     change_detector: Mutex<ChangeDetector>,
     content_check: Mutex<ContentCheck>,
+    /// The source of a build may be gone by the time of a check.
+    file_digests: Vec<(PathBuf, BlobId)>,
     /// The difference between the addresses of the extracted runner and those of the build's.
     pub base_address: u64,
 }
@@ -120,11 +122,8 @@ impl Extraction {
         check
             .verify_if_due(attempt, || {
                 let root = extraction.get_directory();
-                let is_intact = Source::new(build).is_ok_and(|source| {
-                    FileTree::new(build, &source.runner, root)
-                        .verify_files()
-                        .is_ok()
-                });
+                let is_intact = (extraction.file_digests.iter())
+                    .all(|(path, digest)| digest.matches_file(path));
                 if !is_intact {
                     let mut detector = extraction
                         .change_detector
@@ -205,7 +204,7 @@ impl<'a> Source<'a> {
         let tree = FileTree::new(self.build, &self.runner, root);
         let runtime_files = list_runtime_files(self.build);
         let change_detector = ChangeDetector::new(root, runtime_files, tree.list_linked_files())?;
-        tree.verify_files()?;
+        let file_digests = tree.verify_files()?;
         // The directory also has its lock file.
         if change_detector.count_entries() != tree.count_entries() + 1 {
             return Err(io::Error::other(describe_change(root)));
@@ -214,6 +213,7 @@ impl<'a> Source<'a> {
             directory,
             change_detector: Mutex::new(change_detector),
             content_check: Mutex::default(),
+            file_digests,
             base_address: self.base_address,
         })
     }

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 use syncsim_blob::{Blob, BlobCache, BlobId, map_in_parallel};
@@ -80,16 +81,19 @@ impl<'a> FileTree<'a> {
         })
     }
 
-    /// Fails unless each file is executable and has its content.
-    pub fn verify_files(&self) -> io::Result<()> {
+    /// Fails unless each file is executable and has its content. Returns the digest of each.
+    pub fn verify_files(&self) -> io::Result<Vec<(PathBuf, BlobId)>> {
+        let digests = Mutex::new(Vec::new());
         self.visit_files(|path, content| {
             let is_executable = (path.symlink_metadata()).is_ok_and(|metadata| {
                 metadata.is_file() && metadata.permissions().mode() & 0o500 == 0o500
             });
-            let has_content = match content {
-                Content::Whole(file, _) => file.get_blob().get_id().matches_file(path),
-                Content::Part(expected) => fs::read(path).is_ok_and(|bytes| bytes == expected),
+            let digest = match content {
+                Content::Whole(file, _) => file.get_blob().get_id(),
+                Content::Part(bytes) => BlobId::from_content(bytes),
             };
+            let has_content = digest.matches_file(path);
+            (digests.lock().expect("no holder panicked")).push((path.to_owned(), digest));
             if let (Content::Whole(file, _), false) = (content, has_content) {
                 // This deletes the blob if the damage is in the cache.
                 file.get_blob().verify_content()?;
@@ -98,7 +102,8 @@ impl<'a> FileTree<'a> {
                 true => Ok(()),
                 false => Err(io::Error::other(describe_change(path))),
             }
-        })
+        })?;
+        Ok(digests.into_inner().expect("no holder panicked"))
     }
 
     /// An error does not keep the other blobs from being visited, so one pass finds all damage.

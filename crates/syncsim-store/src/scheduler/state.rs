@@ -24,6 +24,8 @@ pub(super) const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
 /// How many waiting workers may be tried without an assignment before the rest is left to the next tick. It bounds
 /// the cost of work that no waiting worker can take.
 const MAX_MISS_COUNT: usize = 64;
+/// Each miss ranks all campaigns, so fewer workers are tried if the misses would rank more than this in all.
+const MAX_RANKED_CAMPAIGN_COUNT: usize = MAX_MISS_COUNT * MAX_RUNNING_CAMPAIGN_COUNT;
 
 pub(super) struct Scheduler {
     pub config: SchedulerConfig,
@@ -250,8 +252,10 @@ impl Scheduler {
     /// Gives work to waiting workers for as long as there is any.
     pub fn serve_waiting_workers(&mut self, now: Instant) {
         let mut miss_count = 0;
+        let max_miss_count =
+            (MAX_RANKED_CAMPAIGN_COUNT / self.campaigns.len().max(1)).clamp(1, MAX_MISS_COUNT);
         for _ in 0..self.waiting_workers.len() {
-            if miss_count >= MAX_MISS_COUNT || !self.has_unleased_task() {
+            if miss_count >= max_miss_count || !self.has_unleased_task() {
                 return;
             }
             let Some((id, sequence)) = self.waiting_workers.pop_front() else {

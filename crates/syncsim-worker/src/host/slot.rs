@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
-use syncsim_farm::document::Document;
 use syncsim_farm::message::{BuildKey, Environment, Task};
 use syncsim_farm::record::{ShrinkResult, TaskKind};
 use syncsim_generator::scenario::Scenario;
@@ -22,6 +21,7 @@ use super::queue_task::{encode_output, run_queue_task};
 use super::shrink_task::ShrinkHost;
 use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
+use crate::logic::encode_shrunk_failure;
 
 /// How often a task is tried on a new runner before the runner's death is blamed on the task.
 const MAX_HOST_FAULT_COUNT: usize = 3;
@@ -338,10 +338,10 @@ fn call_executor(
         Task::ShrinkHang => executor.shrink_hang(source, job.limits)?,
     };
     Ok(match result {
-        Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
+        Ok(ShrinkOutcome::Shrunk(mut shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
             group: shrunk.get_group_key(),
             step_count: shrunk.plan.steps.len() as u32,
-            shrunk_failure: Document::from_value(&shrunk),
+            shrunk_failure: encode_shrunk_failure(&mut shrunk),
         }),
         Ok(ShrinkOutcome::Nondeterministic { message }) => {
             TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })

@@ -19,6 +19,7 @@ use syncsim_farm::message::{
 };
 use tokio::time::{Instant, sleep_until};
 
+pub(crate) use self::outbox::encode_shrunk_failure;
 use self::state::{Command, WorkerLogic};
 use crate::backend::{Backend, ExchangeEvent, JobOutput};
 use crate::build_error::BuildError;

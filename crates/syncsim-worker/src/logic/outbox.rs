@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::Outcome;
+use syncsim_core::result::{Outcome, Violation};
+use syncsim_farm::document::Document;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::limits::MAX_NAME_BYTES;
 use syncsim_farm::message::{Lease, Task, TaskIndex};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 
 use crate::backend::TaskOutcome;
@@ -171,17 +173,7 @@ fn add_result(
     let text_bytes = match &mut result.outcome {
         Outcome::Pass => 0,
         Outcome::HarnessError(error) => truncate_text(&mut error.message, MAX_TEXT_BYTES),
-        Outcome::Fail(violation) => {
-            let mut detail_bytes = 0;
-            violation.details.retain_mut(|line| {
-                detail_bytes += truncate_text(line, MAX_TEXT_BYTES) + 3;
-                detail_bytes <= MAX_DETAIL_BYTES
-            });
-            detail_bytes.min(MAX_DETAIL_BYTES)
-                + violation.witness.clients.len() * 5
-                + truncate_text(&mut violation.kind, MAX_KIND_BYTES)
-                + truncate_text(&mut violation.message, MAX_TEXT_BYTES)
-        }
+        Outcome::Fail(violation) => truncate_violation(violation),
     };
     if lease.task == (Task::Execute { is_first: true }) {
         batch.coverage.merge(&result.coverage);
@@ -262,6 +254,29 @@ fn add_shrink(
         result,
     });
     text_bytes
+}
+
+/// A failure that is too large for the farm gets the truncated texts that its result has.
+pub(crate) fn encode_shrunk_failure(shrunk: &mut ShrunkFailure) -> Document {
+    let document = Document::from_value(&*shrunk);
+    if document.as_str().len() + shrunk.violation.kind.len() <= MAX_SHRUNK_FAILURE_BYTES {
+        return document;
+    }
+    truncate_violation(&mut shrunk.violation);
+    Document::from_value(&*shrunk)
+}
+
+/// Returns the size of its remaining texts.
+fn truncate_violation(violation: &mut Violation) -> usize {
+    let mut detail_bytes = 0;
+    violation.details.retain_mut(|line| {
+        detail_bytes += truncate_text(line, MAX_TEXT_BYTES) + 3;
+        detail_bytes <= MAX_DETAIL_BYTES
+    });
+    detail_bytes.min(MAX_DETAIL_BYTES)
+        + violation.witness.clients.len() * 5
+        + truncate_text(&mut violation.kind, MAX_KIND_BYTES)
+        + truncate_text(&mut violation.message, MAX_TEXT_BYTES)
 }
 
 /// Returns the new length.

@@ -16,8 +16,9 @@ use crate::manifest::PROJECT_DIRECTORY;
 
 const MAX_DEPTH: usize = 48;
 /// Parts of the source paths of standard libraries, runtimes and packages from a registry.
-const LIBRARY_PATHS: [&str; 9] = [
+const LIBRARY_PATHS: [&str; 10] = [
     "/rustc/",
+    "/src/rustc-",
     "/rust/deps/",
     "/rustlib/",
     "/registry/src/",

@@ -11,6 +11,8 @@ use crate::manifest::{PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction};
 pub const PAUSE_NAME: &str = "the instruction pause";
 /// A thread that pauses this often, while no other can run, is not measuring the instruction.
 const MAX_MEASURED_PAUSE_COUNT: u32 = 2_048;
+/// `resume_unwind` is among this many innermost frames, if it has called `rust_panic`.
+const RESUME_FRAME_COUNT: usize = 3;
 
 impl Call<'_, '_> {
     /// Returns false if the thread is not at such an instruction.
@@ -70,15 +72,23 @@ impl Call<'_, '_> {
         {
             return false;
         }
-        if self.kernel.panic_backtrace.is_none() {
+        let return_address = self.memory.read_value(registers.rsp).unwrap_or(0);
+        let site = (self.get_process().executable_path.clone(), return_address);
+        // A backtrace takes milliseconds, so it is captured only for a panic that can fail the node.
+        if self.kernel.panic_backtrace.is_none()
+            && !self.context.may_exit_process()
+            && !self.kernel.resume_sites.contains(&site)
+        {
             let backtrace = capture_backtrace(&self.memory, &registers);
             // `resume_unwind` continues a panic that has been recorded, or only transfers control.
-            let is_resumed =
-                (backtrace.iter().take_while(|frame| !frame.is_engine_code)).any(|frame| {
-                    frame.function.contains("resume_unwind")
-                        || frame.function.contains("panic_without_hook")
-                });
-            self.kernel.panic_backtrace = Some(backtrace).filter(|_| !is_resumed);
+            let is_resumed = (backtrace.iter().take(RESUME_FRAME_COUNT)).any(|frame| {
+                frame.function.contains("resume_unwind")
+                    || frame.function.contains("panic_without_hook")
+            });
+            match is_resumed {
+                true => drop(self.kernel.resume_sites.insert(site)),
+                false => self.kernel.panic_backtrace = Some(backtrace),
+            }
         }
         let registers = &mut self.get_thread().state.registers;
         (registers.rsp, registers.rbp) = (stack_pointer, stack_pointer);

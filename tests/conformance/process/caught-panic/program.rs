@@ -5,7 +5,12 @@ fn main() {
     if mode != "default_hook" {
         std::panic::set_hook(Box::new(|_| eprintln!("request failed")));
     }
-    let _ = std::panic::catch_unwind(|| std::panic::resume_unwind(Box::new("no panic")));
+    let transfer_control = |_| {
+        drop(std::panic::catch_unwind(|| {
+            std::panic::resume_unwind(Box::new(0))
+        }))
+    };
+    (0..5_000).for_each(transfer_control);
     if mode == "no_panic" {
         std::thread::sleep(std::time::Duration::from_secs(1));
         std::process::exit(7);

@@ -286,7 +286,10 @@ fn main() {
         "generated_code" => observation = run_generated_code(),
         "shared_check" => {
             let results = (0..100).map(|index| unsafe { get_process_id(index >= 50) });
-            observation = results.filter(|&result| result == SYS_GETPID).count().to_string();
+            observation = results
+                .filter(|&result| result == SYS_GETPID)
+                .count()
+                .to_string();
         }
         "leak" => observation = leak_environment(),
         "threads" => observation = record_thread_order(),

@@ -4,6 +4,8 @@ import grp
 import os
 import pwd
 import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from probes import Operation, capture_outcome, run_in_child
@@ -44,6 +46,17 @@ def probe_settings_of_missing_process() -> object:
         partial(resource.prlimit, MISSING_PROCESS_ID, resource.RLIMIT_AS),
     ]
     return [capture_outcome(operation) for operation in operations]
+
+
+def probe_settings_of_zombie_and_thread() -> object:
+    zombie_id = os.fork() or os._exit(0)
+    os.waitid(os.P_PID, zombie_id, os.WEXITED | os.WNOWAIT)
+    os.setpriority(os.PRIO_PROCESS, zombie_id, 19)
+    os.sched_setaffinity(zombie_id, os.sched_getaffinity(1) | os.sched_getaffinity(0))
+    resource.prlimit(zombie_id, resource.RLIMIT_CORE)
+    with ThreadPoolExecutor() as pool:
+        resource.prlimit(pool.submit(threading.get_native_id).result(), resource.RLIMIT_CORE)
+    return os.getpriority(os.PRIO_PROCESS, zombie_id)
 
 
 def probe_names_of_root() -> object:

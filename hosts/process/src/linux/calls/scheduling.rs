@@ -3,7 +3,7 @@
 use libc::{EINVAL, ESRCH, SCHED_BATCH, SCHED_FIFO, SCHED_IDLE, SCHED_OTHER, SCHED_RR};
 
 use super::call::Call;
-use crate::linux::kernel::error::{CallError, CallResult, fail_with, reject_value, require};
+use crate::linux::kernel::error::{CallResult, fail_with, reject_value, require};
 use crate::linux::kernel::thread::{ALL_PROCESSORS, Scheduling};
 
 /// `getpriority` returns this minus the nice value.
@@ -96,7 +96,15 @@ impl Call<'_, '_> {
     /// Returns the settings of the thread `id`, or the caller's for 0.
     fn find_scheduling(&mut self, id: i32) -> CallResult<&mut Scheduling> {
         let id = if id == 0 { self.thread_id } else { id as u32 };
-        let thread = self.kernel.threads.get_mut(&id);
-        Ok(&mut thread.ok_or(CallError::Errno(ESRCH))?.scheduling)
+        if self.kernel.threads.contains_key(&id) {
+            return Ok(&mut self.kernel.get_thread(id).scheduling);
+        }
+        require(self.is_process_id(id), ESRCH)?;
+        Ok(self.kernel.threadless_scheduling.entry(id).or_default())
+    }
+
+    /// Returns true for a process, also one that has exited and is not reaped, and for init.
+    pub(super) fn is_process_id(&self, id: u32) -> bool {
+        id == 1 || self.kernel.processes.contains_key(&id) || self.kernel.zombies.contains_key(&id)
     }
 }

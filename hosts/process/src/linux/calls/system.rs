@@ -126,11 +126,18 @@ impl Call<'_, '_> {
             _ => [RLIM_INFINITY; 2],
         };
         let limit = self.memory.read_optional::<[u64; 2]>(input)?;
-        let entry = self
-            .find_process(process_id)?
-            .resource_limits
-            .entry(resource)
-            .or_insert(default);
+        let thread = self.kernel.threads.get(&(process_id as u32));
+        let process_id = thread.map_or(process_id, |thread| thread.process_id as i32);
+        require(
+            process_id == 0 || self.is_process_id(process_id as u32),
+            libc::ESRCH,
+        )?;
+        // A zombie or init uses no limit.
+        let mut unused_limit = default;
+        let entry = match self.find_process(process_id) {
+            Ok(process) => process.resource_limits.entry(resource).or_insert(default),
+            Err(_) => &mut unused_limit,
+        };
         let previous = *entry;
         if let Some([current, maximum]) = limit {
             require(current <= maximum, EINVAL)?;

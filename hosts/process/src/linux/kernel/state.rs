@@ -90,6 +90,10 @@ pub struct Kernel {
     pub child_crash: Option<Ending>,
     /// The stack of the running handler's first panic in Rust code.
     pub panic_backtrace: Option<Vec<syncsim::runner::SourceFrame>>,
+    /// The settings of the process IDs that have no thread, such as that of a zombie.
+    pub threadless_scheduling: BTreeMap<u32, super::thread::Scheduling>,
+    /// The executable and the return address of each call of `rust_panic` that belongs to `resume_unwind`.
+    pub resume_sites: std::collections::BTreeSet<(String, u64)>,
     /// It lasts as long as the node.
     pub node_token: Rc<()>,
     /// The system calls since the node last had no thread that could run.
@@ -156,6 +160,8 @@ impl Kernel {
             ending: None,
             child_crash: None,
             panic_backtrace: None,
+            threadless_scheduling: BTreeMap::new(),
+            resume_sites: Default::default(),
             node_token: Rc::default(),
             busy_call_count: 0,
             woken_file_futexes: BTreeSet::new(),

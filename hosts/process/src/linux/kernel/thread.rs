@@ -87,6 +87,16 @@ pub struct Scheduling {
     pub processor_mask: u64,
 }
 
+impl Default for Scheduling {
+    fn default() -> Self {
+        Self {
+            nice_value: 0,
+            policy: libc::SCHED_OTHER,
+            processor_mask: ALL_PROCESSORS,
+        }
+    }
+}
+
 pub struct Thread {
     pub process_id: u32,
     pub state: Box<ThreadState>,
@@ -146,11 +156,7 @@ impl Thread {
             signal_stack: [0; 2],
             interrupted_states: BTreeMap::new(),
             name: [0; 16],
-            scheduling: Scheduling {
-                nice_value: 0,
-                policy: libc::SCHED_OTHER,
-                processor_mask: ALL_PROCESSORS,
-            },
+            scheduling: Scheduling::default(),
         }
     }
 
