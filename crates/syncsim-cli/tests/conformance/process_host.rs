@@ -230,10 +230,10 @@ fn panic_that_the_program_catches_is_an_engine_error() {
         BuildTarget::Native,
     );
     for (mode, expected) in [
-        ("default_hook", "a thread panicked at program.rs:14"),
+        ("default_hook", "a thread panicked at program.rs:18"),
         (
             "silent_hook",
-            "a thread panicked at program::main::{{closure}} in program.rs:14",
+            "a thread panicked at program::main::{{closure}} in program.rs:18",
         ),
         ("no_panic", "the process exited with status 7"),
     ] {
