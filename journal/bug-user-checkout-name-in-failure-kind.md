@@ -9,6 +9,8 @@ The problem's ID, and any kind without such a name, still depended on the checko
 A package beside the project keeps its name. A checkout below a directory `src`, as in `~/src/notes/log.go`, gave the user's name too; such a file now has only its name, as elsewhere.
 The gate applies the current build's replacements to committed files and to the baseline, so those of an earlier release stay valid in a checkout of the same name.
 
+An independent test of this fix found that `compare` did not, and called an unchanged crash of an earlier release's campaign new. It now does; only that test's script shows it.
+
 **Rejected.** `--remap-path-prefix` changes the paths from which coverage and debuggers read the source, and does not reach a program that another tool has compiled. The record is a file of the build, because empty metadata marks a linked engine.
 
 **Cost.** The ID of such a problem changes once. A build is scanned if an ancestor of its project has a directory `src`. A bare runner that is passed to `--engine` has no project directory, and keeps the name.

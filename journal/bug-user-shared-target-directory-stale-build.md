@@ -21,3 +21,6 @@ Test: `source_with_an_older_modification_time_is_compiled`, which we did not run
 `build_scripts.rs` lists the package's files as Cargo does, through `git ls-files` if it can, and without output directories, `node_modules` and nested packages. If their digest has changed, the script's executable is deleted.
 Cargo then runs it again and recompiles that package and its dependents. `cargo package --list` was rejected, because it refuses packages that compile. The cost is hashing such a package in each build.
 Test: `build_script_without_instructions_runs_after_each_change_of_its_package`. It was written after the fix; the earlier expected-failure test of the older file failed without it and passed with it.
+
+**Not fixed.** An independent test of that fix found that it ignores `package.exclude`. A change of an excluded file runs the script again, so one that embeds the time gives another digest:
+[cargo_excluded_file_reruns_build_script](../tests/known-issues/bugs/cargo_excluded_file_reruns_build_script). No fix was tried.

@@ -49,6 +49,15 @@ After the evidence of crash messages and prefixes was added, we ran it again wit
 | Reference | 11 of 60, all for a symptom without a file; 7 of those only for a masked one | 30 of 60 | 60 of 60; in 51 the added bug fails a seed that passes without it |
 | That of the independent test, 12 bugs, files of 200 seeds | 8 of 60 | 15 of 60 | 60 of 60; 59 |
 
+We ran it again with `--seed 404` once a moved trigger needed a changed trace. These runs precede the messages of reported errors, the repeated check of files after a discard, and the shrinker's use of samples with another failure.
+
+| Engine | Unchanged | Harmless change | Pairs |
+| --- | --- | --- | --- |
+| Reference | 6 of 60 | 26 of 60 | 60 of 60; 51 |
+| That of the independent test | 9 of 60 | 15 of 60 | 60 of 60; 56 |
+
+The last figure has `--seed 405`, and `recreated_parent_ignored` instead of `plain_snapshot_leak`, whose failures take about 13,000 executions to shrink and stay near 50 steps.
+
 ## `move_cycle` behind `retry_after_close`
 
 Seed 632929106181 had no passing remainder, because its trigger's kinds were removed only once. With a shrink for each further trigger, all 15 failing seeds of its campaign have one. The gate still exits

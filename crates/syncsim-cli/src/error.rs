@@ -94,6 +94,11 @@ impl CliError {
     pub fn get_exit_status(&self) -> ExitStatus {
         match self {
             Self::File { error, .. } if is_resource_exhausted(error) => ExitStatus::Incomplete,
+            Self::Executor(ExecutorError::Host(message))
+                if find_os_error(message).is_some_and(|it| is_resource_exhausted(&it)) =>
+            {
+                ExitStatus::Incomplete
+            }
             Self::InvalidInput(_)
             | Self::File { .. }
             | Self::Config(_)
@@ -117,10 +122,38 @@ impl CliError {
     }
 }
 
+/// An executor's error is text, because it may come from another process.
+fn find_os_error(message: &str) -> Option<io::Error> {
+    let (_, rest) = message.rsplit_once("(os error ")?;
+    let (code, _) = rest.split_once(')')?;
+    Some(io::Error::from_raw_os_error(code.parse().ok()?))
+}
+
 fn is_resource_exhausted(error: &io::Error) -> bool {
     use io::ErrorKind::{FileTooLarge, OutOfMemory, QuotaExceeded, StorageFull};
     matches!(
         error.kind(),
         FileTooLarge | OutOfMemory | QuotaExceeded | StorageFull
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn full_disk_of_an_executor_is_incomplete() {
+        for (errno, expected) in [
+            (Errno::NOSPC, ExitStatus::Incomplete),
+            (Errno::ACCESS, ExitStatus::HarnessError),
+        ] {
+            let message = format!("cannot extract the build: {}", io::Error::from(errno));
+            assert_eq!(
+                CliError::from(ExecutorError::Host(message)).get_exit_status(),
+                expected
+            );
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
+use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::failure::{Failure, FailureDirectory, MAX_FAILURE_FILE_BYTES};
 use syncsim_runner::text_file::read_text_file;
 
@@ -118,4 +119,17 @@ pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
         )
     });
     Ok(paths)
+}
+
+/// Applies `paths` to every kind of `failure`, which an earlier release may have saved with the name of the checkout.
+pub fn rewrite_kinds(paths: &CheckoutPaths, failure: &mut Failure) {
+    let shrunk_violation = (failure.shrunk_failure.as_mut()).map(|shrunk| &mut shrunk.violation);
+    for violation in shrunk_violation.into_iter().chain([&mut failure.violation]) {
+        paths.rewrite_kind(violation.oracle, &mut violation.kind);
+    }
+    let members = std::mem::take(&mut failure.problem_members).into_iter();
+    failure.problem_members.extend(members.map(|mut member| {
+        paths.rewrite_kind(member.oracle, &mut member.kind);
+        member
+    }));
 }

@@ -35,8 +35,13 @@ pub fn print_line(text: impl Display) -> CliResult<()> {
 }
 
 pub fn print_json(value: &impl Serialize) -> CliResult<()> {
-    let text = serde_json::to_string_pretty(value).map_err(io::Error::from);
+    let text = format_json(value).map_err(io::Error::from);
     check_stdout_result(text.and_then(|text| writeln!(io::stdout().lock(), "{text}")))
+}
+
+/// A CI runner executes `##[error]` and similar commands anywhere in a line, so engine text must not contain them.
+fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
+    Ok(serde_json::to_string_pretty(value)?.replace("##", r"#\u0023"))
 }
 
 /// Prints `value` if `is_json`, and otherwise the result of `format_text`.
@@ -87,4 +92,22 @@ pub fn quote_path(path: &Path) -> String {
     let text = path.to_string_lossy();
     let prefix = if text.starts_with('-') { "./" } else { "" };
     quote_argument(&format!("{prefix}{text}")).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_keeps_its_value_but_has_no_log_command() {
+        let message = "a ##[error]b ###vso[c] ####teamcity[d]";
+        let text = format_json(&message).unwrap();
+        assert!(
+            ["##[", "##vso[", "##teamcity["]
+                .iter()
+                .all(|it| !text.contains(it)),
+            "{text}"
+        );
+        assert_eq!(serde_json::from_str::<String>(&text).unwrap(), message);
+    }
 }

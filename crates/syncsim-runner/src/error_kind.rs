@@ -8,6 +8,7 @@ use std::path::Path;
 
 use syncsim_core::result::{Oracle, Violation};
 
+use crate::hang::HANG_KIND;
 use crate::source_path::SourceFrame;
 use crate::stack::parse_stack;
 
@@ -15,6 +16,15 @@ use crate::stack::parse_stack;
 const PROCESS_KIND_PREFIXES: [&str; 2] = ["the process ", "the child process "];
 /// The kind of an error that Rust code has returned, before its location.
 pub(crate) const RETURNED_ERROR_PREFIX: &str = "error at ";
+/// Both hosts precede the output of such a process with a line that has this end.
+const OUTPUT_HEADING_SUFFIX: &str = " ends with:";
+const ABORT_SIGNAL: &str = "6";
+/// The first lines that Python, Go and Node print after `abort`.
+const ABORT_DUMP_PREFIXES: [&str; 3] = [
+    "Fatal Python error: Aborted",
+    "SIGABRT: abort",
+    "----- Native stack trace",
+];
 const PYTHON_FRAME_PREFIX: &str = "File \"";
 
 /// A returned error has no backtrace. This adds the frame of its location, from which the kind gets the function.
@@ -78,17 +88,36 @@ fn is_process_kind(kind: &str) -> bool {
     (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix))
 }
 
-/// Returns the message of a crash. It is `None` for another oracle, and for a kind that the engine has chosen.
+/// Returns the message of a crash or a reported error. It is `None` for another oracle, and for a hang.
 pub(crate) fn find_error_text(violation: &Violation) -> Option<&str> {
-    if violation.oracle != Oracle::EngineError {
+    if violation.oracle != Oracle::EngineError || violation.kind == HANG_KIND {
         None
     } else if is_process_kind(&violation.kind) {
-        Some(find_printed_error(&violation.details).unwrap_or_default())
-    } else if violation.kind.contains(" at ") {
-        Some((violation.message.split_once(": ")).map_or("", |(_, text)| text))
+        let text = find_printed_error(&violation.details).or_else(|| find_last_output(violation));
+        Some(text.unwrap_or_default())
     } else {
-        None
+        let text = (violation.message.split_once(": ")).map(|(_, text)| text);
+        text.or(violation.kind.contains(" at ").then_some(""))
     }
+}
+
+/// Returns the last line that a process has printed before it exited or aborted, as `log.Fatal` and `assert` do. Before
+/// another signal, that line is unrelated.
+fn find_last_output(violation: &Violation) -> Option<&str> {
+    let Violation {
+        kind,
+        message,
+        details,
+        ..
+    } = violation;
+    let signal = (kind.split_once(" died of signal ")).and_then(|(_, rest)| rest.split(' ').next());
+    let mut lines = std::iter::once(message).chain(details);
+    lines.find(|line| line.ends_with(OUTPUT_HEADING_SUFFIX))?;
+    let lines = lines.take_while(|line| !ABORT_DUMP_PREFIXES.iter().any(|it| line.starts_with(it)));
+    let line = lines.filter(|line| !line.trim().is_empty()).last()?;
+    signal
+        .is_none_or(|signal| signal == ABORT_SIGNAL)
+        .then_some(line)
 }
 
 /// Returns the `FILE:LINE` of each frame in the details, from that of the kind outwards.

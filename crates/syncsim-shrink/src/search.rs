@@ -73,6 +73,7 @@ pub(super) struct Attempt {
     /// `None` if there was no new and valid candidate.
     pub plan_hash: Option<u128>,
     pub accepted_plan: SearchResult<Option<Rc<FailingPlan>>>,
+    other_witness_index: Option<usize>,
     remaining_work: u64,
     execution_count: usize,
 }
@@ -96,6 +97,8 @@ pub(super) struct Search<'a, 'e> {
     /// The attempts of an equal search, which this one repeats without building their plans.
     known_attempts: std::slice::Iter<'a, Attempt>,
     attempts: Vec<Attempt>,
+    /// If the latest candidate had another failure, the index of that one's witness edit among its sorted steps.
+    other_witness_index: Option<usize>,
     next_step_id: u32,
     random_key: RandomKey,
     remaining_work: u64,
@@ -126,6 +129,7 @@ impl<'a, 'e> Search<'a, 'e> {
             tried_plans: BTreeSet::from([origin.plan_hash]),
             known_attempts: known_attempts.iter(),
             attempts: Vec::new(),
+            other_witness_index: None,
             next_step_id: find_unused_step_id(plan),
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
@@ -157,6 +161,10 @@ impl<'a, 'e> Search<'a, 'e> {
             .filter(|step| predicate(step))
             .map(|step| step.id)
             .collect()
+    }
+
+    pub fn get_other_witness_index(&self) -> Option<usize> {
+        self.other_witness_index
     }
 
     pub fn get_remaining_work(&self) -> u64 {
@@ -217,6 +225,7 @@ impl<'a, 'e> Search<'a, 'e> {
             }
         };
         self.tried_plans.extend(attempt.plan_hash);
+        self.other_witness_index = attempt.other_witness_index;
         self.remaining_work = attempt.remaining_work;
         self.execution_count = attempt.execution_count;
         let Some(failing_plan) = attempt.accepted_plan? else {
@@ -237,9 +246,11 @@ impl<'a, 'e> Search<'a, 'e> {
             .map(|plan| (hash_plan(&plan), plan))
             .filter(|(hash, _)| !self.tried_plans.contains(hash))
             .unzip();
+        self.other_witness_index = None;
         Attempt {
             plan_hash,
             accepted_plan: candidate.map_or(Ok(None), |plan| self.judge_candidate(plan)),
+            other_witness_index: self.other_witness_index,
             remaining_work: self.remaining_work,
             execution_count: self.execution_count,
         }
@@ -247,11 +258,16 @@ impl<'a, 'e> Search<'a, 'e> {
 
     fn judge_candidate(&mut self, mut plan: Plan) -> SearchResult<Option<Rc<FailingPlan>>> {
         let execution = self.execute_bounded(&mut plan, None)?;
-        let failing_plan = FailingPlan::new(plan, execution);
-        Ok(
-            (failing_plan.filter(|failing| self.best.symptom.is_same_failure(&failing.symptom)))
-                .map(Rc::new),
-        )
+        let Some(failing) = FailingPlan::new(plan, execution) else {
+            return Ok(None);
+        };
+        if self.best.symptom.is_same_failure(&failing.symptom) {
+            return Ok(Some(Rc::new(failing)));
+        }
+        let witness = failing.symptom.witness.edit.map(|edit| StepId(edit.0));
+        self.other_witness_index =
+            (failing.plan.steps.iter()).position(|step| Some(step.id) == witness);
+        Ok(None)
     }
 
     fn replace_best(&mut self, failing_plan: Rc<FailingPlan>) {

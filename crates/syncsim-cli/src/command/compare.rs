@@ -27,6 +27,7 @@ pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
     check_output_path(&path)?;
     let mut old = SavedCampaign::load(&arguments.old)?;
     let mut new = SavedCampaign::load(&arguments.new)?;
+    old.adopt_checkout_paths(&new)?;
     old.add_missing_problems()?;
     new.add_missing_problems()?;
     let repeated = RepeatedFailures::find(&old, &new)?;

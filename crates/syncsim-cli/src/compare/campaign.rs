@@ -6,11 +6,12 @@ use std::sync::OnceLock;
 use syncsim_executor::{Build, ExecutorError};
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::summary::Summary;
-use syncsim_runner::failure::Failure;
+use syncsim_runner::checkout_paths::CheckoutPaths;
+use syncsim_runner::failure::{Failure, ShrunkFailure};
 use syncsim_task::TaskQueue;
 
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::input::visit_failure_files;
+use crate::input::{load_failure, rewrite_kinds, visit_failure_files};
 use crate::output::{
     BUILDS_DIRECTORY_NAME, CampaignRecord, IntegrityError, ProblemAnalyzer, SavedResults,
 };
@@ -23,6 +24,8 @@ pub struct SavedCampaign {
     pub summary: Summary,
     failure_paths: Vec<PathBuf>,
     queue: OnceLock<Result<OwnedQueue, ExecutorError>>,
+    /// Applied to each failure file that is read.
+    checkout_paths: CheckoutPaths,
 }
 
 impl SavedCampaign {
@@ -55,6 +58,7 @@ impl SavedCampaign {
             directory,
             record,
             queue: OnceLock::new(),
+            checkout_paths: CheckoutPaths::default(),
         })
     }
 
@@ -64,7 +68,7 @@ impl SavedCampaign {
             let mut failures = FailureSet::default();
             self.add_shrunk_failures(&mut failures, |_| true)?;
             let analyzer = ProblemAnalyzer {
-                queue: self.get_queue().ok(),
+                queue: self.find_queue()?,
                 limits: self.record.limits,
                 seed_count: self.summary.seed_count,
                 directory: &self.directory,
@@ -75,8 +79,28 @@ impl SavedCampaign {
         Ok(())
     }
 
-    pub fn visit_failures(&self, visit_failure: impl FnMut(Failure)) -> CliResult<()> {
-        visit_failure_files(&self.failure_paths, visit_failure)
+    /// Makes its kinds comparable with those of `new`. An earlier release has left the name of the checkout in them.
+    pub fn adopt_checkout_paths(&mut self, new: &Self) -> CliResult<()> {
+        if !self.failure_paths.is_empty()
+            && let Some(queue) = new.find_queue()?
+        {
+            self.checkout_paths = queue.get_build().load_checkout_paths()?;
+        }
+        Ok(())
+    }
+
+    /// `file` is relative to the output directory.
+    pub fn load_shrunk_failure(&self, file: &str) -> CliResult<Option<ShrunkFailure>> {
+        let mut failure = load_failure(&self.directory.join(file))?;
+        rewrite_kinds(&self.checkout_paths, &mut failure);
+        Ok(failure.shrunk_failure)
+    }
+
+    pub fn visit_failures(&self, mut visit_failure: impl FnMut(Failure)) -> CliResult<()> {
+        visit_failure_files(&self.failure_paths, |mut failure| {
+            rewrite_kinds(&self.checkout_paths, &mut failure);
+            visit_failure(failure);
+        })
     }
 
     /// Adds the shrunk failures whose origin `is_selected` accepts, by ascending seed.
@@ -91,6 +115,19 @@ impl SavedCampaign {
                 failures.add_failure(origin, &shrunk);
             }
         })
+    }
+
+    /// Returns `None` if this machine cannot run the build at all, and an error after a fault such as a full disk.
+    pub fn find_queue(&self) -> CliResult<Option<&TaskQueue>> {
+        match self.get_queue() {
+            Err(ExecutorError::Host(message)) => Err(self.report_host_fault(&message)),
+            result => Ok(result.ok()),
+        }
+    }
+
+    pub fn report_host_fault(&self, message: &str) -> CliError {
+        let path = self.directory.display();
+        CliError::Incomplete(format!("cannot run the build of {path}: {message}"))
     }
 
     /// Returns the campaign's build as it runs on this machine, which may be unable to start it.

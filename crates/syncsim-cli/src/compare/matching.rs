@@ -7,17 +7,16 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use syncsim_core::contract::Contract;
+use syncsim_executor::ExecutorError;
 use syncsim_gate::find_moved_failure;
 use syncsim_problems::{EvidenceCollector, FailureSet, Origin, SavedPlanResult, find_problems};
 use syncsim_report::comparison::{ComparedProblem, ProblemStatus};
 use syncsim_report::problem::{Problem, SavedPlanStatus};
 use syncsim_report::summary::Summary;
-use syncsim_runner::failure::ShrunkFailure;
 
 use super::regressions::{create_executor, find_merged_regressions};
 use super::{RepeatedFailures, SavedCampaign};
 use crate::error::{CliError, CliResult};
-use crate::input::load_failure;
 use crate::terminal::{print_warning, quote_path};
 
 /// One plan may pass on the new build only because its timing has changed.
@@ -111,7 +110,7 @@ fn replace_moved_plans(
     new: &SavedCampaign,
     plans: &mut [OldPlan],
 ) -> CliResult<()> {
-    let Some(executor) = create_executor(old, new) else {
+    let Some(executor) = create_executor(old, new)? else {
         return Ok(());
     };
     let problems =
@@ -121,7 +120,7 @@ fn replace_moved_plans(
         if plans
             .iter()
             .all(|plan| plan.result.status == SavedPlanStatus::Fixed)
-            && let Some(saved) = load_shrunk_failure(old, file)?
+            && let Some(saved) = old.load_shrunk_failure(file)?
             && let Some(failure) = find_moved_failure(&mut executor.create_sibling(), &saved)?
         {
             plans[0].result = SavedPlanResult {
@@ -174,7 +173,7 @@ fn remove_refuted_matches(
     new: &SavedCampaign,
     matches: &mut [BTreeSet<usize>],
 ) -> CliResult<()> {
-    let Ok(queue) = old.get_queue() else {
+    let Some(queue) = old.find_queue()? else {
         print_warning(
             "the old build does not run on this machine, so a persisting problem rests on clustering alone",
         );
@@ -187,8 +186,13 @@ fn remove_refuted_matches(
         |(index, old_indexes)| {
             let mut results = Vec::new();
             for (file, weight) in list_plan_files(&new.summary, index) {
-                let result = load_shrunk_failure(new, file)?
-                    .and_then(|saved| collector.execute_saved_plan(&saved, contract).ok());
+                let saved = new.load_shrunk_failure(file)?;
+                let result = match saved.map(|it| collector.execute_saved_plan(&it, contract)) {
+                    Some(Err(ExecutorError::Host(message))) => {
+                        return Err(old.report_host_fault(&message));
+                    }
+                    result => result.and_then(Result::ok),
+                };
                 results.push((
                     result.map_or(SavedPlanStatus::Changed, |result| result.status),
                     weight,
@@ -277,7 +281,7 @@ fn execute_old_plans(
     };
     let files = Vec::from_iter((0..old.summary.problems.len()).flat_map(list_files));
     let execute_file = |(problem_index, (file, weight)): (usize, (&str, u64))| {
-        let Some(saved) = load_shrunk_failure(old, file)? else {
+        let Some(saved) = old.load_shrunk_failure(file)? else {
             return Ok(None);
         };
         let result = collector
@@ -300,10 +304,6 @@ fn execute_old_plans(
         .collect()
 }
 
-fn load_shrunk_failure(campaign: &SavedCampaign, file: &str) -> CliResult<Option<ShrunkFailure>> {
-    Ok(load_failure(&campaign.directory.join(file))?.shrunk_failure)
-}
-
 /// Returns, for each problem of `new`, the indexes of the old problems that have a plan in its example's cluster.
 fn cluster_with_old_plans(
     new: &SavedCampaign,
@@ -318,7 +318,7 @@ fn cluster_with_old_plans(
             true => Origin::Seed(problem.seed),
             false => Origin::Remainder(problem.seed, index),
         };
-        let example = load_shrunk_failure(new, &problem.failure_file)?;
+        let example = new.load_shrunk_failure(&problem.failure_file)?;
         example_origins.push(example.map(|example| {
             failures.add_failure(origin, &example);
             origin

@@ -18,18 +18,18 @@ use crate::output::{create_problem, find_saved_verdict, get_relative_failure_pat
 const MAX_PLAN_COUNT_PER_GROUP: usize = 32;
 
 /// Returns an executor whose baseline is the build of `old`, or `None` if a build does not run on this machine.
-pub fn create_executor(old: &SavedCampaign, new: &SavedCampaign) -> Option<QueueExecutor> {
-    let get_queue = |campaign: &SavedCampaign| {
-        Some((
-            campaign.get_queue().ok()?.clone(),
-            campaign.summary.engine.contract.clone(),
-        ))
-    };
-    Some(QueueExecutor::new(
-        new.record.limits,
-        get_queue(new)?,
-        Some(get_queue(old)?),
-    ))
+pub fn create_executor(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+) -> CliResult<Option<QueueExecutor>> {
+    let queues = new.find_queue()?.zip(old.find_queue()?);
+    Ok(queues.map(|(new_queue, old_queue)| {
+        QueueExecutor::new(
+            new.record.limits,
+            (new_queue.clone(), new.summary.engine.contract.clone()),
+            Some((old_queue.clone(), old.summary.engine.contract.clone())),
+        )
+    }))
 }
 
 /// Returns a problem for each of `persisting_ids`, which are problems of `new`, that has failures which the old build lacks.
@@ -42,7 +42,7 @@ pub fn find_merged_regressions(
     let executor = (!persisting_ids.is_empty()
         && old.record.get_build_name() != new.record.get_build_name())
     .then(|| create_executor(old, new));
-    let Some(executor) = executor.flatten() else {
+    let Some(executor) = executor.transpose()?.flatten() else {
         return Ok(Vec::new());
     };
     let mut groups = BTreeMap::<_, Vec<(Seed, ShrunkFailure)>>::new();

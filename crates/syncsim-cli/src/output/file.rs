@@ -13,10 +13,10 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 use walkdir::{DirEntry, WalkDir};
 
+pub use syncsim_executor::TEMPORARY_FILE_PREFIX;
+
 use crate::error::{CliError, CliResult};
 
-/// The prefix of files that are not committed yet. A killed process leaves them behind.
-pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
 const LOCK_RETRY_COUNT: u32 = 50;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 

@@ -158,6 +158,22 @@ fn interrupted_shrink_leaves_no_temporary_file() {
     assert_eq!(workspace.list_directory("saved"), [""; 0]);
 }
 
+#[test]
+fn exception_with_another_cause_is_a_regression() {
+    let workspace = Workspace::new();
+    let write_cause = |message: &str| {
+        let cause = format!("new AggregateError([new Error('{message}')])");
+        let body = format!("throw new Error('sync failed', {{ cause: {cause} }});");
+        write_typescript_project(&workspace, "", &body);
+    };
+    write_cause("the upload failed");
+    workspace.run_command(&format!("{RUN} --output-directory old"), 1);
+    write_cause("the database is corrupt");
+    let command = format!("{RUN} --output-directory new --known-failures old --baseline old");
+    let summary = workspace.run_json_command(&command, 1);
+    assert_eq!(summary["problems"][0]["status"], "regression");
+}
+
 /// The client crashes in the seconds whose remainder of a division by 3 is one of `phases`.
 fn write_periodic_defect(workspace: &Workspace, phases: &[u64]) {
     let condition = format!("{phases:?}.includes(Math.floor(performance.now() / 1000) % 3)");

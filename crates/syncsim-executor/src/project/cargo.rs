@@ -40,6 +40,7 @@ const LINUX_FLAGS: &[&str] = &[
 ];
 /// Makes the `getrandom` crate call the runner instead of JavaScript.
 const GETRANDOM_FLAG: &str = r#"--cfg=getrandom_backend="custom""#;
+const BUILD_FLAGS_VARIABLE: &str = "CARGO_BUILD_RUSTFLAGS";
 
 /// How Cargo compiles a project. The feature fields mean what Cargo's options of those names do.
 #[derive(Clone, Debug, Default)]
@@ -178,25 +179,11 @@ pub fn build_cargo_project(
 
 /// Appends `GETRANDOM_FLAG` to the flags of a wasm build. Cargo takes those from only the first of four sources that has any.
 fn add_getrandom_flag(command: &mut Command, directory: &Path) -> Result<(), ExecutorError> {
-    const PROBE_FLAG: &str = "--syncsim-probe";
-    const BUILD_VARIABLE: &str = "CARGO_BUILD_RUSTFLAGS";
     const ENCODED_VARIABLE: &str = "CARGO_ENCODED_RUSTFLAGS";
-    // No stable command prints the configuration. Cargo fails at once if it passes rustc an unknown flag.
-    let uses_build_flags = || {
-        let mut probe = create_cargo_command(directory, BuildTarget::Wasm)?;
-        probe.args(["tree", "--depth=0", "--target", WASM_TARGET]);
-        let output = probe
-            .env(BUILD_VARIABLE, PROBE_FLAG)
-            .stderr(Stdio::piped())
-            .output();
-        Ok::<_, ExecutorError>(
-            output.is_ok_and(|it| String::from_utf8_lossy(&it.stderr).contains(PROBE_FLAG)),
-        )
-    };
     let mut overriding_variables = [ENCODED_VARIABLE, "RUSTFLAGS"].into_iter();
     let variable = match overriding_variables.find(|name| std::env::var_os(name).is_some()) {
         Some(variable) => variable,
-        None if uses_build_flags()? => BUILD_VARIABLE,
+        None if uses_build_flags(directory)? => BUILD_FLAGS_VARIABLE,
         None => "CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUSTFLAGS",
     };
     let mut flags = std::env::var_os(variable).unwrap_or_default();
@@ -210,6 +197,49 @@ fn add_getrandom_flag(command: &mut Command, directory: &Path) -> Result<(), Exe
     flags.push(GETRANDOM_FLAG);
     command.env(variable, flags);
     Ok(())
+}
+
+/// Returns true if `build.rustflags` applies to a wasm build in `directory`, because no `target` table has flags for it.
+///
+/// No stable command prints the configuration. So Cargo lists a package whose dependency needs a `cfg` of those flags.
+fn uses_build_flags(directory: &Path) -> Result<bool, ExecutorError> {
+    const PROBE_NAME: &str = "syncsim_probe";
+    let create_workspace = || {
+        let root = tempfile::tempdir()?;
+        let package = |name| {
+            format!("package.name = '{name}'\npackage.version = '0.0.0'\nlib.path = 'lib.rs'\n")
+        };
+        let dependency =
+            format!("target.'cfg({PROBE_NAME})'.dependencies.{PROBE_NAME}.path = 'dependency'");
+        std::fs::create_dir(root.path().join("dependency"))?;
+        std::fs::write(
+            root.path().join("dependency/Cargo.toml"),
+            package(PROBE_NAME),
+        )?;
+        std::fs::write(
+            root.path().join("Cargo.toml"),
+            format!("{}{dependency}\n[workspace]", package("root")),
+        )?;
+        Ok::<_, std::io::Error>(root)
+    };
+    let root = create_workspace().map_err(|error| {
+        ExecutorError::Host(format!("cannot create a temporary package: {error}"))
+    })?;
+    let output = create_cargo_command(directory, BuildTarget::Wasm)?
+        .args(["tree", "--target", WASM_TARGET, "--manifest-path"])
+        .arg(root.path().join("Cargo.toml"))
+        .env(BUILD_FLAGS_VARIABLE, format!("--cfg={PROBE_NAME}"))
+        .stderr(Stdio::piped())
+        .output();
+    // If rustc refuses another flag, the error has its command line.
+    Ok(output.is_ok_and(|output| {
+        let text = if output.status.success() {
+            output.stdout
+        } else {
+            output.stderr
+        };
+        String::from_utf8_lossy(&text).contains(PROBE_NAME)
+    }))
 }
 
 /// Compiles the binaries of a package or workspace as they are, and returns their paths.
@@ -238,6 +268,16 @@ pub fn build_executables(
         .lines()
         .filter_map(|line| serde_json::from_str::<Artifact>(line).ok());
     Ok(artifacts.map(|artifact| artifact.executable).collect())
+}
+
+/// Returns the names of all binaries of the workspace, including those that `build_executables` omits.
+pub fn list_binary_names(directory: &Path) -> Result<Vec<String>, ExecutorError> {
+    let packages = Metadata::load(directory, BuildTarget::Native)?.packages;
+    let targets = packages.into_iter().flat_map(|package| package.targets);
+    Ok(targets
+        .filter(|it| it.kind == ["bin"])
+        .map(|it| it.name)
+        .collect())
 }
 
 /// Returns the package's only binary, its only binary named `*runner`, or its `default-run`.
@@ -452,11 +492,31 @@ mod tests {
     }
 
     #[test]
+    fn build_flags_apply_unless_a_target_table_matches() {
+        for (setting, expected) in [
+            ("", true),
+            ("build.rustflags = ['--cfg=own']", true),
+            ("target.'cfg(unix)'.rustflags = ['--cfg=own']", true),
+            ("target.'cfg(not(unix))'.rustflags = ['--cfg=own']", false),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            fs::create_dir(root.path().join(".cargo")).unwrap();
+            fs::write(root.path().join(".cargo/config.toml"), setting).unwrap();
+            assert_eq!(
+                uses_build_flags(root.path()).unwrap(),
+                expected,
+                "{setting}"
+            );
+        }
+    }
+
+    #[test]
     fn wasm_build_keeps_the_configured_flags() {
         for setting in [
             "build.rustflags = ['--own-flag']",
             "build.rustflags = '--own-flag'",
             "target.wasm32-unknown-unknown.rustflags = ['--own-flag']",
+            "target.'cfg(target_arch = \"wasm32\")'.rustflags = ['--own-flag']",
         ] {
             let root = tempfile::tempdir().unwrap();
             for (path, text) in [

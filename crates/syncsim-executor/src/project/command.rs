@@ -1,10 +1,13 @@
 //! Packages an engine that speaks the stdio protocol, as its `syncsim.toml` describes it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use serde::Deserialize;
+use syncsim_blob::BUILD_MAGIC;
 use syncsim_blob::map_in_parallel;
 use walkdir::{DirEntry, WalkDir};
 
@@ -12,6 +15,9 @@ use super::manifest::{UnsupportedVersion, check_listed_files, check_version, rea
 use crate::Build;
 use crate::ExecutorError::{self, InvalidInput};
 use crate::build::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
+
+/// The prefix of files that are not committed yet. A killed process leaves them behind.
+pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -118,20 +124,33 @@ pub fn create_stdio_build(
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
 }
 
-/// Follows links. It skips output directories and the directories of a farm beneath `root`, which hold
-/// private keys and change with each campaign.
+/// Follows links. Beneath `root`, it skips `.git`, output directories, the directories of a farm, build files and
+/// temporary files of syncsim. Those hold credentials, or change with each command.
 pub fn walk_project_files(
     root: &Path,
     is_included: impl Fn(&str) -> bool,
 ) -> impl Iterator<Item = Result<DirEntry, walkdir::Error>> {
     (WalkDir::new(root).follow_links(true).into_iter()).filter_entry(move |entry| {
         entry.depth() == 0
-            || (is_included(&entry.file_name().to_string_lossy()) && !is_written_by_syncsim(entry))
+            || (is_included(&entry.file_name().to_string_lossy())
+                && entry.file_name() != ".git"
+                && !is_written_by_syncsim(entry))
     })
 }
 
 fn is_written_by_syncsim(entry: &DirEntry) -> bool {
     let has_any = |names: &[&str]| names.iter().any(|name| entry.path().join(name).exists());
+    if entry
+        .file_name()
+        .to_string_lossy()
+        .starts_with(TEMPORARY_FILE_PREFIX)
+    {
+        return true;
+    } else if entry.file_type().is_file() {
+        let mut bytes = [0; BUILD_MAGIC.len()];
+        let result = File::open(entry.path()).and_then(|mut file| file.read_exact(&mut bytes));
+        return result.is_ok() && bytes == BUILD_MAGIC;
+    }
     entry.file_type().is_dir()
         && (entry.file_name() == "syncsim-output"
             || has_any(&["campaign.json"])
@@ -180,6 +199,8 @@ mod tests {
         let output_paths = [
             "farm/authority/ca.key",
             "farm/worker/worker.toml",
+            ".git/config",
+            ".syncsim-partial-a1",
             "team/ca.pem",
             "team/client.toml",
             "out/verdicts.jsonl",
@@ -191,6 +212,7 @@ mod tests {
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
             std::fs::write(path, "").unwrap();
         }
+        std::fs::write(directory.path().join("engine.build"), BUILD_MAGIC).unwrap();
         let entries = walk_project_files(directory.path(), |_| true).map(Result::unwrap);
         let mut paths = Vec::from_iter(
             entries

@@ -253,6 +253,12 @@ mod tests {
             "TypeError at apply in src/a.ts:77\nbackend at 1s: rows.put is not a function",
             "TypeError at merge in src/a.ts:77\nbackend at 1s: rows.put is not a function",
             "TypeError at merge in src/b.ts:77\nbackend at 1s: rows.put is not a function",
+            "ValueError\nbackend at 1s: the upload failed",
+            "ValueError\nbackend at 1s: the database is corrupt",
+            "the child process exited with status 1\nbackend at 1s: its stderr ends with:\nstarted\nthe upload failed",
+            "the child process exited with status 1\nbackend at 1s: its stderr ends with:\nstarted\nthe database is corrupt",
+            "the process died of signal 6\nbackend at 1s: it died\nIts output ends with:\nAssertion `row' failed.\nFatal Python error: Aborted\n  File \"a.py\", line 9 in push",
+            "the process died of signal 6\nbackend at 1s: it died\nIts output ends with:\nAssertion `is_open' failed.\nFatal Python error: Aborted\n  File \"a.py\", line 9 in push",
             "panic at src/log.rs:51\npanic at src/log.rs:51 in the start handler of backend: repeated deletion",
             "panic at src/log.rs:52\npanic at src/log.rs:52 in the start handler of backend: the log is too long",
             &format!("{process}\n  File \"a.py\", line 9, in push\nKeyError: 'author'"),
@@ -267,6 +273,14 @@ mod tests {
                 assert_eq!(is_same, index == other_index, "{first:?} and {second:?}");
             }
         }
+    }
+
+    #[test]
+    fn output_before_a_segmentation_fault_is_no_message() {
+        let [first, second] = ["pushing", "pulling"].map(|line| {
+            create_crash(&format!("the process died of signal 11\nbackend at 1s: it died\nIts output ends with:\n{line}"))
+        });
+        assert!(is_same_failure(&first, &second));
     }
 
     #[test]

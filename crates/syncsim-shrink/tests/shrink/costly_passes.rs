@@ -123,3 +123,35 @@ fn leak_is_shrunk_under_the_event_limit_of_its_plan() {
         assert_eq!(shrunk.plan.steps.len(), 1);
     }
 }
+
+#[test]
+fn witness_edit_replaces_the_one_that_a_race_hits_in_a_sample() {
+    const WITNESS_BYTES: u32 = 7;
+    let mut original = create_edit_sequence(100, 1);
+    if let Action::Edit(edit) = &mut original.steps[99].action {
+        edit.size_bytes = WITNESS_BYTES;
+    }
+    let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
+        // Only samples have long syncs. The race hits an edit at the very start, which is never a copy of the witness.
+        let mut edit_steps =
+            (plan.steps.iter()).filter_map(|step| Some((step, step.action.get_edit()?)));
+        let hit_edit = match *plan == original {
+            true => edit_steps.next_back(),
+            false => edit_steps.take(1).find(|(step, _)| {
+                has_step_kind(plan, "sync_latency")
+                    && step.at == original.steps[0].at
+                    && count_edits(plan) > 20
+            }),
+        };
+        let kind = hit_edit.map(|(_, edit)| match edit.size_bytes {
+            WITNESS_BYTES => "resurrected_value",
+            _ => "missing_edit",
+        });
+        let mut result = create_result(kind.map(|kind| (Oracle::Model, kind)));
+        if let (Outcome::Fail(violation), Some((step, _))) = (&mut result.outcome, hit_edit) {
+            violation.witness.edit = Some(EditId(step.id.0));
+        }
+        Ok(Some(result))
+    }));
+    assert!(shrunk.plan.steps.len() < 30, "{}", shrunk.plan.steps.len());
+}

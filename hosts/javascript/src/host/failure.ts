@@ -8,6 +8,7 @@ import type { Failure } from "./protocol.js";
 import { describeFrame, findRecursion, mapStack } from "./stack.js";
 
 const STACK_OVERFLOW_MESSAGE = "Maximum call stack size exceeded";
+const MAX_CAUSE_COUNT = 4;
 
 /** The use of an API that the simulation does not have. */
 export class UnsupportedError extends Error {
@@ -37,6 +38,24 @@ export function isUnsupported(thrown: unknown): boolean {
   );
 }
 
+/** Returns the errors that `error` wraps, without which a gate would take all of them for one. */
+function describeCauses(error: Partial<AggregateError>): string {
+  const listCauses = ({ cause, errors }: Partial<AggregateError>): unknown[] =>
+    [cause, ...(Array.isArray(errors) ? (errors as unknown[]) : [])].filter((it) => it != null);
+  const causes = listCauses(error);
+  let text = "";
+  for (let index = 0; index < Math.min(causes.length, MAX_CAUSE_COUNT); index++) {
+    const cause = Object(causes[index]) as Partial<AggregateError>;
+    const summary =
+      typeof cause.message === "string"
+        ? `${String(cause.name)}: ${cause.message}`
+        : inspect(causes[index], { breakLength: Infinity });
+    text += `; caused by ${summary}`;
+    causes.push(...listCauses(cause));
+  }
+  return text;
+}
+
 export function describeFailure(thrown: unknown): Failure {
   const error = Object(thrown) as Partial<Error>;
   const stackFrames = mapStack(getStack(error));
@@ -50,7 +69,7 @@ export function describeFailure(thrown: unknown): Failure {
   const kind = frames[0] ? `${name} at ${frames[0].location}` : name;
   return {
     kind,
-    message: replaceLoneSurrogates(`${kind}: ${message}`),
+    message: replaceLoneSurrogates(`${kind}: ${message}${describeCauses(error)}`),
     details: frames.map(describeFrame),
     is_unsupported: isUnsupported(thrown),
   };

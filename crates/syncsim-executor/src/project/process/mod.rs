@@ -15,7 +15,7 @@ use syncsim_process::manifest::{
 };
 
 use self::file_set::FileSet;
-use super::cargo::{CargoOptions, build_executables};
+use super::cargo::{CargoOptions, build_executables, list_binary_names};
 use super::command::run_build_command;
 use super::manifest::{
     UnsupportedVersion, check_listed_files, check_version, read_manifest, read_manifest_table,
@@ -91,7 +91,7 @@ pub fn build_process_project(
         .map_err(|error| report_manifest_problem(directory, error))?;
     run_build_command(&project.build_command, &directory)?;
     let cargo_executables = match directory.join("Cargo.toml").is_file() {
-        true => build_executables(&directory, cargo_options)?,
+        true => build_cargo_programs(&project, &directory, cargo_options)?,
         false => Vec::new(),
     };
     let programs = project.backend.iter().chain(&project.client);
@@ -143,6 +143,27 @@ pub fn build_process_project(
     Build::from_project_files(files.into_build_files(), metadata.into())
 }
 
+/// Refuses a program of the workspace that Cargo has not built, because one from `PATH` may have other sources.
+fn build_cargo_programs(
+    project: &ProjectManifest,
+    directory: &Path,
+    cargo_options: &CargoOptions,
+) -> Result<Vec<PathBuf>, ExecutorError> {
+    let paths = build_executables(directory, cargo_options)?;
+    let mut unbuilt_names = list_binary_names(directory)?;
+    unbuilt_names.retain(|name| !paths.iter().any(|path| path.ends_with(name)));
+    let programs = project.backend.iter().chain(&project.client);
+    let mut names = (programs.map(|program| &program.command[0])).chain(&project.programs);
+    match names.find(|name| unbuilt_names.contains(name)) {
+        Some(name) => Err(ExecutorError::InvalidInput(format!(
+            "`cargo build --bins` in {} does not build the workspace's binary {name:?}; pass its \
+             `required-features` with --features, or add its package to `default-members`",
+            directory.display()
+        ))),
+        None => Ok(paths),
+    }
+}
+
 fn validate_manifest(manifest: &ProjectManifest) -> Result<(), ManifestError> {
     let programs = Vec::from_iter(manifest.backend.iter().chain(&manifest.client));
     let is_host_name = |name: &str| {
@@ -177,6 +198,25 @@ mod tests {
     use super::*;
     use crate::ExecutorError::InvalidInput;
     use crate::project::manifest::MANIFEST_NAME;
+
+    #[test]
+    fn unbuilt_binary_of_the_workspace_is_not_taken_from_the_search_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let cargo_manifest = "package.name = 'notes'\nfeatures.server = []\n\
+            bin = [{ name = 'true', path = 'main.rs', required-features = ['server'] }]\n[workspace]";
+        for (name, text) in [
+            ("Cargo.toml", cargo_manifest),
+            ("main.rs", "fn main() {}"),
+            (
+                MANIFEST_NAME,
+                "version = 1\nhost = 'process'\nclient.command = ['true']",
+            ),
+        ] {
+            std::fs::write(directory.path().join(name), text).unwrap();
+        }
+        let error = build_process_project(directory.path(), &CargoOptions::default()).unwrap_err();
+        assert!(error.to_string().contains("required-features"), "{error}");
+    }
 
     #[test]
     fn invalid_manifests_name_the_value() {

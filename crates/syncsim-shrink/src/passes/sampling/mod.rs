@@ -5,6 +5,7 @@
 //! thousands can be tried until the coincidence recurs in one.
 
 mod choices;
+mod near_miss;
 mod selection;
 mod stress;
 
@@ -39,14 +40,15 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
     while skipped_count < MAX_SKIPPED_SAMPLE_COUNT
         && let Some((work, size)) = work_by_size.iter_mut().min()
     {
-        let mut choices = Choices::new(search.generate_random_key());
+        let key = search.generate_random_key();
         let create_sample = |search: &Search<'_, '_>| {
+            let mut choices = Choices::new(key);
             let mut plan = selection::select_steps(search, *size, &mut choices);
             stress::add_stress(search, &mut plan, &mut choices);
             (plan.steps.len() < step_count).then_some(plan)
         };
         let previous_work = search.get_remaining_work();
-        if search.try_plan(create_sample)? {
+        if search.try_plan(create_sample)? || near_miss::try_witness_edits(search, create_sample)? {
             break;
         }
         let sample_work = previous_work - search.get_remaining_work();
