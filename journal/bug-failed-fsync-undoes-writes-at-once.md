@@ -23,3 +23,6 @@ start would take the crash triggers that are aimed at its compaction.
 
 **Test.** `storage_faults::engine_that_trusts_the_writes_of_a_failed_sync_after_a_restart_loses_them`, whose first case is the earlier disk, and
 `delayed_loss_destroys_exactly_the_bytes_that_no_later_sync_has_covered`, which compares 300 random histories with a model.
+
+**Not fixed** for a contract without that fault, and for the key-value store, for the reasons above.
+[oracles_failed_fsync_undoes_writes](../tests/known-issues/bugs/oracles_failed_fsync_undoes_writes) covers the first case, and is expected to fail.

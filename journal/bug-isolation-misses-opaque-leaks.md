@@ -18,3 +18,5 @@ only have moved the hole. The test is `isolation::leak_in_an_unknown_encoding_th
 
 **What no search can do.** A leak of constant size in an unknown encoding equals a heartbeat or a notification without content. `summary.json` counts all
 messages without a value in `isolation_messages_without_values`.
+
+**Not fixed** for that case. [oracles_isolation_misses_opaque_leak](../tests/known-issues/bugs/oracles_isolation_misses_opaque_leak) leaks 256 reversed bytes, and is expected to fail.

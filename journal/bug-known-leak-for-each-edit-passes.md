@@ -30,3 +30,7 @@ gone. So after one round of a creation or a custom kind, all processes restart a
 
 The correct case of the test opened its documents' connections only in edits, unlike the engine that had shown the false alarm. It now opens them at a start too,
 and its earlier form is one of the leaks. The expected-failure test showed the bug before the fix.
+
+**Not fixed: a false alarm of that remedy.** A review found that the earlier form is a correct design: it connects a document at its first edit, so a restart releases its
+connections as it does those of a leak. Such a client fails 2 of 32 seeds in [oracles_lazy_document_connection_fails](../tests/known-issues/bugs/oracles_lazy_document_connection_fails),
+and none if it also connects at a start. No fix was tried.

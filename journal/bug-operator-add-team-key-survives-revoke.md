@@ -31,3 +31,6 @@ Two runs of 70 random commands, outages and restores, with clients of three rele
 9 bytes for each revocation of its holder, so the 64 KiB of a handshake message allow about 7,000.
 
 **Limits:** Of two keys from copies that do not know of each other, `--old-keys` takes the one with the later clock for the newest, if both have been reported.
+
+**Not fixed for released programs.** They take a generation that holds a time for a count of keys, and exit with 2: "has had 16000 keys". An independent test with mixed releases showed that for
+`renew --new-key` of 823fabe and `add-team` of 0.2.0. No fix was tried. [store_released_command_exceeds_key_limit](../tests/known-issues/bugs/store_released_command_exceeds_key_limit) is expected to fail.

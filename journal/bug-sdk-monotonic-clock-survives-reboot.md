@@ -18,6 +18,9 @@ The subtraction is on the engine's side of the boundary. The calls on the pipes 
 behaves as before. A device boots at the first start of a process, and no longer at the first call.
 
 `Instant` and a raw `clock_gettime` keep the simulator's time. All linked nodes share their statics, in which libraries keep an `Instant` from their
-first use, and a clock that went back would break those. An `Instant` cannot be stored.
+first use, and a clock that went back would break those.
 
 The test is `devices::monotonic_clock_restarts_after_a_power_loss_but_not_after_a_process_crash`. The expected-failure test showed the bug before the fix.
+
+**Not fixed** for `Instant`, for the reason above. An engine can still store a reading of that clock.
+[sdk_linked_instant_survives_reboot](../tests/known-issues/bugs/sdk_linked_instant_survives_reboot) parses it from the `Debug` output, and is expected to fail.

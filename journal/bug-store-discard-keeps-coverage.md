@@ -19,3 +19,6 @@ Running every seed again would be exact, but would take verdicts that do not res
 **Cost.** The counters of such a campaign are then too low. It exits with 3 if none of the remaining and repeated seeds has a checked edit.
 
 **Test.** `a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns`. It was not run without the fix; the former known-issue test failed before and passes now.
+
+**Not fixed for a second discard,** as an independent test of the farm found. In [store_second_discard_overcounts_coverage](../tests/known-issues/bugs/store_second_discard_overcounts_coverage),
+`checked_edit_count` is 876 before and after the first discard, and 1,752 after the second. The likely cause is that seeds whose coverage the first reruns have reported run and report again. No fix was tried.

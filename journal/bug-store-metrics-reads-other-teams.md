@@ -34,3 +34,7 @@ One that has more names than its view takes no further registry.
 upgraded farm and in a new one.
 
 **Workers** keep the whole registry. They must refuse a revoked team's request for metrics, and their key already downloads every team's builds.
+
+**Not fixed for `add-team` on an upgraded farm,** as an independent test of the farm found. Only `publish` starts the views, and `add-team` does not call it. The new team gets the whole
+registry, and later keeps those names. No fix was tried. A `farm publish` before `add-team` is the documented way to start them.
+[store_upgraded_registry_names_other_teams](../tests/known-issues/bugs/store_upgraded_registry_names_other_teams) is expected to fail.
