@@ -37,7 +37,7 @@ with the probe have another trace hash on a new build.
 `oracles::unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client` covers the restart. `topology::no_probe_crashes_a_service_alone_without_service_crash` and
 `oracles::probe_repeats_the_last_edit_if_the_backend_has_lost_a_write` cover the two later faults. None was run without its fix.
 
-**Not fixed for a client that resends late.** The expected-failure test, whose client resends every 60 s, still fails none of 100 seeds with the probe. With 10 s instead, 1 of 100 seeds fails
+**Not fixed for a client that resends late.** The expected-failure test, whose client resends every 60 s, still fails none of its 100 seeds with the probe, and 1 of 1,000. With 10 s instead, 1 of 100 seeds fails
 without the probe, and 24 with it.
 
 **A wrong guess.** We took that backend for correct, because the background writeback saves the recovered data within 60 s, and deleted the test. A review found that the client's timer is

@@ -17,4 +17,7 @@ before the fix. `channel_that_never_blocks_passes` is the control.
 
 **Wrong guess.** `exit` was to store its status in memory before it traps, but its body of 9 bytes is one too short for that.
 
-**Limits.** A wait for a held `RwLock` is an `engine_error` at the same line as natively, but its kind says `abort`. A loop around `thread::park` stays `handler_timeout`, because `unpark` compiles to nothing. Link-time optimization may inline the two functions, which restores their earlier results.
+**Not fixed.** A wait for a held `RwLock` is an `engine_error` at the same line as natively, but its kind says `abort`. A loop around `thread::park` stays `handler_timeout`, because `unpark` compiles to nothing.
+[wasm_deadlock_has_other_kind](../tests/known-issues/bugs/wasm_deadlock_has_other_kind) has both cases, and is expected to fail.
+
+**Limits.** Link-time optimization may inline the two overwritten functions, which restores their earlier results.
