@@ -235,3 +235,6 @@ team's were refused and none of another's, and every accepted campaign ran all i
 `scripts/audit --farm` (release 0.1, 5 store nodes, 6 workers, 150 s, 1,032 campaigns, with the workers' histories)
 found no violation under power loss of one, two and all store nodes and of a worker, the loss of two disks, and one-way,
 two-way and three-way partitions.
+
+The probe's edit follows the recovery, after which the audit ignored acknowledgements, so it rejected correct traces. It now requires that edit's acknowledgement, and compares
+the states before and after that edit separately.

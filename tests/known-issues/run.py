@@ -27,7 +27,12 @@ from support.outcome import KnownFailure, TimingError
 from support.processes import become_subreaper, kill_descendants
 
 BUG_DIRECTORY = Path(__file__).resolve().parent / "bugs"
-PROGRAM_NAMES = ["syncsim", "syncsim-reference-runner", "syncsim-stdio-runner"]
+PROGRAM_NAMES = [
+    "syncsim",
+    "syncsim-reference-runner",
+    "syncsim-stdio-runner",
+    "correct-row-engine",
+]
 TEST_TIMEOUT_SECONDS = 1800
 
 

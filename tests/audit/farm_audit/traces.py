@@ -11,6 +11,10 @@ from .history import Json, Trace
 from .program import run_syncsim
 from .workloads import Workload, format_verdict
 
+# This phase follows the recovery, and makes one more edit.
+PROBE_PHASE = "unsynced_acknowledgement"
+PROBE_KEY_SUFFIX = " after the probe"
+
 
 def read_trace(workload: Workload, seed: int) -> list[Json]:
     output = run_syncsim("trace", *workload.options, "--seed", seed, "--json").stdout
@@ -46,6 +50,10 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
     digests: dict[str, set[str]] = defaultdict(set)
     states: dict[str, set[str]] = defaultdict(set)
     notebooks: dict[str, Notebook] = defaultdict(dict)
+    # The states before the probe's edit, once its phase has begun.
+    settled_states: dict[str, str] | None = None
+    probe_edits: set[int] = set()
+    key_suffix = ""
     for event in events:
         client = event["node"]["client"] if isinstance(event.get("node"), dict) else -1
         match event["event"]:
@@ -53,13 +61,16 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 edit_count += 1
                 membership = (client, event["notebook"])
                 authors.add(membership)
+                if settled_states is not None:
+                    probe_edits.add(event["id"])
                 if membership not in revoked:
                     pending_edits[event["id"]] = _PendingEdit(*membership, event.get("process"))
                 if has_states:
                     [(kind, arguments)] = json.loads(event["edit"]).items()
                     apply_edit(notebooks[str(event["notebook"])], kind, arguments)
-            case "acknowledged" if event["level"] == "backend" and not is_recovery:
-                pending_edits.pop(event["edit"], None)
+            case "acknowledged" if event["level"] == "backend":
+                if not is_recovery or event["edit"] in probe_edits:
+                    pending_edits.pop(event["edit"], None)
             case "access_changed" if client == -1 and event["is_member"]:
                 revoked.discard((event["client"], event["notebook"]))
             case "step" if revocation := event["action"].get("revoke"):
@@ -73,16 +84,24 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 _excuse_edits(pending_edits, client=client)
             case "phase" if event["name"] == "recovery":
                 is_recovery = True
+            case "phase" if event["name"] == PROBE_PHASE:
+                settled_states = {
+                    key: _hash_state(notebooks[key]) for key in {*digests, *notebooks}
+                }
+                key_suffix = PROBE_KEY_SUFFIX
             case "digest":
-                digests[str(event["notebook"])].add(event["digest"])
+                digests[f"{event['notebook']}{key_suffix}"].add(event["digest"])
                 readers.add((client, event["notebook"]))
             case "log" if has_states:
                 record = json.loads(event["message"])
                 if record["type"] == "behavior":
                     behavior = record["name"]
                 else:
-                    states[str(record["notebook"])].add(_hash_state(record["state"]))
-    notebook_ids = {*digests, *notebooks} if has_states else set()
+                    states[f"{record['notebook']}{key_suffix}"].add(_hash_state(record["state"]))
+    expected_states = {
+        key: _hash_state(notebooks[key.removesuffix(PROBE_KEY_SUFFIX)])
+        for key in {*digests, *notebooks}
+    } | (settled_states or {})
     return Trace(
         workload=workload,
         seed=seed,
@@ -94,5 +113,5 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
         unread_authors=sorted({client for client, _ in authors - revoked - readers}),
         digests={key: sorted(values) for key, values in digests.items()},
         states={key: sorted(values) for key, values in states.items()},
-        expected_states={key: [_hash_state(notebooks[key])] for key in notebook_ids},
+        expected_states={key: [value] for key, value in expected_states.items() if has_states},
     )

@@ -5,7 +5,7 @@ import json
 from ..checks import convergence
 from ..engine.notebook import create_note
 from ..history import Json
-from ..traces import summarize_trace
+from ..traces import PROBE_PHASE, summarize_trace
 from .fixture import CheckTestCase
 
 
@@ -61,6 +61,18 @@ class ConvergenceTest(CheckTestCase):
         self.assert_no_violation()
         self.set_trace(EDITS[:-1] + READS + RECOVERY)
         self.assert_violation(convergence.check_traces, "edits [2] were not acknowledged")
+
+    def test_edit_of_the_probe_is_acknowledged_and_changes_only_later_states(self) -> None:
+        settled = [*EDITS, *READS, *RECOVERY, create_event("phase", name=PROBE_PHASE)]
+        edit = create_edit(3, "set_title", "third")
+        self.set_trace(settled + edit)
+        self.assert_no_violation()
+        self.set_trace(settled + edit + create_read(0, title="third", digest="other"))
+        self.assert_no_violation()
+        self.set_trace(settled + edit + READS)
+        self.assert_violation(convergence.check_traces, "passed, but the states")
+        self.set_trace(settled + edit[:1])
+        self.assert_violation(convergence.check_traces, "edits [3] were not acknowledged")
 
     def test_author_was_not_read(self) -> None:
         self.set_trace(EDITS + create_read(1))
