@@ -53,7 +53,8 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
     # The states before the probe's edit, once its phase has begun.
     settled_states: dict[str, str] | None = None
     probe_edits: set[int] = set()
-    key_suffix = ""
+    # Only the notebooks that the probe has edited may have another state after it.
+    key_suffixes: dict[int, str] = defaultdict(str)
     for event in events:
         client = event["node"]["client"] if isinstance(event.get("node"), dict) else -1
         match event["event"]:
@@ -63,6 +64,7 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 authors.add(membership)
                 if settled_states is not None:
                     probe_edits.add(event["id"])
+                    key_suffixes[event["notebook"]] = PROBE_KEY_SUFFIX
                 if membership not in revoked:
                     pending_edits[event["id"]] = _PendingEdit(*membership, event.get("process"))
                 if has_states:
@@ -88,8 +90,8 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 settled_states = {
                     key: _hash_state(notebooks[key]) for key in {*digests, *notebooks}
                 }
-                key_suffix = PROBE_KEY_SUFFIX
             case "digest":
+                key_suffix = key_suffixes[event["notebook"]]
                 digests[f"{event['notebook']}{key_suffix}"].add(event["digest"])
                 readers.add((client, event["notebook"]))
             case "log" if has_states:
@@ -97,6 +99,7 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 if record["type"] == "behavior":
                     behavior = record["name"]
                 else:
+                    key_suffix = key_suffixes[record["notebook"]]
                     states[f"{record['notebook']}{key_suffix}"].add(_hash_state(record["state"]))
     expected_states = {
         key: _hash_state(notebooks[key.removesuffix(PROBE_KEY_SUFFIX)])

@@ -74,6 +74,12 @@ class ConvergenceTest(CheckTestCase):
         self.set_trace(settled + edit[:1])
         self.assert_violation(convergence.check_traces, "edits [3] were not acknowledged")
 
+    def test_probe_changes_no_other_notebook(self) -> None:
+        reads = [create_event("digest", notebook=1, digest=digest) for digest in ("a", "b")]
+        probe = [create_event("phase", name=PROBE_PHASE), *create_edit(3, "set_title", "third")]
+        self.set_trace([*EDITS, *READS, reads[0], *RECOVERY, *probe, reads[1]])
+        self.assert_violation(convergence.check_traces, "digests")
+
     def test_author_was_not_read(self) -> None:
         self.set_trace(EDITS + create_read(1))
         self.assert_violation(convergence.check_traces, "clients [0] have no digest")
