@@ -54,6 +54,10 @@ pub fn read_cpu_time(process: Pid) -> Duration {
     Duration::from_millis(10 * tick_counts.sum::<u64>())
 }
 
+pub fn wait_for_cpu_time(process: Pid, cpu_time: Duration) {
+    wait_until(|| (read_cpu_time(process) >= cpu_time).then_some(()));
+}
+
 pub fn wait_for_child(parent: Pid) -> Pid {
     wait_until(|| list_children(parent).pop())
 }

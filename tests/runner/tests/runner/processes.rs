@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use syncsim_core::result::Outcome;
@@ -117,18 +118,38 @@ fn trace_can_end_early() {
     }
 }
 
-#[test]
-fn stopped_task_is_not_a_hang() {
-    // At the level `Full`, any signal that a task raises ends it.
-    let mut executor = start_executor("action=stop_self", Reduced);
-    let limits = ExecutionLimits {
+/// Checks that the execution that `execute` starts with a short handler timeout stalls.
+#[track_caller]
+fn assert_stall(execute: impl FnOnce(ExecutionLimits) -> Result<Attempt, ExecutorError>) {
+    let attempt = execute(ExecutionLimits {
         handler_timeout_millis: 1_500,
         ..ExecutionLimits::default()
-    };
-    let attempt = executor.execute(get_source(1), limits);
+    });
     let Ok(Attempt::Failed(attempt)) = attempt else {
         panic!("expected a failed attempt: {attempt:?}");
     };
     assert_eq!(attempt.cause, AttemptFailureCause::Killed, "{attempt:?}");
     assert!(attempt.message.contains("stalled"), "{attempt:?}");
+}
+
+#[test]
+fn stopped_task_is_not_a_hang() {
+    let mut executor = start_executor("action=stop_self", Reduced);
+    assert_stall(|limits| executor.execute(get_source(1), limits));
+}
+
+/// At the level `Full`, any signal that a task raises ends it, so the test sends the signal.
+#[test]
+fn task_that_is_stopped_in_a_handler_is_not_a_hang() {
+    let (mut executor, runner) = start_identified_executor("action=spin");
+    assert_stall(|limits| {
+        std::thread::scope(|scope| {
+            let execution = scope.spawn(|| executor.execute(get_source(1), limits));
+            let task = wait_for_child(runner);
+            // Only the loop of the handler takes this long.
+            wait_for_cpu_time(task, Duration::from_millis(200));
+            kill_process(task, Signal::STOP).unwrap();
+            execution.join().unwrap()
+        })
+    });
 }
