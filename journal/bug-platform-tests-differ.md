@@ -10,7 +10,7 @@
 is `unsupported`. Buffer sizes limit connections within a node. scheduling_probes.py and socket_probes.py compare these with the real kernel; the two expected-failure tests
 passed with the fix. No cost was measured. An independent test of it found `ESRCH` for a zombie, for init and for `prlimit` of a thread, which now have a probe too.
 
-**The five remaining CPython tests.** Three have a child that aborts on purpose, which is a verdict by design. `memfd_create` fails as on a kernel without it, so that its callers fall back.
+**The five remaining CPython tests.** Three have a child that aborts on purpose, which is a verdict by design. `memfd_create` fails as on a kernel without it, which [blames no program](bug-process-absent-call-blames-program.md).
 One is [a wait loop](bug-process-wait-loop-times-out.md).
 
 **Not fixed** for buffer sizes between two nodes: [process_socket_buffer_size_is_ignored](../tests/known-issues/bugs/process_socket_buffer_size_is_ignored). A simulated stream has a window of 128 KiB, and reports

@@ -290,6 +290,15 @@ fn unknown_call_or_flag_is_unsupported_with_its_source_line() {
 }
 
 #[test]
+fn failure_for_lack_of_a_call_is_unsupported_and_other_failures_are_not() {
+    let message = describe_attempt("required_call", ExecutionLimits::default());
+    assert_contains(&message, "`memfd_create`");
+    for action in ["optional_call", "earlier_call"] {
+        assert_contains(&observe_seed(&mut start_action(action), 0), "program.rs");
+    }
+}
+
+#[test]
 fn one_execution_lists_all_refused_calls() {
     let message = describe_attempt("two_refusals", ExecutionLimits::default());
     assert_contains(&message, "`chroot`, nor the system call `eventfd2`");

@@ -23,7 +23,7 @@ use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
 use crate::linux::kernel::thread::WaitKey;
 use crate::linux::machine::process::{end_handler, has_other_hosts};
-use crate::linux::refusal::report_refusals;
+use crate::linux::refusal::{report_refusals, report_required_calls};
 use crate::linux::scheduler::run_threads;
 use crate::manifest::Program;
 
@@ -104,6 +104,17 @@ impl ProcessNode {
             // Another host could end the execution with a verdict that a refused call has caused.
             report_refusals();
         }
+        let absent_calls = std::mem::take(&mut kernel.absent_calls);
+        self.take_handler_result(context)
+            .inspect_err(|error| report_required_calls(&absent_calls, error))
+    }
+
+    /// Returns the driver's result, or the error or crash of the handler that has just run.
+    fn take_handler_result(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> EngineResult<Option<Box<RawValue>>> {
+        let kernel = &mut *self.kernel;
         let result = kernel.driver_output.take_result()?;
         let child_crash = kernel.child_crash.take();
         let panic_backtrace = kernel.panic_backtrace.take();

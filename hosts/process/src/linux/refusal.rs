@@ -2,12 +2,16 @@
 //!
 //! After the first, the execution can only end as the harness error `unsupported`.
 
+use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 
 use syncsim::runner::{SourceFrame, report_unsupported_call};
+use syncsim_core::engine::EngineError;
 
 /// The execution ends after this many refused calls, as a program may retry one forever.
 const MAX_REFUSAL_COUNT: usize = 100;
+/// How runtimes print `ENOSYS`, in lowercase.
+const ENOSYS_TEXTS: [&str; 2] = ["enosys", "function not implemented"];
 
 struct Refusals {
     /// The distinct operations, in the order of their first calls.
@@ -52,4 +56,19 @@ pub fn report_refusals() {
         text += &format!("\n{:.200}", frame.to_string());
     }
     report_unsupported_call(&text)
+}
+
+/// Ends the execution if `error` names `ENOSYS`, which the `absent_calls` of its handler have
+/// returned. The program then has no fallback for a call that Linux has.
+pub fn report_required_calls(absent_calls: &BTreeSet<&str>, error: &EngineError) {
+    let message = error.to_string();
+    let lowercase_message = format!("{} {message}", error.get_kind()).to_lowercase();
+    let names_enosys = (ENOSYS_TEXTS.iter()).any(|text| lowercase_message.contains(text));
+    if names_enosys && !absent_calls.is_empty() {
+        let names = Vec::from_iter(absent_calls.iter().map(|name| format!("`{name}`")));
+        report_unsupported_call(&format!(
+            "the process host does not simulate {}, and the program failed with ENOSYS: {message}",
+            names.join(", nor ")
+        ));
+    }
 }

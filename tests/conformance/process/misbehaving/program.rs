@@ -36,6 +36,7 @@ const SYS_KILL: i64 = 62;
 const SYS_CHROOT: i64 = 161;
 const SYS_FUTEX: i64 = 202;
 const SYS_EVENTFD2: i64 = 290;
+const SYS_MEMFD_CREATE: i64 = 319;
 const SIGABRT: i32 = 6;
 const SIGALRM: i32 = 14;
 const READ_WRITE: i32 = 3;
@@ -327,6 +328,15 @@ fn main() {
         "exit" => std::process::exit(3),
         "unknown_call" => _ = unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) },
         "unknown_flag" => _ = unsafe { syscall(SYS_EVENTFD2, 0, 0x40) },
+        action @ ("required_call" | "optional_call" | "earlier_call") => {
+            unsafe { syscall(SYS_MEMFD_CREATE, c"name".as_ptr(), 0) };
+            let error = std::io::Error::last_os_error();
+            assert!(action != "optional_call", "a defect");
+            if action == "earlier_call" {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            panic!("{error}");
+        }
         "two_refusals" => unsafe {
             syscall(SYS_CHROOT, c"/".as_ptr());
             std::thread::sleep(Duration::from_secs(1));

@@ -435,7 +435,10 @@ impl Call<'_, '_> {
             S::getpriority => self.get_priority(int[0] as u32, int[1]),
             S::setpriority => self.set_priority(int[0] as u32, int[1], int[2]),
             S::sched_yield | S::getgroups => Ok(0),
-            _ if ABSENT_CALLS.contains(&call) => fail_with(libc::ENOSYS),
+            _ if ABSENT_CALLS.contains(&call) => {
+                self.kernel.absent_calls.insert(self.name);
+                fail_with(libc::ENOSYS)
+            }
             _ => Err(CallError::Unsupported(String::new())),
         }
     }

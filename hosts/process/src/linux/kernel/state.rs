@@ -90,6 +90,8 @@ pub struct Kernel {
     pub child_crash: Option<Ending>,
     /// The stack of the running handler's first panic in Rust code.
     pub panic_backtrace: Option<Vec<syncsim::runner::SourceFrame>>,
+    /// The running handler's calls that have failed with `ENOSYS`, as on a kernel without them.
+    pub absent_calls: BTreeSet<&'static str>,
     /// The settings of the process IDs that have no thread, such as that of a zombie.
     pub threadless_scheduling: BTreeMap<u32, super::thread::Scheduling>,
     /// The executable and the return address of each call of `rust_panic` that belongs to `resume_unwind`.
@@ -160,6 +162,7 @@ impl Kernel {
             ending: None,
             child_crash: None,
             panic_backtrace: None,
+            absent_calls: BTreeSet::new(),
             threadless_scheduling: BTreeMap::new(),
             resume_sites: Default::default(),
             node_token: Rc::default(),
