@@ -264,24 +264,6 @@ fn assert_no_schema_holes(seeds: impl Iterator<Item = u64>, saved_plans: &[&str]
     });
 }
 
-/// Open bugs of the README: journal/bug-list-corruptions-pass.md.
-macro_rules! expect_schema_holes {
-    ($($name:ident: $seed:literal,)*) => {$(
-        #[test]
-        #[should_panic(expected = "forbidden states passed")]
-        fn $name() {
-            assert_no_schema_holes([$seed].into_iter(), &[]);
-        }
-    )*};
-}
-
-expect_schema_holes! {
-    hidden_increment_of_an_element_that_is_deleted_later_is_reported: 81_000_830,
-    hidden_move_after_several_own_moves_is_reported: 81_002_591,
-    reverted_move_past_an_element_that_is_deleted_later_is_reported: 81_005_015,
-    hidden_insertion_after_a_restart_is_reported: 81_005_925,
-}
-
 #[test]
 fn forbidden_corruptions_of_a_schema_are_reported() {
     // These hide an own edit after a re-creation, under a shown parent, after the re-creation of an
@@ -289,7 +271,14 @@ fn forbidden_corruptions_of_a_schema_are_reported() {
     let hidden_edit_seeds = [1_371, 2_392, 20_867, 940_244];
     // These lose a move next to an element whose own neighbor was deleted concurrently.
     let lost_move_seeds = [31_202, 32_037];
+    // These hide an increment of an element whose deletion has not arrived, a move after several own
+    // moves, and an insertion after own removals and a restart.
+    let hidden_list_edit_seeds = [81_000_830, 81_002_591, 81_005_925];
+    // This reverts a move that the author of an insertion had read for an earlier edit.
+    let reverted_move_seeds = [81_005_015];
     let seeds = get_seeds(300)
+        .chain(hidden_list_edit_seeds)
+        .chain(reverted_move_seeds)
         .chain(hidden_edit_seeds)
         .chain(lost_move_seeds);
     let saved_plans = [include_str!("plans/own-deletion-before-recreation.json")];

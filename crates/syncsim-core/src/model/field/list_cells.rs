@@ -6,6 +6,7 @@ use super::cells::CounterCells;
 use super::insertion_order::{Insertion, Neighbor, list_misordered_insertions};
 use super::placements::{EditOrder, ListEdit, Placements};
 use crate::id::{ClientId, EditId};
+use crate::ledger::Ledger;
 use crate::model::history::ElementIndex;
 use crate::model::schema::edit::Change;
 use crate::model::schema::item::{Element, ElementId};
@@ -25,16 +26,31 @@ struct MoveCell {
     neighbors: [Option<ElementIndex>; 2],
 }
 
+impl MoveCell {
+    /// Returns the neighbors that no other edit can have moved, or `None` if one can have moved `element`.
+    fn find_unmoved_neighbors(&self, placements: &Placements) -> Option<[Option<ElementIndex>; 2]> {
+        let winner = (placements.find_winner(self.element))
+            .filter(|&index| placements.get_placement(index).edit == self.edit)?;
+        let is_unmoved =
+            |&neighbor: &_| (placements.find_winner(neighbor)).is_some_and(|index| index < winner);
+        Some(self.neighbors.map(|neighbor| neighbor.filter(is_unmoved)))
+    }
+}
+
 /// The order of edits while the ledger is not final. It assumes that none is lost, so the cell of a
 /// move depends on the cells of the insertions and moves before it.
 struct ProvisionalOrder<'a> {
     authors: &'a BTreeMap<EditId, (ClientId, u32)>,
     uses_wall_clock: bool,
+    /// With `None`, it also assumes that no edit is rejected, and that each read reflects all earlier
+    /// edits of its process. [`ListCells::is_move_judged`] verifies that after the execution.
+    ledger: Option<&'a Ledger>,
 }
 
 impl EditOrder for ProvisionalOrder<'_> {
-    fn is_required(&self, _: EditId) -> bool {
-        true
+    fn is_required(&self, edit: EditId) -> bool {
+        let record = self.ledger.and_then(|ledger| ledger.get_record(edit));
+        record.is_none_or(|record| record.rejected_at.is_none())
     }
 
     fn is_rejected(&self, _: EditId) -> bool {
@@ -49,8 +65,15 @@ impl EditOrder for ProvisionalOrder<'_> {
         self.authors[&first] == self.authors[&second]
     }
 
-    fn is_due_before(&self, _: EditId, _: EditId) -> bool {
-        false
+    fn has_same_process(&self, first: EditId, second: EditId) -> bool {
+        let find_generation = |edit| Some(self.ledger?.get_record(edit)?.replica_generation);
+        self.authors[&first] == self.authors[&second]
+            && find_generation(first) == find_generation(second)
+    }
+
+    fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
+        self.has_same_process(edit, reader)
+            && (self.ledger).is_none_or(|ledger| ledger.is_due_before(edit, reader))
     }
 
     fn may_be_reversed(&self, _: EditId, _: EditId) -> bool {
@@ -67,8 +90,10 @@ pub(in crate::model) struct ListCells {
     moves: Vec<MoveCell>,
     /// It has no edit before the list's first move, because only the cells of moves need it.
     placements: Placements,
-    /// The edits that `placements` lacks.
-    pending_edits: Vec<ListEdit>,
+    /// Every insertion, move and deletion, in execution order.
+    edits: Vec<ListEdit>,
+    /// The number of `edits` that `placements` has.
+    added_edit_count: usize,
     /// The client and the start count of each insertion, move and deletion.
     authors: BTreeMap<EditId, (ClientId, u32)>,
 }
@@ -153,15 +178,17 @@ impl ListCells {
             });
         }
         (self.authors).insert(origin.edit, (origin.client, origin.start_count));
-        self.pending_edits.push(edit);
+        self.edits.push(edit);
         if !self.moves.is_empty() {
             let order = ProvisionalOrder {
                 authors: &self.authors,
                 uses_wall_clock: table.collection.policy.uses_wall_clock(),
+                ledger: None,
             };
-            for edit in self.pending_edits.drain(..) {
-                self.placements.add_edit(&edit, &order);
+            for edit in &self.edits[self.added_edit_count..] {
+                self.placements.add_edit(edit, &order);
             }
+            self.added_edit_count = self.edits.len();
         }
     }
 
@@ -169,16 +196,39 @@ impl ListCells {
     /// side of a neighbor, and no other edit can have put either there. The opposite does not show
     /// that the list has the move, because other moves may give the same order.
     fn is_move_missing(&self, cell: &MoveCell, positions: &[Option<u32>]) -> bool {
-        let winner = (self.placements.find_winner(cell.element))
-            .filter(|&index| self.placements.get_placement(index).edit == cell.edit);
-        let Some((winner, position)) = winner.zip(positions[cell.element as usize]) else {
+        let neighbors = cell.find_unmoved_neighbors(&self.placements);
+        let Some((neighbors, position)) = neighbors.zip(positions[cell.element as usize]) else {
             return false;
         };
-        let [left, right] = cell.neighbors.map(|neighbor| {
-            let is_unmoved = self.placements.find_winner(neighbor?)? < winner;
-            positions[neighbor? as usize].filter(|_| is_unmoved)
-        });
+        let [left, right] = neighbors.map(|neighbor| positions[neighbor? as usize]);
         ![left, Some(position), right].iter().flatten().is_sorted()
+    }
+
+    /// Returns true if `ledger` fixes the same neighbors of the move in `cell_index` that a read after
+    /// `edit_count` edits assumed.
+    pub(in crate::model) fn is_move_judged(
+        &self,
+        table: &ItemCells,
+        cell_index: usize,
+        ledger: &Ledger,
+        edit_count: u32,
+    ) -> bool {
+        let is_before_read =
+            |edit: &&ListEdit| ledger.find_index(edit.edit) < Some(edit_count as usize);
+        let find_neighbors = |cell: &MoveCell, ledger| {
+            let order = ProvisionalOrder {
+                authors: &self.authors,
+                uses_wall_clock: table.collection.policy.uses_wall_clock(),
+                ledger,
+            };
+            let mut placements = Placements::default();
+            for edit in self.edits.iter().take_while(is_before_read) {
+                placements.add_edit(edit, &order);
+            }
+            cell.find_unmoved_neighbors(&placements)
+        };
+        (self.moves.iter().find(|cell| cell.cell == cell_index))
+            .is_some_and(|cell| find_neighbors(cell, Some(ledger)) == find_neighbors(cell, None))
     }
 
     fn record_insertion(
@@ -237,9 +287,7 @@ impl ListCells {
             }
             values[self.insertions[index].cell] = Value::PRESENT;
         }
-        for ((cells, insertion), position) in
-            self.elements.iter().zip(&self.insertions).zip(&positions)
-        {
+        for (cells, position) in self.elements.iter().zip(&positions) {
             if let Some(position) = position {
                 let element = &list[*position as usize];
                 if let Some(cell) = cells.register {
@@ -248,9 +296,7 @@ impl ListCells {
                 cells
                     .counter
                     .read_counter(table, name, element.counter, values)?;
-            }
-            // A replica may drop the updates that it gets while the element is deleted.
-            if position.is_none() || table.cells[insertion.cell].has_write(Value::ABSENT) {
+            } else {
                 for cell in cells.register.into_iter().chain(cells.counter.list_cells()) {
                     values[cell] = Value::UNDETERMINED;
                 }

@@ -31,6 +31,10 @@ impl EditOrder for LedgerOrder<'_> {
         self.report.precedes_in_program_order(first, second)
     }
 
+    fn has_same_process(&self, first: EditId, second: EditId) -> bool {
+        self.report.has_same_process(first, second)
+    }
+
     fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
         self.report.is_due_before(edit, reader)
     }

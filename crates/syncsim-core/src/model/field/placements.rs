@@ -26,6 +26,8 @@ pub(super) trait EditOrder {
     /// Returns true if `element` rests on an insertion that may be lost.
     fn is_lost(&self, element: ElementIndex) -> bool;
     fn precedes_in_program_order(&self, first: EditId, second: EditId) -> bool;
+    /// Returns true if one process made both edits, on the same replica.
+    fn has_same_process(&self, first: EditId, second: EditId) -> bool;
     /// Returns true if the read before `reader` had to reflect `edit`, which its process made.
     fn is_due_before(&self, edit: EditId, reader: EditId) -> bool;
     /// Returns true if a wall clock may order `second` before `first`.
@@ -101,6 +103,15 @@ pub(super) struct Placement {
     earlier_count: usize,
     /// The placements that have this one as a neighbor.
     dependents: Vec<PlacementIndex>,
+    /// If it is a move, the first edit of each process whose read showed it.
+    readers: Vec<EditId>,
+}
+
+impl Placement {
+    /// Returns true if the process of `edit` has read this move for an earlier edit.
+    fn was_read_before(&self, edit: EditId, order: &impl EditOrder) -> bool {
+        (self.readers.iter()).any(|&reader| order.has_same_process(reader, edit))
+    }
 }
 
 /// How the author of an edit knew a placement.
@@ -194,6 +205,12 @@ impl Placements {
             Some(offset) => self.add_placement(edit, offset, &shown, order),
             None => self.elements[element].is_deleted = true,
         }
+        for index in shown.into_iter().flatten() {
+            let placement = &mut self.placements[index];
+            if placement.ordinal > 0 && !placement.was_read_before(edit.edit, order) {
+                placement.readers.push(edit.edit);
+            }
+        }
     }
 
     fn add_placement(
@@ -260,6 +277,7 @@ impl Placements {
             seen,
             earlier_count,
             dependents: Vec::new(),
+            readers: Vec::new(),
         });
         self.positions.push(NO_POSITION);
         self.elements[edit.element as usize].placements.push(index);
@@ -280,7 +298,14 @@ impl Placements {
                 || shown[position]
                     .is_some_and(|other| other == index || self.precedes(index, other))
         });
-        if is_shown {
+        let was_shown = || {
+            let indexes = &self.elements[placement.element as usize].placements;
+            list_recent_moves(indexes).any(|other| {
+                (other == index || self.precedes(index, other))
+                    && self.placements[other].was_read_before(edit.edit, order)
+            })
+        };
+        if is_shown || was_shown() {
             return Some(Knowledge::InRead);
         }
         (order.precedes_in_program_order(placement.edit, edit.edit)).then(|| {
@@ -347,8 +372,8 @@ impl Placements {
         shown
     }
 
-    /// Fills the empty `candidates` with those of `indexes` that no own move, which the read of `reader`
-    /// had to show, replaced.
+    /// Fills the empty `candidates` with those of `indexes` that no move replaced which the read of
+    /// `reader` had to show: an own move that was due, or a move that its process had read.
     fn add_read_candidates(
         &self,
         candidates: &mut Vec<PlacementIndex>,
@@ -356,18 +381,21 @@ impl Placements {
         reader: EditId,
         order: &impl EditOrder,
     ) {
-        let mut recent_moves = indexes.iter().skip(1).rev().take(MAX_CANDIDATE_COUNT);
-        let own_move = recent_moves.find(|&&index| {
+        let own_move = list_recent_moves(indexes).find(|&index| {
             let edit = self.placements[index].edit;
             order.precedes_in_program_order(edit, reader)
                 && order.is_required(edit)
                 && order.is_due_before(edit, reader)
         });
+        let read_move = list_recent_moves(indexes).find(|&index| {
+            let placement = &self.placements[index];
+            placement.was_read_before(reader, order) && order.is_required(placement.edit)
+        });
         let is_replaced = |index: PlacementIndex| {
-            own_move.is_some_and(|&own| {
-                self.precedes(index, own)
+            own_move.into_iter().chain(read_move).any(|known| {
+                self.precedes(index, known)
                     && !order
-                        .may_be_reversed(self.placements[index].edit, self.placements[own].edit)
+                        .may_be_reversed(self.placements[index].edit, self.placements[known].edit)
             })
         };
         let remaining = indexes.iter().copied().filter(|&index| !is_replaced(index));
@@ -449,6 +477,11 @@ impl Placements {
         conflicts.sort_unstable_by_key(|pair| (std::cmp::Reverse(pair[0].index), pair[1].position));
         conflicts
     }
+}
+
+/// Returns the latest moves among `indexes`, the placements of one element, from the last on.
+fn list_recent_moves(indexes: &[PlacementIndex]) -> impl Iterator<Item = PlacementIndex> {
+    (indexes.iter().copied().skip(1).rev()).take(MAX_CANDIDATE_COUNT)
 }
 
 /// A placement that a list may show at `position`.

@@ -51,7 +51,8 @@ pub(crate) enum CellKind {
     Tag,
     /// The presence of an element in a list.
     Element,
-    /// It is absent if a list certainly lacks one move, and undetermined otherwise.
+    /// It is absent if a list lacks one move, subject to `ViewLog::is_move_judged`, and undetermined
+    /// otherwise.
     ElementMove,
     Increment,
     /// It is present if the body has every atom of one insertion that no edit deleted.

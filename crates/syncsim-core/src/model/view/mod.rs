@@ -25,7 +25,7 @@ use super::operation::Operation;
 use super::{Model, NotebookState};
 use crate::contract::schema::Collection;
 use crate::id::{ItemId, NotebookId};
-use crate::ledger::EditRecord;
+use crate::ledger::{EditRecord, Ledger};
 
 /// Of the lists that an edit reads, only those of a notebook with at most this many items are
 /// checked, so that the cost of an edit does not grow with its notebook.
@@ -117,6 +117,20 @@ impl ViewLog {
 
     pub fn get_reader(&self, read: &ItemRead) -> &Reader {
         &self.readers[read.reader_index as usize]
+    }
+
+    /// Returns true if `ledger` confirms that the read of `reader` lacks the move in the cell `index` of
+    /// `item`, to which it gave the value `Value::ABSENT`.
+    pub fn is_move_judged(
+        &self,
+        item: &ItemCells,
+        index: usize,
+        ledger: &Ledger,
+        reader: &Reader,
+    ) -> bool {
+        let field_index = usize::from(item.cells[index].field_index);
+        matches!(&self.layouts[item.layout_index].0[field_index],
+            FieldCells::List(list) if list.is_move_judged(item, index, ledger, reader.edit_count))
     }
 
     /// Returns the items of each notebook, in the order of `ItemCells::index`.

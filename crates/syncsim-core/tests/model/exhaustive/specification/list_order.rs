@@ -102,6 +102,24 @@ impl Placements<'_> {
         choices
     }
 
+    /// Returns the moves that the process of `edit` read for its earlier insertions, moves and deletions.
+    fn select_read_moves(&self, edit: usize) -> EditSet {
+        let history = self.rules.history;
+        let get_change = |edit: usize| &history.events[edit].edit.change;
+        let is_reader = |&earlier: &usize| {
+            history.has_same_process(earlier, edit)
+                && match get_change(earlier) {
+                    Change::InsertElement { .. } | Change::MoveElement { .. } => true,
+                    Change::DeleteElement { .. } => contains_edit(self.rules.accepted, earlier),
+                    _ => false,
+                }
+        };
+        let shown = ((0..edit).filter(is_reader)).fold(0, |set, earlier| set | self.shown[earlier]);
+        filter_edits(shown, |other| {
+            matches!(get_change(other), Change::MoveElement { .. })
+        })
+    }
+
     fn add_edit(&mut self, edit: usize, lost: EditSet) {
         let ItemRules {
             history,
@@ -112,12 +130,15 @@ impl Placements<'_> {
         let own = filter_edits(self.all, |earlier| {
             history.precedes_in_program_order(earlier, edit)
         });
+        let read_moves = self.select_read_moves(edit);
         let (mut shown, mut known) = (0, own);
         if let Some(item) = self.rules.find_read(edit) {
             let select_candidates = |edits: EditSet| {
                 let own_move = list_edits(edits & own & binding).next_back();
+                let read_move = list_edits(edits & read_moves & binding).next_back();
                 filter_edits(edits, |other| {
-                    !own_move.is_some_and(|own| self.is_ordered(other, own))
+                    !(own_move.into_iter().chain(read_move))
+                        .any(|known| self.is_ordered(other, known))
                 })
             };
             let explanations = self
@@ -132,7 +153,7 @@ impl Placements<'_> {
                 known |= 1 << edits.trailing_zeros();
             }
         }
-        for earlier in list_edits(shown | own) {
+        for earlier in list_edits(shown | own | read_moves) {
             known |= 1 << earlier
                 | self.known[earlier] & self.select_placements(self.get_element(earlier));
         }

@@ -36,11 +36,35 @@ impl ReadContext<'_> {
             || (later_writes.clone()).any(|write| write.value == Value::PRESENT);
         // An engine may apply a deletion field by field.
         let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
-        let may_have_arrived = later_writes.any(|write| {
-            write.origin.client == self.reader.client
-                || write.origin.index < self.reader.reachable_edit_count
-        });
+        let may_have_arrived = later_writes.any(|write| self.may_have_arrived(write));
         ((may_return || is_removal) && may_have_arrived).then_some(ExcuseReason::Deletion)
+    }
+
+    /// Returns the excuse that a deletion of a list element gives its register or increment `cell` for
+    /// `value`. A replica may apply it in parts, or drop the updates that it gets before it is undone.
+    pub(super) fn find_element_conflict(&self, cell: &Cell, value: Value) -> Option<ExcuseReason> {
+        let (CellKind::Register | CellKind::Increment, &[presence_index]) =
+            (cell.kind, &cell.dependencies[..])
+        else {
+            return None;
+        };
+        let later_writes = &self.list_writes(&self.item.cells[presence_index])[1..];
+        let may_return = self.item.collection.policy.uses_wall_clock()
+            || self.item.has_conflict(self.reader.edit_count)
+            || self.reader.restore_count > 0
+            || (later_writes.iter()).any(|write| {
+                write.value == Value::PRESENT || self.find_loss(write.origin).is_some()
+            });
+        let may_have_arrived = (later_writes.iter())
+            .any(|write| write.value == Value::ABSENT && self.may_have_arrived(write));
+        ((may_return || value == Value::ABSENT) && may_have_arrived)
+            .then_some(ExcuseReason::Deletion)
+    }
+
+    /// Returns true if the data of `write` can have reached the reader.
+    fn may_have_arrived(&self, write: &Write) -> bool {
+        write.origin.client == self.reader.client
+            || write.origin.index < self.reader.reachable_edit_count
     }
 
     /// Returns the deletions and re-creations of the item that the reader has not rejected.

@@ -25,14 +25,23 @@ impl ReadContext<'_> {
             self.may_follow_dropped_move(write)
                 || (cell.kind == CellKind::Parent && self.may_ignore_move(write))
         };
+        let is_undetermined_move = || {
+            let Evidence {
+                view_log, ledger, ..
+            } = self.evidence;
+            cell.kind == CellKind::ElementMove
+                && !view_log.is_move_judged(self.item, index, ledger, &self.reader)
+        };
         (self.find_loss(write.origin))
             .or_else(|| self.find_item_loss(index, expectation, value))
             .or_else(|| match index {
                 PRESENCE_CELL => None,
                 _ => self.find_item_conflict(cell, expectation, value),
             })
+            .or_else(|| self.find_element_conflict(cell, value))
             .or_else(|| self.find_dependency_loss(index, expectation))
             .or_else(|| is_invalid_move().then_some(ExcuseReason::InvalidMove))
+            .or_else(|| is_undetermined_move().then_some(ExcuseReason::MissingDependency))
     }
 
     /// Returns why the reader may lack the edit, although it has had it.
@@ -100,18 +109,19 @@ impl ReadContext<'_> {
         let is_recovered =
             matches!(expectation, Expectation::Own(index) if !self.has_made(&cell.writes[index]));
         // An engine may also position an edit next to something that was deleted or moved away, and no
-        // read tells whether it has that.
+        // read tells whether it has that, unless the reader's client made the removal.
         let may_refer_to_tombstone = || {
             let edit_index = cell.writes[0].origin.index;
-            let is_tombstone = |other: &Cell| {
+            let is_tombstone = |(other_index, other): (usize, &Cell)| {
                 let is_removal = |write: &Write| match other.kind {
                     CellKind::TextDeletion | CellKind::ElementMove => true,
                     kind => kind == CellKind::Element && write.value == Value::ABSENT,
                 };
                 other.field_index == cell.field_index
-                    && other.list_writes(edit_index).iter().any(is_removal)
+                    && (other.list_writes(edit_index).iter())
+                        .any(|write| is_removal(write) && !self.has_tombstone(other_index, write))
             };
-            self.item.cells.iter().any(is_tombstone)
+            self.item.cells.iter().enumerate().any(is_tombstone)
         };
         let expected_value = cell.writes[expectation.get_write_index()].value;
         (self.item.list_dependencies(index)).find_map(|(index, origin)| {
@@ -130,6 +140,26 @@ impl ReadContext<'_> {
             (self.find_loss(origin))
                 .or_else(|| may_be_missing().then_some(ExcuseReason::MissingDependency))
         })
+    }
+
+    /// Returns true if the reader must have what `removal`, a deletion or a move in the cell `index`,
+    /// left in its field: that edit is its own and due, and each edit that it refers to is so too, or is shown.
+    fn has_tombstone(&self, index: usize, removal: &Write) -> bool {
+        let is_stored = |write: &Write| {
+            write.origin.client == self.reader.client
+                && self.is_own_write_due(write)
+                && self.find_loss(write.origin).is_none()
+                && !self.may_be_uploaded_again(write.origin)
+        };
+        let has_cell = |index: usize| {
+            let cell = &self.item.cells[index];
+            is_stored(&cell.writes[0])
+                || (cell.kind == CellKind::Element
+                    && self.values.get(index) == Some(&Value::PRESENT))
+        };
+        is_stored(removal)
+            && has_cell(index)
+            && (self.item.list_dependencies(index)).all(|(index, _)| has_cell(index))
     }
 
     /// Returns true if a restore before the read may have lost the edit. It can then return at any time,

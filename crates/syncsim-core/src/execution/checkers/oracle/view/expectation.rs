@@ -54,7 +54,7 @@ impl ReadContext<'_> {
             .map(Expectation::Own)
     }
 
-    fn is_own_write_due(&self, write: &Write) -> bool {
+    pub(super) fn is_own_write_due(&self, write: &Write) -> bool {
         let record = self.get_record(write);
         let time = self.reader.time;
         if !self.is_loaded || record.rejected_at.is_some() {
