@@ -44,6 +44,8 @@ pub struct History {
     pub edits: Vec<ObservedEdit>,
     /// The events before the `recovery` oracle's own faults.
     pub events: Vec<(VirtualTime, NodeId, NodeEvent)>,
+    /// The time and the receiver of each delivered message.
+    deliveries: Vec<(VirtualTime, NodeId)>,
     pub latest_reads: BTreeMap<ItemId, Option<Item>>,
     pub now: VirtualTime,
     pub longest_sync: VirtualDuration,
@@ -88,6 +90,7 @@ impl History {
             TraceEvent::Wiped | TraceEvent::Restored | TraceEvent::Evicted => {
                 add_event(node, NodeEvent::DiskLoss)
             }
+            TraceEvent::MessageDelivered { .. } => self.deliveries.push((record.time, node)),
             TraceEvent::StorageFailed { .. } => add_event(node, NodeEvent::StorageError),
             TraceEvent::Suspended | TraceEvent::Frozen => {
                 add_event(node, NodeEvent::Pause { has_begun: true })
@@ -144,6 +147,12 @@ impl History {
 
     pub fn find_index(&self, id: EditId) -> Option<usize> {
         self.edits.iter().rposition(|edit| edit.id == id)
+    }
+
+    /// Returns true if `node` received a message from `start` to `end`.
+    pub fn has_delivery(&self, node: NodeId, start: VirtualTime, end: VirtualTime) -> bool {
+        (self.deliveries.iter())
+            .any(|(time, receiver)| *receiver == node && (start..=end).contains(time))
     }
 
     /// Lists the events of `node` from `start` to `end`.

@@ -225,8 +225,8 @@ fn forbidden_corruptions_of_notes_are_reported() {
     let saved_plans = [include_str!("plans/own-text-deletion-after-restart.json")];
     assert_no_holes(
         ReferenceEngine::default(),
-        // The first has a field that a deletion may have emptied. The second hides the removal of a tag
-        // that was added twice.
+        // The first hides a tag in an offline tab, which a deletion cannot have reached. The second hides
+        // the removal of a tag that was added twice.
         get_seeds(300).chain([81_004_411, 81_005_742]),
         &saved_plans,
         |_| false,

@@ -211,10 +211,7 @@ impl Specification<'_> {
     }
 
     fn list_edits(&self, item: ItemId) -> impl Iterator<Item = (usize, &ObservedEdit)> {
-        self.history
-            .edits
-            .iter()
-            .enumerate()
+        (self.history.edits.iter().enumerate())
             .filter(move |(_, other)| other.edit.item == item && !other.is_rejected)
     }
 
@@ -317,7 +314,7 @@ impl Specification<'_> {
         }
     }
 
-    /// Another client's deletion of the item may arrive field by field.
+    /// Another client's deletion of the item may arrive field by field, once it can have reached the reader.
     fn find_deletion_allowance(
         &self,
         edit: &ObservedEdit,
@@ -329,7 +326,8 @@ impl Specification<'_> {
             .filter(|other| other.time <= time && other.edit.field.is_empty())
             .last()?;
         let is_empty = !field.is_empty() && !item.get_fields().contains_key(field);
-        (is_empty && !is_creation(&last.edit) && last.author != edit.author)
+        let may_have_arrived = self.history.has_delivery(edit.author, last.time, time);
+        (is_empty && may_have_arrived && !is_creation(&last.edit) && last.author != edit.author)
             .then_some(Allowance::Superseded)
     }
 

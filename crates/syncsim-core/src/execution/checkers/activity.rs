@@ -78,6 +78,8 @@ struct DeviceLog {
     writes: WriteCounts,
     /// The time of the latest start, message or change of access of any of its processes.
     last_input_at: VirtualTime,
+    /// The number of edits made before the latest message to any of its processes.
+    received_edit_count: u32,
     /// The starts of all its processes. The start `start_count` has the index `start_count - 1`.
     starts: Vec<ProcessStart>,
     stalls: StallLog,
@@ -274,6 +276,7 @@ impl ActivityLog {
         self.message_counts[sender].delivered = self.edit_count;
         self.message_counts[receiver].received = self.edit_count;
         self.devices[receiver_counts.device].last_input_at = now;
+        self.devices[receiver_counts.device].received_edit_count = self.edit_count;
     }
 
     /// Returns true if a client has received a message from another client.
@@ -394,6 +397,11 @@ impl ActivityLog {
 
     pub fn get_edit_count(&self) -> u32 {
         self.edit_count
+    }
+
+    /// Returns the number of edits made before the latest message to the device of `process`.
+    pub fn count_received_edits(&self, process: ProcessIndex) -> u32 {
+        self.devices[self.table.get_device(process)].received_edit_count
     }
 
     /// Returns the number of edits whose data the running `process` can have obtained from its

@@ -105,6 +105,7 @@ impl Checkers {
             last_input_at: self.activity.get_last_input_time(client),
             restore_count: self.restores.len() as u32,
             reachable_edit_count: self.activity.count_reachable_edits(replica.process),
+            received_edit_count: self.activity.count_received_edits(replica.process),
         }
     }
 

@@ -204,6 +204,7 @@ mod tests {
             time: VirtualTime(0),
             edit_count: 2,
             reachable_edit_count: 2,
+            received_edit_count: 2,
             discarded_edit_count: 0,
             restore_count: 0,
             last_input_at: VirtualTime(0),

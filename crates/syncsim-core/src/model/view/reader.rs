@@ -17,6 +17,9 @@ pub(crate) struct Reader {
     pub edit_count: u32,
     /// The number of those whose data can have reached the process through storage or the network.
     pub reachable_edit_count: u32,
+    /// The number of those that were made before the latest message to the reader's device. A
+    /// notification or a write of another tab carries no later edit of another client.
+    pub received_edit_count: u32,
     /// The number of those that were made before the latest revocation of the reader. It may have
     /// discarded them, and may be downloading them again.
     pub discarded_edit_count: u32,

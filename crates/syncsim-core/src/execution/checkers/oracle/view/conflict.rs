@@ -63,8 +63,8 @@ impl ReadContext<'_> {
 
     /// Returns true if the data of `write` can have reached the reader.
     fn may_have_arrived(&self, write: &Write) -> bool {
-        write.origin.client == self.reader.client
-            || write.origin.index < self.reader.reachable_edit_count
+        let edit_count = (self.reader.reachable_edit_count).min(self.reader.received_edit_count);
+        write.origin.client == self.reader.client || write.origin.index < edit_count
     }
 
     /// Returns the deletions and re-creations of the item that the reader has not rejected.
