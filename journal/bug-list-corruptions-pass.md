@@ -15,3 +15,5 @@ test's specification is unchanged.
 **Limit.** With delayed reads, the assumption that own moves were due can explain a read wrongly, and a missing move then goes unreported.
 
 **Test.** The four seeds in `forbidden_corruptions_of_a_schema_are_reported`. Each was an expected failure before the fix.
+After the fixes, those 6,000 seeds have no forbidden pass of a list. Three correct list engines and the reference engine pass 3,000 other `quick`
+seeds each, and 22 designs of the notebook model 1,000 each.
