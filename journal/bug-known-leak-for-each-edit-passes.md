@@ -28,9 +28,18 @@ What tells the two apart is a restart. An engine that needs a connection or a ti
 gone. So after one round of a creation or a custom kind, all processes restart and are read. The rounds go on only if the node then has less than half of its count. This costs
 16 edits and a restart in 1 seed of 8 with a suspect.
 
-The correct case of the test opened its documents' connections only in edits, unlike the engine that had shown the false alarm. It now opens them at a start too,
-and its earlier form is one of the leaks. The expected-failure test showed the bug before the fix.
+**A false alarm of that remedy.** It changed the test's correct engine, which opened its documents' connections only in edits, to open them at a start too.
+A review rejected that: a client may connect a document at its first edit, and a restart releases its connections as it does those of a leak. Such a
+client failed 2 of 32 seeds. The test's engine is as in 5568291c again.
 
-**Not fixed: a false alarm of that remedy.** A review found that the earlier form is a correct design: it connects a document at its first edit, so a restart releases its
-connections as it does those of a leak. Such a client fails 2 of 32 seeds in [oracles_lazy_document_connection_fails](../tests/known-issues/bugs/oracles_lazy_document_connection_fails),
-and none if it also connects at a start. No fix was tried.
+The next edit of a document tells the two apart. After the restart, the new items are updated with each edit kind of the contract:
+
+| The updates | Then |
+| --- | --- |
+| Change the items and add nothing | No item needs what its creation has added, so the creation is repeated. |
+| Add connections or timers | The last update is repeated on its item. That adds nothing for a correct client, and goes on for a leak in each edit. |
+| Do not exist, or change nothing | No verdict. `leak_unjudged_creations` counts it. |
+
+In the last case no fix exists: if an engine can only create, a connection for each creation is a connection for each document. The tests that expected a
+failure there are replaced by `creation_leaks` in the simulator tests of the core, whose engine has updates. They cover connections and timers, and built-in and custom
+kinds. The cost is 16 edits and a restart for each edit kind, in 1 seed of 8 whose suspect has gained something in a round of creations.

@@ -59,12 +59,27 @@ impl Stage {
     }
 }
 
-/// The idle probes that earlier executions of a plan have passed. The next execution skips them.
+/// The state of the control run that tells a leaked value from a match by chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IsolationControl {
+    NotRun,
+    Running,
+    /// It has not shown that the match is one by chance.
+    Leak,
+    ChanceMatch,
+}
+
+const CONTROL_SHIFT: u32 = u64::BITS - 2;
+
+/// The idle probes that earlier executions of a plan have passed, which the next execution skips, and
+/// the state of the control run of `isolation`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PassedProbes {
-    /// Each probe needs twice the events of the previous one, so there are fewer than 64.
+    /// Each probe needs twice the events of the previous one, so there are fewer than 62. Each change of
+    /// the control run's state counts as one.
     count: u32,
-    /// Has a bit for each probe that found a loop of messages and timers to be a poll.
+    /// Has a bit for each probe that found a loop of messages and timers to be a poll. The two highest
+    /// bits are the [`IsolationControl`], because the runner protocol of earlier releases has no field for it.
     polling_loop_mask: u64,
 }
 
@@ -72,6 +87,30 @@ impl PassedProbes {
     /// Returns true if these are the `previous` probes and one more.
     pub fn follows(self, previous: Self) -> bool {
         self.count < u64::BITS && self.count.checked_sub(1) == Some(previous.count)
+    }
+
+    /// Returns true if an execution with these probes is the control run of `isolation`.
+    pub fn is_control_running(self) -> bool {
+        self.get_isolation_control() == IsolationControl::Running
+    }
+
+    /// Returns the probes of the execution that follows a control run without a conclusion.
+    #[must_use]
+    pub fn abandon_control(self) -> Self {
+        self.add_control(IsolationControl::Leak)
+    }
+
+    pub(crate) fn get_isolation_control(self) -> IsolationControl {
+        use IsolationControl::{ChanceMatch, Leak, NotRun, Running};
+        [NotRun, Running, Leak, ChanceMatch][(self.polling_loop_mask >> CONTROL_SHIFT) as usize]
+    }
+
+    pub(crate) fn add_control(self, control: IsolationControl) -> Self {
+        let idle_probe_mask = self.polling_loop_mask & ((1 << CONTROL_SHIFT) - 1);
+        Self {
+            count: self.count + 1,
+            polling_loop_mask: idle_probe_mask | (control as u64) << CONTROL_SHIFT,
+        }
     }
 
     pub(crate) fn contains(self, index: u32) -> bool {

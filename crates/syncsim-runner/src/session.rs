@@ -308,6 +308,12 @@ impl Session {
                 Some(TaskOutput::DestructorPanicked(mask)) if mask > settings.leaked_part_mask => {
                     settings.leaked_part_mask = mask;
                 }
+                None if ended_task.termination.cause.has_result()
+                    && settings.passed_probes.is_control_running() =>
+                {
+                    // The engine has crashed on the renamed values.
+                    settings.passed_probes = settings.passed_probes.abandon_control();
+                }
                 _ if message_count > visited_count => has_probe_failed = true,
                 _ => return Ok(ended_task),
             }
@@ -329,15 +335,19 @@ impl Session {
     }
 
     /// Returns the last encoded `TaskRequest` that `execute` would send. It executes the plan to
-    /// learn which idle probes pass.
+    /// learn which idle probes pass, and the result of a control run of `isolation`.
     pub fn encode_request(
         &mut self,
         source: PlanSource<'_>,
         mut settings: TaskSettings,
     ) -> Result<Vec<u8>, RunnerError> {
+        let last_stage = match self.description.contract.isolates_notebooks {
+            true => Stage::History,
+            false => Stage::Plan,
+        };
         let mut probe_settings = TaskSettings {
             breakpoint_event_index: None,
-            last_stage: Some(Stage::Plan),
+            last_stage: Some(last_stage),
             ..settings
         };
         self.run_until_result(source, &mut probe_settings, &[], &mut |_| {

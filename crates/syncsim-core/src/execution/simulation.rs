@@ -1,6 +1,7 @@
 //! The event loop: takes events from the world's queue and runs the engine's handlers.
 
 use super::checkers::Checkers;
+use super::checkers::oracle::isolation::ValueRenamer;
 use super::client::continuation::Continuation;
 use super::steps::access_state::AccessState;
 use crate::observation::Observation;
@@ -58,6 +59,8 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) model: E::Model,
     pub(super) checkers: Checkers,
     pub(super) access: AccessState,
+    /// Only the control run of `isolation` has one.
+    pub(super) value_renamer: Option<ValueRenamer>,
     /// For each process with an operation that waits, what follows it.
     pub(super) continuations: IndexedVec<ProcessIndex, Option<Continuation>>,
     pub(super) instances: IndexedVec<ProcessIndex, Instance<E>>,
@@ -119,6 +122,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 ViewLog::new(&model),
             ),
             access: AccessState::default(),
+            value_renamer: None,
             world,
             model,
             contract,

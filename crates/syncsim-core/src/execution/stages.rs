@@ -16,7 +16,8 @@ use crate::trace::{NullObserver, Observer};
 
 /// Executes `plan`, settles, and evaluates the oracles. A panic of the engine is not caught here.
 ///
-/// After an idle probe has passed, `engine` executes the plan again; see [`Observer::restart_execution`].
+/// After an idle probe has passed, and around the control run of `isolation`, `engine` executes the plan
+/// again; see [`Observer::restart_execution`].
 pub fn execute_plan<E: Engine>(
     engine: &E,
     plan: &Plan,
@@ -95,12 +96,12 @@ impl<'a, E: Engine> Execution<'a, E> {
     /// Call it before the first stage, with the result of [`Execution::find_passed_probes`].
     pub fn skip_probes(&mut self, passed_probes: PassedProbes) {
         if let Some(progress) = &mut self.progress {
-            progress.simulation.idle.passed_probes = passed_probes;
+            progress.simulation.skip_probes(passed_probes);
         }
     }
 
     /// Returns the probes that a new execution must skip, if this one has ended in an idle probe that
-    /// passed. Its result is then a harness error.
+    /// passed, or needs or is the control run of `isolation`. Its result is then a harness error.
     pub fn find_passed_probes(&self) -> Option<PassedProbes> {
         match self.state {
             State::ProbePassed(passed_probes) => Some(passed_probes),
@@ -141,7 +142,7 @@ impl<'a, E: Engine> Execution<'a, E> {
             State::Ended(outcome) => outcome.clone(),
             State::ProbePassed(_) => Outcome::HarnessError(HarnessError {
                 reason: HarnessErrorReason::InternalError,
-                message: "the plan was not executed again after an idle probe passed".into(),
+                message: "the plan was not executed again after a probe".into(),
             }),
         };
         match &self.progress {
@@ -174,12 +175,7 @@ impl<E: Engine> Progress<'_, E> {
             }
             Stage::Recovery => simulation.check_recovery(&self.settled)?,
             Stage::History => {
-                (simulation.checkers).check_history(
-                    &simulation.model,
-                    &self.settled,
-                    simulation.has_visible_edit,
-                    simulation.world.now,
-                )?;
+                simulation.check_history(&self.settled)?;
                 self.revoked_item.take().map_or(Ok(()), Err)?;
                 self.wrong_status.take().map_or(Ok(()), Err)?;
             }
@@ -243,8 +239,12 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     fn convert_abort(&self, abort: Abort) -> State {
+        let probes = self.idle.passed_probes;
         State::Ended(match (abort, &self.world.missing_api) {
             (Abort::ProbePassed(passed_probes), _) => return State::ProbePassed(*passed_probes),
+            _ if probes.is_control_running() => {
+                return State::ProbePassed(probes.abandon_control());
+            }
             (Abort::HarnessError(error), _) => Outcome::HarnessError(*error),
             (Abort::Violation(mut violation), None) => {
                 violation.complete_details();

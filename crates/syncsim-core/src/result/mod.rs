@@ -237,6 +237,10 @@ pub const UNDECODED_VALUES_COUNTER: &str = "isolation_undecoded_values";
 /// which the `isolation` oracle found no value. It cannot tell what those carry.
 pub const VALUELESS_MESSAGES_COUNTER: &str = "isolation_messages_without_values";
 
+/// The key in [`Coverage::check_counts`] of the searches for a leak that ended without a verdict: each
+/// creation added a connection or a timer, and no edit kind updates the new items.
+pub const UNJUDGED_CREATIONS_COUNTER: &str = "leak_unjudged_creations";
+
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {

@@ -107,10 +107,10 @@ pub trait Observer {
         drop_node();
     }
 
-    /// Called when an idle probe ends the plan early.
+    /// Called when an idle probe ends the plan early, and before the control run of `isolation`.
     fn begin_probe(&mut self) {}
 
-    /// Called by `execute_plan` after an idle probe has passed. All observations so far are void.
+    /// Called by `execute_plan` before it executes the plan again. All observations so far are void.
     fn restart_execution(&mut self) {}
 
     fn record_trace(&mut self, _record: &TraceRecord<'_>) {}

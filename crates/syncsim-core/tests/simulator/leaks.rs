@@ -272,17 +272,12 @@ fn storage_that_grows_while_idle_fails_unless_it_is_compacted() {
 
 #[test]
 fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
-    use syncsim_core::contract::EditKind::{CreateNote, Custom, SetTitle};
-    let custom_kind = || Custom("create_document".into());
-    for (kind, pool_size, connects_each_item, expected) in [
-        (SetTitle, 200, false, &["pass"][..]),
-        (SetTitle, usize::MAX, false, &["pass", CONNECTION_LEAK]),
-        (CreateNote, 200, false, &["pass"]),
-        (CreateNote, usize::MAX, false, &["pass", CONNECTION_LEAK]),
-        (custom_kind(), usize::MAX, false, &["pass", CONNECTION_LEAK]),
+    use syncsim_core::contract::EditKind::{Custom, SetTitle};
+    for (kind, pool_size, expected) in [
+        (SetTitle, 200, &["pass"][..]),
+        (SetTitle, usize::MAX, &["pass", CONNECTION_LEAK]),
         // Each document may have its own connection.
-        (CreateNote, usize::MAX, true, &["pass"]),
-        (custom_kind(), usize::MAX, true, &["pass"]),
+        (Custom("create_document".into()), usize::MAX, &["pass"]),
     ] {
         let mut update = create_edit(AUTHOR);
         if let Action::Edit(intent) = &mut update {
@@ -295,13 +290,7 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
             let execution = execute_unrecorded(&plan, move |state, context, call| {
                 let mut pool = pool.borrow_mut();
                 match call {
-                    Call::Start if context.get_node_id() == AUTHOR_NODE => {
-                        let items = context.get_value(b"items").filter(|_| connects_each_item);
-                        let item_count = items.map_or(0, <[u8]>::len);
-                        *pool = (0..item_count)
-                            .map(|_| context.connect(NodeId::Backend))
-                            .collect();
-                    }
+                    Call::Start if context.get_node_id() == AUTHOR_NODE => pool.clear(),
                     Call::Edit(_) if pool.len() < pool_size => {
                         pool.insert(context.connect(NodeId::Backend));
                     }
@@ -323,17 +312,14 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
 #[test]
 fn timer_for_each_edit_fails_unless_it_ends() {
     const PERIOD: Duration = Duration::from_secs(3_600);
-    use syncsim_core::contract::EditKind::{CreateNote, SetTitle};
-    for (kind, firing_count, expected) in [
-        (SetTitle, 20, &["pass"][..]),
-        (SetTitle, u64::MAX, &["pass", "settlement/timer_leak"]),
-        (CreateNote, 20, &["pass"]),
-        (CreateNote, u64::MAX, &["pass", "settlement/timer_leak"]),
+    let mut update = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut update {
+        intent.kind = syncsim_core::contract::EditKind::SetTitle;
+    }
+    for (firing_count, expected) in [
+        (20, &["pass"][..]),
+        (u64::MAX, &["pass", "settlement/timer_leak"]),
     ] {
-        let mut update = create_edit(AUTHOR);
-        if let Action::Edit(intent) = &mut update {
-            intent.kind = kind;
-        }
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
             plan.seed = Seed(seed);

@@ -1,6 +1,7 @@
 //! The simulator's semantics, observed through the traces and outcomes of scripted engines.
 
 mod crashes;
+mod creation_leaks;
 mod devices;
 mod edit_activity;
 mod file_system;

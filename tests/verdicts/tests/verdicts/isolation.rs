@@ -314,6 +314,69 @@ fn leak_in_a_common_encoding_fails() {
     }
 }
 
+/// Returns records whose column name and binary integers spell every title, each after `create_prefix` of
+/// that title's length.
+fn spell_titles(create_prefix: fn(u8) -> Vec<u8>) -> Vec<u8> {
+    let create_record = |id| {
+        let title = format!("title-{id}");
+        [create_prefix(title.len() as u8), title.into(), vec![0]].concat()
+    };
+    (0..200).flat_map(create_record).collect()
+}
+
+/// Replaces each quote of `json`, so that no value is delimited.
+fn replace_quotes(json: &[u8], delimiter: u8) -> Vec<u8> {
+    let replace_quote = |&byte| if byte == b'"' { delimiter } else { byte };
+    json.iter().map(replace_quote).collect()
+}
+
+#[test]
+fn binary_data_that_spells_a_value_by_chance_passes() {
+    let encoders: [(&str, Encoder); 5] = [
+        ("name with its length", |_| spell_titles(|_| vec![5])),
+        ("name with 4 bytes of length", |_| {
+            spell_titles(|_| vec![5, 0, 0, 0])
+        }),
+        ("name without a length", |_| spell_titles(|_| Vec::new())),
+        ("tag that equals the value's length", |_| {
+            spell_titles(|length| vec![length])
+        }),
+        ("base64", |_| {
+            STANDARD.encode(spell_titles(|_| vec![5])).into()
+        }),
+    ];
+    for (name, encoder) in encoders {
+        let engine = SnapshotEngine {
+            leak_encoder: Some(encoder),
+            ..SnapshotEngine::default()
+        };
+        for result in execute_seeds(engine).take(10) {
+            assert_eq!(result.outcome, Outcome::Pass, "{name}");
+        }
+    }
+}
+
+#[test]
+fn leak_that_resembles_a_match_by_chance_fails_in_the_same_seeds_as_one_in_json() {
+    let list_failures = |encoder: Encoder| {
+        let results = execute_seeds(SnapshotEngine {
+            leak_encoder: Some(encoder),
+            ..SnapshotEngine::default()
+        });
+        Vec::from_iter((results.take(10)).map(|result| has_failure_kind(&result, "leaked_value")))
+    };
+    let expected = list_failures(<[u8]>::to_vec);
+    assert!(expected.contains(&true));
+    let encoders: [Encoder; 3] = [
+        |json| replace_quotes(json, 0),
+        |json| replace_quotes(json, 5),
+        |json| [spell_titles(|_| vec![5]), replace_quotes(json, 5)].concat(),
+    ];
+    for encoder in encoders {
+        assert_eq!(list_failures(encoder), expected);
+    }
+}
+
 #[test]
 fn values_in_an_unknown_encoding_are_counted_beside_those_that_are_found() {
     let engine = SnapshotEngine {

@@ -11,15 +11,18 @@ use super::oracle::isolation::{
 };
 use crate::contract::{Check, Contract};
 use crate::engine::ConnectionId;
-use crate::id::{ClientId, ItemId, NodeId, NotebookId};
+use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::model::Model;
 use crate::plan::Plan;
 use crate::result::{UNDECODED_VALUES_COUNTER, VALUELESS_MESSAGES_COUNTER, Violation};
+use crate::stage::IsolationControl;
 use crate::time::VirtualTime;
 
 pub(super) struct DeliverySearch {
-    pub(super) oracle: IsolationOracle,
+    oracle: IsolationOracle,
+    /// In the control run, it searches for the model's spelling of each value, which the engine never gets.
+    chance_oracle: Option<IsolationOracle>,
     /// The last bytes that each end of a stream has received, because a segment may end within a value.
     stream_tails: BTreeMap<(ConnectionId, ProcessIndex), Vec<u8>>,
 }
@@ -29,8 +32,30 @@ impl DeliverySearch {
     pub(super) fn new(plan: &Plan, contract: &Contract) -> Option<Self> {
         (contract.isolates_notebooks && contract.is_check_enabled(Check::Isolation)).then(|| Self {
             oracle: IsolationOracle::new(plan),
+            chance_oracle: None,
             stream_tails: BTreeMap::new(),
         })
+    }
+
+    /// Records the values of `edit`. The engine gets `json`, and the model has made `model_json`.
+    pub(super) fn record_edit(
+        &mut self,
+        edit: EditId,
+        json: &[u8],
+        model_json: &[u8],
+        is_authorized: bool,
+    ) {
+        self.oracle.record_edit(edit, json, is_authorized);
+        if let Some(oracle) = &mut self.chance_oracle {
+            oracle.record_edit(edit, model_json, is_authorized);
+        }
+    }
+
+    fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8], hash: u64) {
+        self.oracle.check_delivery(delivery, bytes, hash);
+        if let Some(oracle) = &mut self.chance_oracle {
+            oracle.check_delivery(delivery, bytes, hash);
+        }
     }
 }
 
@@ -82,14 +107,41 @@ impl Checkers {
             memberships: &self.memberships,
         };
         let Some(stream_end) = stream_end else {
-            return search.oracle.check_delivery(delivery, bytes, hash);
+            return search.check_delivery(delivery, bytes, hash);
         };
         let tail = search.stream_tails.entry(stream_end).or_default();
         let received = [tail, bytes].concat();
-        search
-            .oracle
-            .check_delivery(delivery, &received, xxh3_64(&received));
         *tail = received[received.len().saturating_sub(MAX_ENCODED_VALUE_BYTES)..].to_vec();
+        search.check_delivery(delivery, &received, xxh3_64(&received));
+    }
+
+    /// Call it before the first edit of `plan`.
+    pub(in crate::execution) fn set_isolation_control(
+        &mut self,
+        plan: &Plan,
+        control: IsolationControl,
+    ) {
+        if let Some(search) = &mut self.delivery_search {
+            search.chance_oracle =
+                (control == IsolationControl::Running).then(|| IsolationOracle::new(plan));
+            search.oracle.ignores_matches = control == IsolationControl::ChanceMatch;
+        }
+    }
+
+    /// Returns true if the search has found a forbidden value that other data may spell by chance.
+    pub(in crate::execution) fn has_uncertain_leak(&self) -> bool {
+        (self.delivery_search.as_ref()).is_some_and(|DeliverySearch { oracle, .. }| {
+            oracle.violation.is_some() && !oracle.is_violation_certain
+        })
+    }
+
+    /// Returns true if the control run has delivered a forbidden value in the model's spelling, and none in
+    /// the engine's.
+    pub(in crate::execution) fn has_only_chance_matches(&self) -> bool {
+        self.delivery_search.as_ref().is_some_and(|search| {
+            search.oracle.violation.is_none()
+                && (search.chance_oracle.as_ref()).is_some_and(|oracle| oracle.violation.is_some())
+        })
     }
 
     /// Records that `process` shows `item` of `notebook`, which it has left.

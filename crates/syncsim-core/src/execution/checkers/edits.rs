@@ -16,6 +16,8 @@ pub(crate) struct EditSubmission<'a, M: Model> {
     pub(in crate::execution) id: EditId,
     pub(in crate::execution) edit: &'a M::Edit,
     pub(in crate::execution) json: &'a [u8],
+    /// What the engine gets instead of `json`, in the control run of `isolation`.
+    pub(in crate::execution) renamed_json: Option<&'a [u8]>,
     pub(in crate::execution) author: ReplicaState,
     pub(in crate::execution) wall_clock_micros: u64,
     pub(in crate::execution) is_online: bool,
@@ -28,9 +30,8 @@ impl Checkers {
         model: &M,
         submission: EditSubmission<'_, M>,
     ) -> u32 {
-        let EditSubmission {
-            id, author, json, ..
-        } = submission;
+        let EditSubmission { id, author, .. } = submission;
+        let json = submission.renamed_json.unwrap_or(submission.json);
         let index = self.activity.get_edit_count();
         let client = self.get_client_id(author.process);
         let membership = self.memberships.get_membership(client, author.notebook);
@@ -57,9 +58,7 @@ impl Checkers {
         self.activity.record_edit(!submission.is_online);
         self.meters.record_edit(author.process, json);
         if let Some(search) = &mut self.delivery_search {
-            search
-                .oracle
-                .record_edit(id, json, !membership.is_excluded());
+            search.record_edit(id, json, submission.json, !membership.is_excluded());
         }
         index
     }

@@ -130,6 +130,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             reader: ClientReader {
                 world: &mut self.world,
                 instance: self.instances[process].get_client_mut(),
+                value_renamer: self.value_renamer.as_mut(),
                 process,
                 notebook,
             },
@@ -142,7 +143,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Ok(());
         };
         self.count_executed_edit(step_index);
-        let Some(edit) = prepared else {
+        let Some(mut edit) = prepared else {
             return Ok(());
         };
 
@@ -156,16 +157,22 @@ impl<'a, E: Engine> Simulation<'a, E> {
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();
         serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
+        let renamed_json =
+            (self.value_renamer.as_mut()).map(|renamer| renamer.rename_values(id, &json));
         let device = world.get_device(process);
         let submission = EditSubmission {
             id,
             edit: &edit,
             json: &json,
+            renamed_json: renamed_json.as_deref(),
             author: describe_replica(world, process, notebook),
             wall_clock_micros: device.clock.get_micros(world.now),
             is_online: device.is_online(),
         };
         let index = self.checkers.record_edit(&self.model, submission);
+        if let (Some(renamer), Some(renamed_json)) = (&mut self.value_renamer, renamed_json) {
+            renamer.replace_value(&mut edit, &renamed_json);
+        }
         world.enter_handler(process, Handler::Edit, cause, xxh3_64(&json));
         world.record_trace(process, || {
             let (kind, target) = self.model.identify_last_edit(intent);

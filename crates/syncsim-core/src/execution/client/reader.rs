@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use crate::boundary::Context;
 use crate::engine::{Client, Engine, EngineError, EngineResult, InvalidRead, validate_item_list};
+use crate::execution::checkers::oracle::isolation::ValueRenamer;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
@@ -26,11 +27,20 @@ pub(super) enum CurrentState<M: Model> {
 pub(crate) struct ClientReader<'a, C> {
     pub(in crate::execution) world: &'a mut World,
     pub(in crate::execution) instance: &'a mut C,
+    pub(in crate::execution) value_renamer: Option<&'a mut ValueRenamer>,
     pub(in crate::execution) process: ProcessIndex,
     pub(in crate::execution) notebook: NotebookId,
 }
 
 impl<C> ClientReader<'_, C> {
+    /// Gives `item`, which the client has returned, the form that the model expects.
+    fn normalize_item<M: Model>(&mut self, item: &mut M::Item) {
+        if let Some(renamer) = &mut self.value_renamer {
+            renamer.restore_values(item);
+        }
+        M::normalize_item(item, &self.world.contract);
+    }
+
     fn call_client<T>(
         &mut self,
         read: impl FnOnce(&mut C, &mut Context<'_>, NotebookId) -> EngineResult<T>,
@@ -74,7 +84,7 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
         let mut item = self
             .call_client(|client, context, notebook| client.read_item(context, notebook, item))?;
         if let Some(item) = &mut item {
-            M::normalize_item(item, &self.world.contract);
+            self.normalize_item::<M>(item);
         }
         Ok(item)
     }
@@ -115,6 +125,7 @@ impl<E: Engine> Simulation<'_, E> {
         ClientReader {
             world: &mut self.world,
             instance: self.instances[process].get_client_mut(),
+            value_renamer: self.value_renamer.as_mut(),
             process,
             notebook,
         }
@@ -197,7 +208,7 @@ impl<E: Engine> Simulation<'_, E> {
         let mut reader = self.create_client_reader(process, notebook);
         let mut result = reader.call_client(E::Client::read_notebook);
         for item in result.iter_mut().flat_map(|state| state.values_mut()) {
-            E::Model::normalize_item(item, &self.contract);
+            reader.normalize_item::<E::Model>(item);
         }
         match result.as_ref().map_err(|error| error.get_invalid_read()) {
             // After settlement, `check_read_consistency` still reports the item.

@@ -22,11 +22,11 @@ const CHECK_INTERVAL: u64 = 32;
 const EDIT_CHECK_INTERVAL: u64 = 8;
 const MAX_CLIENT_COUNT: usize = 8;
 /// A round of resets or edits has this many, each between one and two intervals after the previous one.
-const RESET_COUNT: u64 = 16;
+pub(super) const RESET_COUNT: u64 = 16;
 const RESET_INTERVAL: VirtualDuration = VirtualDuration::from_secs(10);
 /// A stall delays all messages of the client's connections by more than a heartbeat timeout.
 const STALL_DURATION: VirtualDuration = VirtualDuration::from_secs(300);
-const RECONNECTION_TIME: VirtualDuration = VirtualDuration::from_secs(90);
+pub(super) const RECONNECTION_TIME: VirtualDuration = VirtualDuration::from_secs(90);
 /// A pool may open more connections after a fault, up to this many.
 const MAX_POOL_GROWTH: usize = 256;
 const MIN_LEAKED_TIMER_COUNT: usize = 4;
@@ -43,14 +43,14 @@ const SAMPLE_COUNT: u64 = 8;
 
 /// Each has its own rounds, because a reset also closes the connections that a stall has left open.
 #[derive(Clone, Copy)]
-enum Fault {
+pub(super) enum Fault {
     Resets,
     Stall,
     Edits,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Resource {
+pub(super) enum Resource {
     Connections,
     Timers,
 }
@@ -158,40 +158,19 @@ impl<E: Engine> Simulation<'_, E> {
         intent: &EditIntent,
         may_create_item: bool,
     ) -> Result<(), Abort> {
-        self.repeated_edit = Some(intent.clone());
-        let author = self.find_author(intent);
         self.begin_leak_check();
         self.run_until(self.world.now + RECONNECTION_TIME)?;
-        let mut initial_counts = self.count_resources(resource);
-        self.run_fault_round(author, Fault::Edits)?;
-        if may_create_item {
-            if !self.is_growth_released_by_restart(resource, &initial_counts)? {
-                return Ok(());
-            }
-            initial_counts = self.count_resources(resource);
-            self.run_fault_round(author, Fault::Edits)?;
-        }
-        self.check_growth(resource, author, Fault::Edits, &initial_counts)
-    }
-
-    /// Returns true if a process has gained some of `resource` since `initial_counts`, and has less than
-    /// half of its count after all have restarted and shown their items. A correct engine may need a
-    /// connection or a timer for each item, but it needs those again after a restart.
-    fn is_growth_released_by_restart(
-        &mut self,
-        resource: Resource,
-        initial_counts: &Counts,
-    ) -> Result<bool, Abort> {
-        let counts = self.count_resources(resource);
-        let Some((process, _)) = find_growth(initial_counts, &counts) else {
-            return Ok(false);
+        self.repeated_edit = match may_create_item {
+            true => self.find_suspect_edit(resource, intent)?,
+            false => Some(intent.clone()),
         };
-        self.restart_with_empty_disks(EmptyDisks::None)?;
-        self.run_until(self.world.now + RECONNECTION_TIME)?;
-        self.read_running_clients()?;
-        self.begin_leak_check();
-        self.run_until(self.world.now + self.get_settlement_timeout())?;
-        Ok(2 * self.count_resources(resource)[process] < counts[process])
+        let Some(intent) = &self.repeated_edit else {
+            return Ok(());
+        };
+        let author = self.find_author(intent);
+        let initial_counts = self.count_resources(resource);
+        self.run_fault_round(author, Fault::Edits)?;
+        self.check_growth(resource, author, Fault::Edits, &initial_counts)
     }
 
     /// Has its author make `repeated_edit` under a new ID, and waits for `RESET_INTERVAL`.
@@ -207,13 +186,17 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(now + RESET_INTERVAL)
     }
 
-    fn find_author(&self, intent: &EditIntent) -> ProcessIndex {
+    pub(super) fn find_author(&self, intent: &EditIntent) -> ProcessIndex {
         let main_process = self.world.table.get_main_process(intent.client.into());
         self.world.find_open_process(main_process)
     }
 
     /// Applies `fault` to the device of `process`, and lets it reconnect.
-    fn run_fault_round(&mut self, process: ProcessIndex, fault: Fault) -> Result<(), Abort> {
+    pub(super) fn run_fault_round(
+        &mut self,
+        process: ProcessIndex,
+        fault: Fault,
+    ) -> Result<(), Abort> {
         match fault {
             Fault::Resets => {
                 for _ in 0..RESET_COUNT {
@@ -325,7 +308,7 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(counts)
     }
 
-    fn count_resources(&self, resource: Resource) -> Counts {
+    pub(super) fn count_resources(&self, resource: Resource) -> Counts {
         match resource {
             Resource::Connections => self.count_connections(),
             Resource::Timers => self.count_timers(),
@@ -363,7 +346,7 @@ impl<E: Engine> Simulation<'_, E> {
 }
 
 /// Returns the process whose count has grown most, and by how much, if any has.
-fn find_growth(before: &Counts, after: &Counts) -> Option<(ProcessIndex, usize)> {
+pub(super) fn find_growth(before: &Counts, after: &Counts) -> Option<(ProcessIndex, usize)> {
     (after.iter_indexed())
         .map(|(process, count)| (process, count.saturating_sub(before[process])))
         .filter(|&(_, growth)| growth > 0)

@@ -9,12 +9,14 @@
 mod connection_leak;
 mod control;
 mod control_edits;
+mod creation_leak;
 mod fault_leak;
 mod flood;
 mod fresh_start;
 mod idle_probe;
 pub(super) mod idle_state;
 mod inactivity;
+mod isolation_control;
 mod storage_leak;
 mod suspension;
 mod unsynced_acknowledgement;

@@ -8,14 +8,16 @@
 mod decoding;
 mod growth;
 mod opacity;
+mod renaming;
 mod suffix;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use self::growth::{MessageGrowth, MessageSize};
+pub(crate) use self::renaming::ValueRenamer;
 pub(crate) use self::suffix::MIN_VALUE_BYTES;
-use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
+use self::suffix::{MAX_VALUE_BYTES, Suffix, is_delimited, is_quoted, list_suffixes, list_values};
 use crate::execution::checkers::membership::Memberships;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::{EditRecord, Ledger};
@@ -57,6 +59,7 @@ struct Occurrence {
     value_index: u32,
     /// Whether quotes or a length prefix delimit it.
     is_whole: bool,
+    is_quoted: bool,
     /// Whether no further digit follows it.
     has_all_digits: bool,
 }
@@ -105,6 +108,10 @@ pub(crate) struct IsolationOracle {
     pub has_opaque_message: bool,
     /// The first one. It is reported after the oracles that judge the final state.
     pub violation: Option<Box<Violation>>,
+    /// Whether the value of `violation` is in quotes, so that it is no match by chance.
+    pub is_violation_certain: bool,
+    /// Whether a control run has shown that no match is a leak.
+    pub ignores_matches: bool,
 }
 
 impl IsolationOracle {
@@ -146,6 +153,8 @@ impl IsolationOracle {
             message_growths,
             has_opaque_message: false,
             violation: None,
+            is_violation_certain: false,
+            ignores_matches: false,
         }
     }
 
@@ -155,19 +164,14 @@ impl IsolationOracle {
         self.unauthorized_edits
             .extend((!is_authorized).then_some(edit));
         let start = self.values.len() as u32;
-        for suffix in list_suffixes(json).filter(|suffix| suffix.edit == edit) {
-            let word = json[..suffix.start].iter().rev();
-            let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
-            let length = (word_length + suffix.end - suffix.start).min(MAX_VALUE_BYTES);
-            if length >= MIN_VALUE_BYTES {
-                let mut bytes = [0; MAX_VALUE_BYTES];
-                bytes[..length].copy_from_slice(&json[suffix.end - length..suffix.end]);
-                self.values.push(Value {
-                    edit,
-                    length: length as u8,
-                    bytes,
-                });
-            }
+        for value in list_values(json, edit) {
+            let mut bytes = [0; MAX_VALUE_BYTES];
+            bytes[..value.len()].copy_from_slice(value);
+            self.values.push(Value {
+                edit,
+                length: value.len() as u8,
+                bytes,
+            });
         }
         let index = edit.0 as usize;
         (self.value_ranges).resize(self.value_ranges.len().max(index + 1), 0..0);
@@ -263,6 +267,7 @@ impl IsolationOracle {
                 edit,
                 value_index,
                 is_whole: is_delimited(bytes, end - length..end),
+                is_quoted: is_quoted(bytes, end - length..end),
                 has_all_digits: end == digits_end,
             })
         }));
@@ -271,7 +276,8 @@ impl IsolationOracle {
     fn check_occurrence(&mut self, delivery: Delivery<'_>, occurrence: Occurrence) {
         let Occurrence { edit, is_whole, .. } = occurrence;
         let get_value = || self.values[occurrence.value_index as usize].get_bytes();
-        if self.violation.is_none() {
+        if self.violation.is_none() && !self.ignores_matches {
+            self.is_violation_certain = occurrence.is_quoted;
             if !self.is_readable(delivery, edit)
                 && (is_whole
                     || occurrence.has_all_digits && !self.is_ambiguous(delivery, get_value()))
@@ -437,6 +443,8 @@ mod tests {
             message_growths: vec![MessageGrowth::default(); 2],
             has_opaque_message: false,
             violation: None,
+            is_violation_certain: false,
+            ignores_matches: false,
         };
         let mut ledger = Ledger::default();
         for (id, notebook) in [(1, 0), (12, 1), (45, 0), (67, 1), (90, 1), (678, 0)] {

@@ -65,15 +65,27 @@ pub(super) fn list_suffixes(bytes: &[u8]) -> impl Iterator<Item = Suffix> {
     })
 }
 
+/// Lists the values in `json`, the encoding of `edit`, that end with its ID.
+pub(super) fn list_values(json: &[u8], edit: EditId) -> impl Iterator<Item = &[u8]> {
+    let suffixes = list_suffixes(json).filter(move |suffix| suffix.edit == edit);
+    suffixes.filter_map(|suffix| {
+        let word = json[..suffix.start].iter().rev();
+        let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
+        let length = (word_length + suffix.end - suffix.start).min(MAX_VALUE_BYTES);
+        (length >= MIN_VALUE_BYTES).then(|| &json[suffix.end - length..suffix.end])
+    })
+}
+
+pub(super) fn is_quoted(bytes: &[u8], range: Range<usize>) -> bool {
+    bytes[..range.start].last() == Some(&b'"') && bytes.get(range.end) == Some(&b'"')
+}
+
 /// Returns true if quotes or a length prefix show that `range` of `bytes` is a whole string.
 pub(super) fn is_delimited(bytes: &[u8], range: Range<usize>) -> bool {
     const MESSAGE_PACK_STRING_TAG: u8 = 0xa0;
     let length = range.len() as u8;
-    match bytes[..range.start].last() {
-        Some(b'"') => bytes.get(range.end) == Some(&b'"'),
-        Some(&prefix) => prefix == length || prefix == MESSAGE_PACK_STRING_TAG | length,
-        None => false,
-    }
+    let is_length = |&prefix: &u8| prefix == length || prefix == MESSAGE_PACK_STRING_TAG | length;
+    bytes[..range.start].last().is_some_and(is_length) || is_quoted(bytes, range)
 }
 
 #[cfg(test)]

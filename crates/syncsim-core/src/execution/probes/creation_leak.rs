@@ -1,0 +1,138 @@
+//! Telling a leak for each creation from a connection or a timer that each item needs.
+//!
+//! An engine that needs one for each item needs it again after a restart: at its start, at a read, or at
+//! the item's next update.
+
+use serde_json::Value;
+
+use super::fault_leak::{Fault, RECONNECTION_TIME, RESET_COUNT, Resource, find_growth};
+use super::fresh_start::EmptyDisks;
+use crate::contract::ItemEffect;
+use crate::engine::Engine;
+use crate::execution::simulation::{Abort, Simulation};
+use crate::id::ItemId;
+use crate::index::ProcessIndex;
+use crate::model::{Model, NotebookState};
+use crate::plan::EditIntent;
+use crate::result::UNJUDGED_CREATIONS_COUNTER;
+
+/// A round shows something only if it creates, or updates, this many items.
+const MIN_ITEM_COUNT: usize = RESET_COUNT as usize / 2;
+/// An engine that gains this many connections or timers in a round of updates needs them for its items.
+const MIN_REGAINED_COUNT: usize = MIN_ITEM_COUNT / 2;
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Runs a round of `intent`, which may create items. If a process gains some of `resource` by that, returns
+    /// an edit whose repetition adds only what no item needs.
+    pub(super) fn find_suspect_edit(
+        &mut self,
+        resource: Resource,
+        intent: &EditIntent,
+    ) -> Result<Option<EditIntent>, Abort> {
+        let initial_state = self.read_author(intent)?;
+        let initial_counts = self.count_resources(resource);
+        self.repeated_edit = Some(intent.clone());
+        self.run_fault_round(self.find_author(intent), Fault::Edits)?;
+        let counts = self.count_resources(resource);
+        let Some((process, _)) = find_growth(&initial_counts, &counts) else {
+            return Ok(None);
+        };
+        let state = self.read_author(intent)?;
+        self.restart_and_read()?;
+        if 2 * self.count_resources(resource)[process] >= counts[process] {
+            return Ok(None);
+        }
+        if intent.kind.get_properties().effect != ItemEffect::Create
+            && !self.contract.partial_cache
+            && !may_have_created::<E::Model>(&initial_state, &state)
+        {
+            return Ok(Some(intent.clone()));
+        }
+        let new_items: Vec<_> = (state.into_keys())
+            .filter(|item| !initial_state.contains_key(item))
+            .collect();
+        self.update_new_items(resource, process, intent, &new_items)
+    }
+
+    /// Updates `items`, which `creation` has made, with each edit kind of the contract. Returns `creation` if
+    /// `process` gains none of `resource` by that, and otherwise the last update, unless that may create too.
+    fn update_new_items(
+        &mut self,
+        resource: Resource,
+        process: ProcessIndex,
+        creation: &EditIntent,
+        items: &[ItemId],
+    ) -> Result<Option<EditIntent>, Abort> {
+        let contract = self.contract.clone();
+        let update_kinds = (contract.edit_kinds.iter()).filter(|&kind| {
+            *kind != creation.kind && kind.get_properties().effect == ItemEffect::Update
+        });
+        let mut is_unneeded = false;
+        for kind in update_kinds.filter(|_| items.len() >= MIN_ITEM_COUNT) {
+            let initial_state = self.read_author(creation)?;
+            let initial_count = self.count_resources(resource)[process];
+            // A custom model may select its item by either field.
+            for (selector, &item) in (0..).zip(items) {
+                self.repeated_edit = Some(EditIntent {
+                    kind: kind.clone(),
+                    target: Some(item),
+                    selector,
+                    size_bytes: 1,
+                    ..creation.clone()
+                });
+                self.repeat_edit()?;
+            }
+            self.run_until(self.world.now + RECONNECTION_TIME)?;
+            let growth = self.count_resources(resource)[process].saturating_sub(initial_count);
+            let state = self.read_author(creation)?;
+            let is_updated = |item: &&ItemId| {
+                (state.get(item)).is_some_and(|value| initial_state.get(item) != Some(value))
+            };
+            if growth < MIN_REGAINED_COUNT {
+                is_unneeded |= items.iter().filter(is_updated).count() >= MIN_ITEM_COUNT;
+            } else if !may_have_created::<E::Model>(&initial_state, &state) {
+                // The last item has its connection or timer now, so a further update needs none.
+                return Ok(self.repeated_edit.clone());
+            } else if state.len() < initial_state.len() + MIN_REGAINED_COUNT {
+                // Unlike the growth of a kind that creates items, this one is for existing items.
+                return Ok(None);
+            }
+            self.restart_and_read()?;
+        }
+        if !is_unneeded {
+            let check_counts = &mut self.checkers.coverage.check_counts;
+            *(check_counts.entry(UNJUDGED_CREATIONS_COUNTER.into())).or_default() += 1;
+        }
+        Ok(is_unneeded.then(|| creation.clone()))
+    }
+
+    fn read_author(&mut self, intent: &EditIntent) -> Result<NotebookState<E::Model>, Abort> {
+        self.read_notebook(self.find_author(intent), intent.notebook)
+    }
+
+    /// Restarts all processes, has the clients show their items, and lets the system settle.
+    fn restart_and_read(&mut self) -> Result<(), Abort> {
+        self.restart_with_empty_disks(EmptyDisks::None)?;
+        self.run_until(self.world.now + RECONNECTION_TIME)?;
+        self.read_running_clients()?;
+        self.begin_leak_check();
+        self.run_until(self.world.now + self.get_settlement_timeout())
+    }
+}
+
+/// Returns true if `after` has new items, or has many more JSON values: a custom model may keep its
+/// documents inside of one item.
+fn may_have_created<M: Model>(before: &NotebookState<M>, after: &NotebookState<M>) -> bool {
+    let count_state_values =
+        |state| serde_json::to_value(state).map_or(0, |json| count_values(&json));
+    after.keys().any(|item| !before.contains_key(item))
+        || count_state_values(after) >= count_state_values(before) + MIN_ITEM_COUNT
+}
+
+fn count_values(json: &Value) -> usize {
+    1 + match json {
+        Value::Array(elements) => elements.iter().map(count_values).sum(),
+        Value::Object(members) => members.values().map(count_values).sum(),
+        _ => 0,
+    }
+}
