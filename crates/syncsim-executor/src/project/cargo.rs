@@ -1,5 +1,7 @@
 //! Compiles the runner of a Cargo package.
 
+use std::fs::File;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -97,7 +99,7 @@ impl Metadata {
         command: &mut Command,
         directory: &Path,
         advice: &str,
-    ) -> Result<String, ExecutorError> {
+    ) -> Result<Executables, ExecutorError> {
         let hash = blake3::hash(self.workspace_root.as_os_str().as_encoded_bytes());
         let subdirectory = Path::new(CHECKOUTS_DIRECTORY_NAME).join(&hash.to_hex()[..16]);
         let mut paths = vec![self.target_directory.join(&subdirectory)];
@@ -113,10 +115,33 @@ impl Metadata {
             workspace_root: &self.workspace_root,
             paths,
         };
-        (artifacts.track_sources(|| run_cargo(command, directory, advice))).map_err(|error| {
+        let result = artifacts.track_sources(|| run_cargo(command, directory, advice));
+        let (output, lock) = result.map_err(|error| {
             let path = self.target_directory.display();
             InvalidInput(format!("cannot write to {path}: {error}"))
-        })?
+        })?;
+        let output = output?;
+        let parse_line = |line| Some(serde_json::from_str::<Artifact>(line).ok()?.executable);
+        Ok(Executables {
+            paths: output.lines().filter_map(parse_line).collect(),
+            _lock: lock,
+        })
+    }
+}
+
+/// The paths of a build's executables. Every set of features has the same paths, so other builds of the checkout wait
+/// until this is dropped.
+#[derive(Debug)]
+pub struct Executables {
+    paths: Vec<PathBuf>,
+    _lock: File,
+}
+
+impl Deref for Executables {
+    type Target = [PathBuf];
+
+    fn deref(&self) -> &[PathBuf] {
+        &self.paths
     }
 }
 
@@ -170,11 +195,10 @@ pub fn build_cargo_project(
     } else if cfg!(target_os = "linux") {
         command.arg("--").args(LINUX_FLAGS);
     }
-    let output = metadata.run_build(&mut command, directory, &advice)?;
-    let artifact = (output.lines().rev())
-        .find_map(|line| serde_json::from_str::<Artifact>(line).ok())
+    let executables = metadata.run_build(&mut command, directory, &advice)?;
+    let path = (executables.last())
         .ok_or_else(|| InvalidInput(format!("cargo built no executable for {binary_name}")))?;
-    Build::open(&artifact.executable)
+    Build::open(path)
 }
 
 /// Appends `GETRANDOM_FLAG` to the flags of a wasm build. Cargo takes those from only the first of four sources that has any.
@@ -246,7 +270,7 @@ fn uses_build_flags(directory: &Path) -> Result<bool, ExecutorError> {
 pub fn build_executables(
     directory: &Path,
     options: &CargoOptions,
-) -> Result<Vec<PathBuf>, ExecutorError> {
+) -> Result<Executables, ExecutorError> {
     let mut command = create_cargo_command(directory, BuildTarget::Native)?;
     let metadata = Metadata::load(directory, BuildTarget::Native)?;
     command
@@ -263,11 +287,7 @@ pub fn build_executables(
         } else {
             RELEASE_PROFILE
         });
-    let output = metadata.run_build(&mut command, directory, "")?;
-    let artifacts = output
-        .lines()
-        .filter_map(|line| serde_json::from_str::<Artifact>(line).ok());
-    Ok(artifacts.map(|artifact| artifact.executable).collect())
+    metadata.run_build(&mut command, directory, "")
 }
 
 /// Returns the names of all binaries of the workspace, including those that `build_executables` omits.
@@ -394,6 +414,33 @@ mod tests {
                 assert_eq!(String::from_utf8_lossy(&output.stdout), name, "{key}");
             }
         }
+    }
+
+    #[test]
+    fn concurrent_build_with_other_features_replaces_no_executable_in_use() {
+        let root = tempfile::tempdir().unwrap();
+        let manifest = "package.name = 'notes'\nfeatures.batching = []\n[workspace]";
+        let source = r#"fn main() { print!("{}", cfg!(feature = "batching")) }"#;
+        fs::create_dir(root.path().join("src")).unwrap();
+        fs::write(root.path().join("Cargo.toml"), manifest).unwrap();
+        fs::write(root.path().join("src/main.rs"), source).unwrap();
+        let build_engine = |all_features| {
+            let options = CargoOptions {
+                all_features,
+                ..Default::default()
+            };
+            build_executables(root.path(), &options).unwrap()
+        };
+        let read_output = |paths: Executables| Command::new(&paths[0]).output().unwrap().stdout;
+        assert_eq!(read_output(build_engine(true)), b"true");
+        let executables = build_engine(false);
+        std::thread::scope(|scope| {
+            let other_build = scope.spawn(|| read_output(build_engine(true)));
+            // The other build only has to link its cached executable.
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            assert_eq!(read_output(executables), b"false");
+            assert_eq!(other_build.join().unwrap(), b"true");
+        });
     }
 
     #[test]

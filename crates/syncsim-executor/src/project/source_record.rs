@@ -48,7 +48,8 @@ pub struct ArtifactDirectories<'a> {
 
 impl ArtifactDirectories<'_> {
     /// Calls `build`, after deleting all artifacts if Cargo could take an outdated one for current.
-    pub fn track_sources<T>(&self, build: impl FnOnce() -> T) -> io::Result<T> {
+    /// No other command changes the artifacts until the returned file is closed.
+    pub fn track_sources<T>(&self, build: impl FnOnce() -> T) -> io::Result<(T, File)> {
         let record_path = self.paths[0].with_extension("json");
         fs::create_dir_all(record_path.parent().unwrap_or(&record_path))?;
         let mut options = File::options();
@@ -97,7 +98,7 @@ impl ArtifactDirectories<'_> {
             }
         }
         record.save_to_file(&mut file)?;
-        Ok(result)
+        Ok((result, file))
     }
 
     /// Adds the files that the dep-info files of rustc and Cargo name, unless `record` has them. Returns the build scripts

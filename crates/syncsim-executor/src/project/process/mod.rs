@@ -15,7 +15,7 @@ use syncsim_process::manifest::{
 };
 
 use self::file_set::FileSet;
-use super::cargo::{CargoOptions, build_executables, list_binary_names};
+use super::cargo::{CargoOptions, Executables, build_executables, list_binary_names};
 use super::command::run_build_command;
 use super::manifest::{
     UnsupportedVersion, check_listed_files, check_version, read_manifest, read_manifest_table,
@@ -90,10 +90,10 @@ pub fn build_process_project(
         .canonicalize()
         .map_err(|error| report_manifest_problem(directory, error))?;
     run_build_command(&project.build_command, &directory)?;
-    let cargo_executables = match directory.join("Cargo.toml").is_file() {
-        true => build_cargo_programs(&project, &directory, cargo_options)?,
-        false => Vec::new(),
-    };
+    let executables = (directory.join("Cargo.toml").is_file())
+        .then(|| build_cargo_programs(&project, &directory, cargo_options))
+        .transpose()?;
+    let cargo_executables = executables.as_deref().unwrap_or_default();
     let programs = project.backend.iter().chain(&project.client);
     let initial_files = programs.flat_map(|program| program.initial_files.values());
     check_listed_files(&directory, "files", project.files.iter().map(Path::new))?;
@@ -114,7 +114,7 @@ pub fn build_process_project(
         .into_iter()
         .flatten()
     {
-        program::add_programs(&mut files, program, &project.programs, &cargo_executables)?;
+        program::add_programs(&mut files, program, &project.programs, cargo_executables)?;
         for source in program.initial_files.values() {
             files.add_project_tree(source.as_ref())?;
         }
@@ -148,7 +148,7 @@ fn build_cargo_programs(
     project: &ProjectManifest,
     directory: &Path,
     cargo_options: &CargoOptions,
-) -> Result<Vec<PathBuf>, ExecutorError> {
+) -> Result<Executables, ExecutorError> {
     let paths = build_executables(directory, cargo_options)?;
     let mut unbuilt_names = list_binary_names(directory)?;
     unbuilt_names.retain(|name| !paths.iter().any(|path| path.ends_with(name)));
