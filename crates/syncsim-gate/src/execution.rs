@@ -6,7 +6,7 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
-use syncsim_runner::failure::Symptom;
+use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::retry::{self, RetryOutcome};
 use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
@@ -131,6 +131,20 @@ pub(crate) enum Comparison {
 
 pub(crate) fn has_same_symptom(first: &Violation, second: &Violation) -> bool {
     Symptom::from(first).matches_other_build(&second.into())
+}
+
+/// Returns `violation`, which `plan` has on the current build, with the whole of each text that a worker has truncated.
+pub(crate) fn restore_texts(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+) -> Result<Violation, GateError> {
+    let mut texts = (violation.details.iter()).chain([&violation.kind, &violation.message]);
+    let result = match texts.any(|text| text.ends_with(TRUNCATION_MARKER)) {
+        true => executor.execute_plan(BuildRole::Current, plan, None)?,
+        false => None,
+    };
+    Ok(find_violation(result.as_ref()).unwrap_or(violation).clone())
 }
 
 pub(crate) fn find_violation(result: Option<&ExecutionResult>) -> Option<&Violation> {

@@ -13,7 +13,7 @@ use syncsim_core::result::{
 };
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
-use syncsim_runner::failure::Symptom;
+use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::{Attempt, BuildDigest, Divergence};
 
@@ -183,8 +183,10 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
         .load_checkout_paths()
         .unwrap_or_default();
     checkout_paths.rewrite_kind(symptom.oracle, &mut symptom.kind);
+    let kind_prefix = violation.kind.strip_suffix(TRUNCATION_MARKER);
     if let Outcome::Fail(replayed) = &result.outcome
         && saved == actual
+        && !kind_prefix.is_some_and(|prefix| replayed.kind.starts_with(prefix))
         && !symptom.matches_same_build(&Symptom::from(&**replayed))
     {
         let message = format!(

@@ -174,6 +174,28 @@ fn exception_with_another_cause_is_a_regression() {
     assert_eq!(summary["problems"][0]["status"], "regression");
 }
 
+#[test]
+fn crash_with_a_truncated_kind_and_message_replays_and_is_known_only_with_the_same_end() {
+    let workspace = Workspace::new();
+    let write_crash = |last_word: &str| {
+        let error = format!("new Error('title '.repeat(3000) + '{last_word}')");
+        let body = format!("throw Object.assign({error}, {{ name: 'Sync'.repeat(300) }});");
+        write_typescript_project(&workspace, "", &body);
+    };
+    write_crash("differs");
+    workspace.run_command(&format!("{RUN} --output-directory old"), 1);
+    let failure = workspace.read_text("old/failures/0.json");
+    assert_contains(&failure, "Sync [truncated]");
+    workspace.run_command("replay old --original", 1);
+    for (last_word, expected_status) in [("differs", "known"), ("vanished", "regression")] {
+        write_crash(last_word);
+        // Every plan fails, so a known failure leaves nothing tested.
+        let command = format!("{RUN} --known-failures old --baseline old");
+        let summary = workspace.run_json_command(&command, 1);
+        assert_eq!(summary["problems"][0]["status"], expected_status);
+    }
+}
+
 /// The client crashes in the seconds whose remainder of a division by 3 is one of `phases`.
 fn write_periodic_defect(workspace: &Workspace, phases: &[u64]) {
     let condition = format!("{phases:?}.includes(Math.floor(performance.now() / 1000) % 3)");

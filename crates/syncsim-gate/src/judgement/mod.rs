@@ -23,7 +23,7 @@ use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
 use crate::crash_samples::CrashRecorder;
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
-    find_harness_error, find_violation, has_same_symptom,
+    find_harness_error, find_violation, has_same_symptom, restore_texts,
 };
 use crate::known::{KnownFailure, SeedKey, is_covered, is_same_call};
 use crate::shrinking::{add_difference_note, shrink_crash, shrink_difference, shrink_failure};
@@ -68,6 +68,16 @@ pub fn judge_seed(
 ) -> Result<Conclusion, GateError> {
     let Some(failure) = seed.shrunk_failure else {
         return Ok(Conclusion::Unshrunk);
+    };
+    let failure = &ShrunkFailure {
+        violation: restore_texts(executor, &failure.plan, &failure.violation)?,
+        ..failure.clone()
+    };
+    let seed = &FailingSeed {
+        key: seed.key.clone(),
+        violation: &restore_texts(executor, seed.plan, seed.violation)?,
+        shrunk_failure: Some(failure),
+        ..*seed
     };
     let mut judgement = Judgement {
         executor: &mut CrashRecorder::new(executor),

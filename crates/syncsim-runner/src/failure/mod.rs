@@ -24,6 +24,8 @@ use crate::BuildDigest;
 use crate::hang::HANG_KIND;
 
 pub const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
+/// It ends each text that a worker has shortened for the farm's messages.
+pub const TRUNCATION_MARKER: &str = " [truncated]";
 
 /// A failing seed. The serde form is for messages; files use `to_json` and `from_json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

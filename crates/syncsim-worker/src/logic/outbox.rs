@@ -10,7 +10,7 @@ use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::limits::MAX_NAME_BYTES;
 use syncsim_farm::message::{Lease, Task, TaskIndex};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
-use syncsim_runner::failure::ShrunkFailure;
+use syncsim_runner::failure::{ShrunkFailure, TRUNCATION_MARKER};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 
 use crate::backend::TaskOutcome;
@@ -283,7 +283,7 @@ fn truncate_violation(violation: &mut Violation) -> usize {
 pub(super) fn truncate_text(text: &mut String, max_bytes: usize) -> usize {
     if text.len() > max_bytes {
         text.truncate(text.floor_char_boundary(max_bytes));
-        text.push_str(" [truncated]");
+        text.push_str(TRUNCATION_MARKER);
     }
     text.len()
 }
