@@ -417,6 +417,44 @@ mod tests {
     }
 
     #[test]
+    fn older_source_and_deletion_are_compiled_in_a_package_named_registry() {
+        const SCRIPT_SOURCE: &str = r#"fn main() {
+            println!("cargo:rerun-if-changed=migrations");
+            println!("cargo:rustc-env=COUNT={}", std::fs::read_dir("migrations").unwrap().count());
+        }"#;
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("registry");
+        let reset_time = |path: &str| {
+            let file = File::open(directory.join(path)).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        };
+        let write_file = |path: &str, text: &str| {
+            fs::create_dir_all(directory.join(path).parent().unwrap()).unwrap();
+            fs::write(directory.join(path), text).unwrap();
+            reset_time(path);
+        };
+        let write_source = |name: &str| {
+            let source = format!("fn main() {{ print!(\"{name} {{}}\", env!(\"COUNT\")) }}");
+            write_file("src/main.rs", &source);
+        };
+        let read_output = || {
+            let paths = build_executables(&directory, &Default::default()).unwrap();
+            Command::new(&paths[0]).output().unwrap().stdout
+        };
+        write_file("Cargo.toml", "package.name = 'notes'\n[workspace]");
+        write_file("build.rs", SCRIPT_SOURCE);
+        write_file("migrations/1.sql", "");
+        write_file("migrations/2.sql", "");
+        write_source("first");
+        assert_eq!(read_output(), b"first 2");
+        write_source("second");
+        assert_eq!(read_output(), b"second 2");
+        fs::remove_file(directory.join("migrations/2.sql")).unwrap();
+        reset_time("migrations");
+        assert_eq!(read_output(), b"second 1");
+    }
+
+    #[test]
     fn concurrent_build_with_other_features_replaces_no_executable_in_use() {
         let root = tempfile::tempdir().unwrap();
         let manifest = "package.name = 'notes'\nfeatures.batching = []\n[workspace]";

@@ -15,8 +15,8 @@ use walkdir::WalkDir;
 
 use super::build_scripts::BuildScript;
 
-/// Cargo never changes a downloaded package, whose path has one of these parts.
-const IMMUTABLE_PATH_PARTS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
+/// Cargo never changes a downloaded package, which is in one of these directories of its home.
+const IMMUTABLE_DIRECTORIES: [&str; 2] = ["registry/src", "git/checkouts"];
 /// An editor may rename a file this long after it has written it.
 const MAX_RENAME_DELAY: Duration = Duration::from_secs(1);
 
@@ -76,7 +76,9 @@ impl ArtifactDirectories<'_> {
             record.script_digests.insert(path, digest);
         }
         let is_stale = match previous {
-            Some(previous) => previous.has_undetected_change(&record),
+            Some(previous) => {
+                previous.has_undetected_change(&record) || previous.has_undetected_deletion()
+            }
             None => !text.is_empty(),
         };
         if is_stale {
@@ -104,11 +106,13 @@ impl ArtifactDirectories<'_> {
     /// Adds the files that the dep-info files of rustc and Cargo name, unless `record` has them. Returns the build scripts
     /// of local packages whose inputs no such file names.
     fn add_sources(&self, record: &mut SourceRecord) -> Vec<BuildScript> {
-        let is_source = |path: &Path| {
-            let text = path.to_string_lossy();
-            !IMMUTABLE_PATH_PARTS.iter().any(|part| text.contains(part))
-                && !self.paths.iter().any(|prefix| path.starts_with(prefix))
-        };
+        let cargo_home = (std::env::var_os("CARGO_HOME").map(PathBuf::from))
+            .or_else(|| Some(std::env::home_dir()?.join(".cargo")));
+        let mut other_directories = self.paths.clone();
+        for home in cargo_home.iter().map(|home| self.workspace_root.join(home)) {
+            other_directories.extend(IMMUTABLE_DIRECTORIES.map(|name| home.join(name)));
+        }
+        let is_source = |path: &Path| !other_directories.iter().any(|it| path.starts_with(it));
         let mut paths = BTreeSet::new();
         let mut scripts = Vec::new();
         for directory in &self.paths {
@@ -166,6 +170,15 @@ impl SourceRecord {
                 None => read_change_time(path).is_some_and(|it| it > self.start_time),
             };
             is_changed && !is_detected()
+        })
+    }
+
+    /// In a directory that a build script watches, Cargo detects a deletion only by the directory's later time.
+    fn has_undetected_deletion(&self) -> bool {
+        self.files.keys().filter(|path| !path.exists()).any(|path| {
+            let metadata = path.ancestors().find_map(|parent| parent.metadata().ok());
+            let time = metadata.and_then(|metadata| metadata.modified().ok());
+            time <= Some(self.end_time.unwrap_or(self.start_time))
         })
     }
 
