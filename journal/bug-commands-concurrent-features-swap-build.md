@@ -9,6 +9,6 @@ In 7 of 15 rounds one build equaled the other command's, without a message. Rele
 
 **Cost.** A concurrent build of the same checkout waits that much longer. That was not measured.
 
-**Test.** `cargo::tests::concurrent_build_with_other_features_replaces_no_executable_in_use` in the executor.
+**Test.** `cargo::tests::concurrent_build_with_other_features_replaces_no_executable_in_use` in the executor. It fails if the lock is released early, and the finder's script now gives 0 of 15.
 
 **Other options and limits.** A directory for each set of features would compile all dependencies again. A project's own `build_command` is not locked.

@@ -20,12 +20,12 @@ pub(crate) const RETURNED_ERROR_PREFIX: &str = "error at ";
 const OUTPUT_HEADING_SUFFIX: &str = " ends with:";
 const ABORT_SIGNAL: &str = "6";
 /// The first lines that Python, Go and Node print after `abort`.
-const ABORT_DUMP_PREFIXES: [&str; 3] = [
+pub(crate) const ABORT_DUMP_PREFIXES: [&str; 3] = [
     "Fatal Python error: Aborted",
     "SIGABRT: abort",
     "----- Native stack trace",
 ];
-const PYTHON_FRAME_PREFIX: &str = "File \"";
+pub(crate) const PYTHON_FRAME_PREFIX: &str = "File \"";
 
 /// A returned error has no backtrace. This adds the frame of its location, from which the kind gets the function.
 pub(crate) fn add_error_frame<E>(
@@ -84,7 +84,7 @@ pub fn refine_error_kind(violation: &Violation) -> String {
     }
 }
 
-fn is_process_kind(kind: &str) -> bool {
+pub(crate) fn is_process_kind(kind: &str) -> bool {
     (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix))
 }
 
@@ -203,7 +203,7 @@ pub(crate) fn get_file_name(location: &str) -> &str {
 
 /// Returns the type that follows Python's last frame, or else the one that precedes another runtime's first frame,
 /// with its line.
-fn find_exception(details: &[String]) -> Option<(&str, &str)> {
+pub(crate) fn find_exception(details: &[String]) -> Option<(&str, &str)> {
     let is_frame = |line: &String, prefix| line.trim_start().starts_with(prefix);
     if let Some(index) = details
         .iter()

@@ -2,6 +2,7 @@
 
 use syncsim_core::result::Violation;
 
+use super::error_lines::list_error_lines;
 use crate::error_kind::{find_error_text, list_error_words, list_stack_locations};
 use crate::source_path::has_source_location;
 
@@ -28,15 +29,16 @@ impl From<&Violation> for CallSite {
 pub struct CrashMessage {
     /// Each run of letters and digits, and each other character that is not whitespace.
     pub tokens: Vec<String>,
-    /// The words that have no digit and are outside double quotes, brackets and braces.
+    /// The words of the first line that have no digit and are outside double quotes, brackets and braces.
     pub words: Vec<String>,
 }
 
 impl CrashMessage {
     /// Returns `None` unless `violation` is a crash with a message.
     pub fn from_violation(violation: &Violation) -> Option<Self> {
-        let words = (find_error_text(violation)?.split_whitespace())
-            .filter(|word| !has_source_location(word));
+        let texts = std::iter::once(find_error_text(violation)?).chain(list_error_lines(violation));
+        let words =
+            (texts.flat_map(str::split_whitespace)).filter(|word| !has_source_location(word));
         let is_address = |token: &String| {
             (token.strip_prefix("0x")).is_some_and(|it| it.len() > MAX_ERROR_CODE_DIGIT_COUNT)
         };

@@ -2,6 +2,7 @@
 
 mod crash;
 mod directory;
+mod error_lines;
 mod file;
 mod moved;
 mod signature;

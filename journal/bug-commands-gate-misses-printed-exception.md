@@ -1,0 +1,15 @@
+# The gate compared only one line of a crash's message
+
+**Found by** an independent test of the gate. A build that crashed with "the local database is corrupt" was accepted beside a known "upload failed with HTTP 404" if that text was
+on a later line, in a cause, in an `asyncio.TaskGroup`, or after a logged exception. That held for child processes, TypeScript and reported errors.
+
+**Cause.** A violation's `message` has the first line of an error, and its `details` the rest. The gate read that line, or one line of a process's output.
+
+**Fix.** The tokens of a message include each line of the error that is no frame or source excerpt. For a process, those start at its last panic or at the first traceback of its last chain.
+The words that group failures are unchanged, so committed files keep their identity.
+
+**Cost.** What a process prints between its exception and its exit is part of the message, so a changed log line there makes a known crash a regression. No time was measured.
+
+**Test.** `failure::error_lines::tests` in the runner. They were not run without the fix; the finder's scripts were.
+
+**Other options and limits.** Comparing all output would make every added log line a regression. A host keeps only the end of the output, so the start of a longer error is not compared.
