@@ -8,9 +8,8 @@ All three rules are gone; [The gate fails closed](gate-fails-closed.md) has the 
 Tests: `without_a_baseline_a_file_of_another_build_covers_only_its_own_seed_or_plan`, `without_a_baseline_another_build_knows_only_the_seeds_of_the_files`,
 `symptom_without_a_file_is_new_although_its_plan_contains_a_known_failure` and `presumptions_of_an_earlier_release_are_not_accepted`.
 
-**A moved trigger** was taken as evidence even for a plan on which the timing had not changed at all. One commit could thus move the known bug and add one with its symptom. That part is decidable:
-the gate now executes the plan on both builds up to the input at which it fails, by a lower `event_limit`. If the trace hashes are equal there, no change of timing explains the difference, and the failure is undecided.
-A first version stopped one event early, which is within an edit, where no limit applies. Test: `moved_failure_is_no_evidence_for_a_plan_with_one_trace_until_it_fails`; the earlier expected-failure test failed without the fix and passed with it.
+**A moved trigger** remained as evidence: a close variant that fails alike on the baseline and passes on the current build. One commit could thus move the known bug and add one with its symptom.
+A first fix refused it only if both builds had one trace up to the failure. A commit that also changed a timer still exited with 0.
 
-**Not fixed** if the commit also changes that plan's trace before the failure: [gate_timing_change_hides_new_bug](../tests/known-issues/bugs/gate_timing_change_hides_new_bug) now changes a timer too.
-[The gate fails closed](gate-fails-closed.md) shows that executions cannot tell this from a harmless change.
+Executions cannot tell that commit from a harmless one, so the evidence does not decide it. It is now undecided, with the reason `moved_trigger`, and a failure is known only if the same plan fails alike on the baseline.
+[The gate fails closed](gate-fails-closed.md) has the cost. Test: `plan_that_the_baseline_passes_is_not_known_although_the_trigger_has_moved`, which replaces two assertions of the opposite. The earlier expected-failure test showed the bug.

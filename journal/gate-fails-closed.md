@@ -11,7 +11,7 @@ The old evidence was any variant that fails alike on the baseline with another t
 | --- | --- |
 | A variant fails on both builds (old) | It accepts the new bug above. |
 | Most variants fail on both builds | Not built. Plans of a known bug after a harmless change had 149 of 150, but so would a fragile new bug beside a known one. |
-| A variant fails on the baseline and passes on the current build (chosen) | A change that only adds a bug has no such variant. A change of timing mostly has one among the first few. |
+| A variant fails on the baseline and passes on the current build (chosen at first, and withdrawn in the last section) | A change that only adds a bug has no such variant. A change of timing mostly has one among the first few. |
 | The same, with a random walk on the baseline to find one | Not built. After any change of timing it would find one near every known bug. |
 
 This is no proof. If one commit changes the timing and adds a bug with a known symptom whose plans are close to the known bug's, some of its seeds can be accepted. For a whole plan, other timings
@@ -67,6 +67,12 @@ find it. A seed that has no passing remainder is reported as not tested; this on
 
 ## A known symptom in a commit that changes the timing
 
-No rule closes this gap. The evidence is a variant that fails alike on the baseline and passes on the current build. A harmless change that moves a known bug from one set of plans to another has exactly the results of a change that
-moves it elsewhere and adds a second bug on that set. Executions cannot tell the two apart, so refusing the second means refusing the first, and with it every night after a change of the protocol.
+The evidence was a variant that fails alike on the baseline and passes on the current build. A harmless change that moves a known bug from one set of plans to another has exactly the results of a change that
+moves it elsewhere and adds a second bug on that set. Executions cannot tell the two apart, so refusing the second means refusing the first.
 We considered comparing how many timings fail on only one build. A plan that drops the third message fails only on the current build in all its timings after a harmless change too, so that ratio decides nothing.
+
+We first kept the rule for that reason. But what the evidence does not decide must be `new`, so we now refuse both. The variant only selects the reason `moved_trigger`, which tells the reviewer that a harmless change is likely.
+A seed that the baseline passes can then never be known, by construction and not only in the measured pairs. The workflow is unchanged, because the first night after a change of the protocol already needed a review.
+Such a plan's shrink stays within its budget, since many seeds have one.
+
+The same argument shows that the false alarms have no fix: any rule that accepts the harmless commit accepts the other one too.

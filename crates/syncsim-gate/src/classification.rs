@@ -3,12 +3,11 @@
 //! | The plan on the baseline | Evidence |
 //! | --- | --- |
 //! | fails alike | present |
-//! | does not, has another trace before the failure, and a close variant fails alike there and passes on the current build | present |
-//! | does not, and many variants fail only on the current build | absent |
-//! | has no result, or none of these | undecided |
+//! | does not, many variants fail only on the current build, and none only on the baseline | absent |
+//! | has no result, or neither of these | undecided |
 //!
-//! A variant that fails on both builds is no evidence, because a known bug may be that close to a new one. A change that
-//! only adds a bug makes no plan pass, whereas a change of timing moves the known bug from some plans to others.
+//! No variant shows that the baseline has the failure, because a known bug may be that close to a new one. A variant that
+//! fails only on the baseline suggests a change of timing, but the same commit may have added a bug too.
 
 use std::cell::RefCell;
 
@@ -32,7 +31,7 @@ const MAX_SEARCH_ROUND_COUNT: u64 = 4;
 const CHANGED_PROTOCOL_ROUND_COUNT: u64 = 2;
 /// A regression has at most this many of the conclusive failures on both builds, where a known bug is close to it.
 const MAX_SHARED_FAILURE_COUNT: u32 = 10;
-/// How many other timings of a plan `compare_timings` executes, at most.
+/// How many other timings of a plan `has_regressed_timings` executes, at most.
 const TIMING_COUNT: usize = 48;
 /// If both builds fail equally often, so many timings fail only on the current build with a probability of 2 to the -16.
 const CONCLUSIVE_TIMING_COUNT: u32 = 16;
@@ -45,6 +44,9 @@ pub(crate) enum BaselineEvidence {
     Absent,
     Undecided(UndecidedReason),
 }
+
+pub(crate) const MOVED_TRIGGER: BaselineEvidence =
+    BaselineEvidence::Undecided(UndecidedReason::MovedTrigger);
 
 /// The variants of a plan that fail in its way, by the builds on which they do.
 #[derive(Default)]
@@ -118,7 +120,7 @@ pub(crate) fn search_baseline(
             .is_some()
         {
             match round_index {
-                0 if !has_same_history(executor, &plan)? => return Ok(BaselineEvidence::Present),
+                0 if !has_same_history(executor, &plan)? => return Ok(MOVED_TRIGGER),
                 _ => break,
             }
         }
@@ -162,8 +164,7 @@ pub(crate) fn is_plain_regression(
     plan: &Plan,
     violation: &Violation,
 ) -> Result<bool, GateError> {
-    Ok(!has_protocol_changed(executor, plan)?
-        && compare_timings(executor, plan, violation)? == BaselineEvidence::Absent)
+    Ok(!has_protocol_changed(executor, plan)? && has_regressed_timings(executor, plan, violation)?)
 }
 
 /// Returns true if the builds have different traces even for the first edit of `plan` alone.
@@ -208,13 +209,13 @@ pub(crate) fn has_same_history(
     Ok(false)
 }
 
-/// Executes other timings of `plan`, which fails with `violation` only on the current build, on both builds. Unlike a
-/// shrink, that does not change which bug a whole plan triggers.
-pub(crate) fn compare_timings(
+/// Returns true if other timings of `plan`, which fails with `violation` only on the current build, do so too. Unlike a
+/// shrink, they do not change which bug a whole plan triggers.
+pub(crate) fn has_regressed_timings(
     executor: &mut dyn PlanExecutor,
     plan: &Plan,
     violation: &Violation,
-) -> Result<BaselineEvidence, GateError> {
+) -> Result<bool, GateError> {
     let mut counts = VariantCounts::default();
     let is_decided = |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
         if !counts.add_variant(executor, variant, (BuildRole::Current, result), violation)?
@@ -226,13 +227,7 @@ pub(crate) fn compare_timings(
     };
     let mut search = VariantSearch::with_random_variants(plan, TIMING_COUNT);
     search.find_variant(executor, BuildRole::Current, violation, is_decided)?;
-    Ok(if counts.baseline_count > 0 {
-        BaselineEvidence::Present
-    } else if counts.current_count == CONCLUSIVE_TIMING_COUNT && counts.shared_count == 0 {
-        BaselineEvidence::Absent
-    } else {
-        BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
-    })
+    Ok(counts.current_count == CONCLUSIVE_TIMING_COUNT && counts.shared_count == 0)
 }
 
 /// Returns the fewest first steps of `plan` that fail on the current build as `plan` does with `violation`, if the

@@ -28,6 +28,8 @@ pub enum UndecidedReason {
     ExactTiming,
     /// The baseline crashes in the same function, but has not shown this message.
     OtherMessage,
+    /// The baseline does not fail alike, but it does in a close variant that the current build passes.
+    MovedTrigger,
 }
 
 /// The counters of the same names in the `Coverage` of a passing remainder.

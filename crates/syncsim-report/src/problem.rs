@@ -110,6 +110,9 @@ impl UndecidedFailure {
             }
             UndecidedReason::BaselineCannotRun => "the baseline cannot run its plan",
             UndecidedReason::OtherMessage => "the baseline crashes there only with other messages",
+            UndecidedReason::MovedTrigger => {
+                "the baseline fails alike only with another timing; the change may have moved a known bug or added one"
+            }
             UndecidedReason::ExactTiming => {
                 "the baseline does not fail alike, and other timings do not show whether it has the bug"
             }

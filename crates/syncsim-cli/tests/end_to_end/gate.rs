@@ -83,12 +83,21 @@ fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
     let tally = &summary["known_failures"];
     assert_eq!(tally["regression_seed_count"], 0);
     // The heartbeat gives the bug a few triggers that the baseline lacks.
-    assert_eq!(tally["undecided_failures"][0]["reason"], "exact_timing");
-    let new_count = tally["new_seed_count"].as_u64().unwrap();
-    assert!(
-        new_count * 3 < summary["fail_count"].as_u64().unwrap(),
-        "{tally:#}"
-    );
+    let undecided = tally["undecided_failures"].as_array().unwrap();
+    assert!(undecided.iter().any(|it| it["reason"] == "moved_trigger"));
+    let undecided_seeds = undecided.iter().flat_map(|it| it["seeds"].as_array());
+    let undecided_seeds = Vec::from_iter(undecided_seeds.flatten());
+    // A seed is decided only if its shrunk plan itself fails on the baseline.
+    let mut verdicts = workspace.read_verdicts("changed");
+    verdicts.retain(|it| it["verdict"] == "fail" && !undecided_seeds.contains(&&it["seed"]));
+    assert!(!verdicts.is_empty(), "{tally:#}");
+    for verdict in verdicts {
+        let replay = format!(
+            "replay changed/failures/{}.json --engine reference --ignore-saved-options --engine-option bug={bug}",
+            verdict["seed"].as_str().unwrap()
+        );
+        assert_eq!(workspace.run_json_command(&replay, 1)["plan"], "shrunk");
+    }
 
     // This is how docs/ci.md accepts a night. A seed that was new may mask further symptoms.
     commit_new_problems(&workspace, "changed", &summary);

@@ -16,8 +16,8 @@ use syncsim_core::result::{
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom, is_same_failure};
 
 use crate::classification::{
-    BaselineEvidence, compare_timings, find_failing_prefix, has_protocol_changed, has_same_history,
-    is_plain_regression, search_baseline,
+    BaselineEvidence, MOVED_TRIGGER, find_failing_prefix, has_protocol_changed,
+    has_regressed_timings, has_same_history, is_plain_regression, search_baseline,
 };
 use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
 use crate::crash_samples::CrashRecorder;
@@ -38,8 +38,6 @@ const THOROUGH_BUDGET_FACTOR: u64 = 4;
 const DIFFERENCE_BUDGET: u64 = 300_000;
 /// How many variants of its known shrunk plan a thorough seed tries.
 const TRIGGER_VARIANT_COUNT: usize = 8;
-/// After this many shrinks among the plans that the baseline passes, other timings of a plan can show that it is known.
-const MAX_DIFFERENCE_SHRINK_COUNT: u32 = 2;
 pub const THOROUGH_PREFIX_LENGTH: usize = 32;
 const THOROUGH_INTERVAL: u64 = 16;
 
@@ -87,7 +85,6 @@ pub fn judge_seed(
         trigger: list_actions(failure),
         removed_edit_count: 0,
         uncovered_failures: Vec::new(),
-        difference_shrink_count: 0,
         trigger_shrink_count: 0,
         used_work: 0,
         max_execution_work: 0,
@@ -142,7 +139,6 @@ struct Judgement<'a, 'b> {
     removed_edit_count: usize,
     /// The masked failures that the baseline has too and that no file covers, one for each symptom.
     uncovered_failures: Vec<ShrunkFailure>,
-    difference_shrink_count: u32,
     trigger_shrink_count: u32,
     used_work: u64,
     max_execution_work: u64,
@@ -389,39 +385,31 @@ impl Judgement<'_, '_> {
         self.record_masked_failure(failure, evidence)
     }
 
-    /// Judges `plan`, which fails with `violation` and which the baseline passes.
+    /// Ends the judgement with `plan`, which fails with `violation` and which the baseline passes.
     fn judge_difference(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
         // Without a file the failure is reported whatever the evidence, and a report needs a short plan.
         if !self.is_covered_or_listed(violation) {
             let failure = shrink_difference(self.executor, plan, violation, u64::MAX)?;
-            let evidence = self.search_variants(&failure)?;
-            return self.record_masked_failure(failure, evidence);
+            return require_evidence(self.search_variants(&failure)?, Some(&failure));
         }
-        let timing_evidence = compare_timings(self.executor, plan, violation)?;
-        let has_same_history = has_same_history(self.executor, plan)?;
-        if timing_evidence == BaselineEvidence::Present
-            && !has_same_history
-            && self.difference_shrink_count >= MAX_DIFFERENCE_SHRINK_COUNT
-        {
-            return Ok(());
-        }
-        self.difference_shrink_count += 1;
+        let is_regression = has_regressed_timings(self.executor, plan, violation)?;
         let budget = DIFFERENCE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
         let mut failure = shrink_difference(self.executor, plan, violation, budget)?;
-        let evidence = match timing_evidence {
-            BaselineEvidence::Absent => BaselineEvidence::Absent,
-            _ => match self.search_variants(&failure)? {
-                BaselineEvidence::Present if has_same_history => {
+        let evidence = match is_regression {
+            true => BaselineEvidence::Absent,
+            false => match self.search_variants(&failure)? {
+                MOVED_TRIGGER if has_same_history(self.executor, plan)? => {
                     BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
                 }
                 evidence => evidence,
             },
         };
-        if evidence != BaselineEvidence::Present && failure.status == ShrinkStatus::Partial {
+        // A change of timing moves the trigger in many seeds, and a complete shrink of each would dominate the gate's cost.
+        if evidence != MOVED_TRIGGER && failure.status == ShrinkStatus::Partial {
             failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
         }
         add_difference_note(&mut failure);
-        self.record_masked_failure(failure, evidence)
+        require_evidence(evidence, Some(&failure))
     }
 
     fn is_covered_or_listed(&self, violation: &Violation) -> bool {

@@ -394,31 +394,45 @@ fn variant_that_fails_on_both_builds_is_no_evidence() {
         executor.judge_plan(create_plan(&[EDIT, RESET]))
     };
     assert_ne!(judge(fail_after_reset).get_status(), FailureStatus::Known);
-    // The known bug has only moved to other times.
-    assert_eq!(
-        judge(|plan| (find_reset_time(plan)? <= 2_000_000).then_some(KNOWN_KIND)),
-        CLEARED
-    );
 }
 
+/// The baseline's bug needs a late reset. The current build has that bug at another time, or a new one, or both.
 #[test]
-fn moved_failure_is_no_evidence_for_a_plan_with_one_trace_until_it_fails() {
+fn plan_that_the_baseline_passes_is_not_known_although_the_trigger_has_moved() {
     fn is_reset_late(plan: &Plan) -> Option<bool> {
         let reset = plan.steps.iter().find(|step| step.action == RESET)?;
         Some(reset.at.0 > 2_000_000)
     }
-    let mut executor = ScriptedExecutor::new(
-        |plan| (!is_reset_late(plan)?).then_some(KNOWN_KIND),
-        |plan| is_reset_late(plan)?.then_some(KNOWN_KIND),
-    );
+    // Both builds fail without an edit, so a shrink can reach a plan that the baseline fails too.
+    let current: Engine =
+        |plan| (!is_reset_late(plan)? || !has_action(plan, &EDIT)).then_some(KNOWN_KIND);
+    let baseline: Engine =
+        |plan| (is_reset_late(plan)? || !has_action(plan, &EDIT)).then_some(KNOWN_KIND);
     let plan = create_plan(&[EDIT, RESET]);
-    let conclusion = executor.judge_plan(plan.clone());
-    assert_eq!(
-        conclusion,
-        Conclusion::Undecided(UndecidedReason::ExactTiming, None)
-    );
+    for (has_protocol_changed, expected) in [
+        (false, UndecidedReason::ExactTiming),
+        (true, UndecidedReason::MovedTrigger),
+    ] {
+        let mut executor = ScriptedExecutor::new(current, baseline);
+        executor.has_protocol_changed = has_protocol_changed;
+        for shrunk_plan in [plan.clone(), create_plan(&[RESET])] {
+            let is_masked = shrunk_plan != plan;
+            let conclusion = executor.judge_shrunk_plan(&plan, shrunk_plan);
+            let Conclusion::Undecided(reason, masked_failure) = conclusion else {
+                panic!("expected an undecided failure, not {conclusion:?}");
+            };
+            assert_eq!(reason, expected);
+            let baseline_result = masked_failure.map(|failure| baseline(&failure.plan));
+            assert_eq!(baseline_result, is_masked.then_some(None));
+        }
+    }
+}
+
+#[test]
+fn plan_that_fails_on_both_builds_stays_known_after_a_change_of_the_protocol() {
+    let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
     executor.has_protocol_changed = true;
-    assert_eq!(executor.judge_plan(plan), CLEARED);
+    assert_eq!(executor.judge_plan(create_plan(&[EDIT, RESET])), CLEARED);
 }
 
 #[test]

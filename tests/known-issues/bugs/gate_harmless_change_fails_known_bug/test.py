@@ -14,4 +14,4 @@ def test_behavior(is_control: bool) -> None:
     result = run_campaign(
         OPTIONS, change, "--known-failures baseline --baseline baseline", shrinks_failures=True
     )
-    result.expect_pass(symptom="other timings do not show")
+    result.expect_pass(symptom="fails alike only with another timing")
