@@ -22,5 +22,6 @@ Test: `source_with_an_older_modification_time_is_compiled`, which we did not run
 Cargo then runs it again and recompiles that package and its dependents. `cargo package --list` was rejected, because it refuses packages that compile. The cost is hashing such a package in each build.
 Test: `build_script_without_instructions_runs_after_each_change_of_its_package`. It was written after the fix; the earlier expected-failure test of the older file failed without it and passed with it.
 
-**Not fixed.** An independent test of that fix found that it ignores `package.exclude`. A change of an excluded file runs the script again, so one that embeds the time gives another digest:
-[cargo_excluded_file_reruns_build_script](../tests/known-issues/bugs/cargo_excluded_file_reruns_build_script). No fix was tried.
+**Excluded files.** An independent test of that fix found that it ignored `package.exclude`. A change of an excluded file ran the script again, so one that embeds the time gave another digest.
+`include` and `exclude`, also those of the workspace, now go through the `ignore` crate, which Cargo uses for them. A script that reads an excluded file is then as stale as under `cargo build`.
+Test: `inputs_are_the_files_that_include_and_exclude_select`, written with the fix; the earlier expected-failure test showed the bug.

@@ -7,6 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+
 use super::command::walk_project_files;
 
 const MANIFEST_NAME: &str = "Cargo.toml";
@@ -33,13 +35,21 @@ impl BuildScript {
         })
     }
 
-    /// Returns the sorted files of the package. As for Cargo, those that Git ignores count only with `package.include`.
+    /// Returns the sorted files of the package. As for Cargo, `package.include` overrides both `package.exclude` and Git.
     pub fn list_inputs(&self) -> Vec<PathBuf> {
         let directory = &self.package_directory;
-        let text = fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap_or_default();
-        let manifest: toml::Table = toml::from_str(&text).unwrap_or_default();
-        let has_include = (manifest.get("package")).is_some_and(|it| it.get("include").is_some());
-        let roots = list_git_files(directory).filter(|_| !has_include);
+        let [include, exclude] = ["include", "exclude"].map(|key| load_patterns(directory, key));
+        let is_selected = |path: &Path| {
+            let matches = |patterns: &Gitignore| {
+                (patterns.matched_path_or_any_parents(path, false)).is_ignore()
+            };
+            match &include {
+                _ if path == Path::new(MANIFEST_NAME) => true,
+                Some(patterns) => matches(patterns),
+                None => !exclude.as_ref().is_some_and(matches),
+            }
+        };
+        let roots = list_git_files(directory).filter(|_| include.is_none());
         let is_included = |name: &str| ![".git", "node_modules", "target"].contains(&name);
         let mut paths = Vec::new();
         for root in roots.unwrap_or_else(|| vec![directory.clone()]) {
@@ -55,11 +65,33 @@ impl BuildScript {
             let mut parents = path.ancestors().skip(1).take_while(|it| it != directory);
             let markers = [MANIFEST_NAME, "CACHEDIR.TAG"];
             !path.ends_with("Cargo.lock")
+                && path.strip_prefix(directory).is_ok_and(is_selected)
                 && !parents.any(|parent| markers.iter().any(|name| parent.join(name).exists()))
         });
         paths.sort();
         paths
     }
+}
+
+/// Returns the patterns of `package.KEY`, which may be inherited from the workspace, or `None` if there are none.
+fn load_patterns(package_directory: &Path, key: &str) -> Option<Gitignore> {
+    let read_table = |directory: &Path, name: &str| {
+        let text = fs::read_to_string(directory.join(MANIFEST_NAME)).ok()?;
+        toml::from_str::<toml::Table>(&text).ok()?.remove(name)
+    };
+    let package = read_table(package_directory, "package")?;
+    let mut value = package.get(key)?.clone();
+    if value.is_table() {
+        let root = package.get("workspace").and_then(toml::Value::as_str);
+        let start = package_directory.join(root.unwrap_or_default());
+        let workspace = (start.ancestors()).find_map(|path| read_table(path, "workspace"))?;
+        value = workspace.get("package")?.get(key)?.clone();
+    }
+    let mut builder = GitignoreBuilder::new(".");
+    for pattern in value.as_array()? {
+        builder.add_line(None, pattern.as_str()?).ok()?;
+    }
+    builder.build().ok().filter(|patterns| !patterns.is_empty())
 }
 
 /// `script_directory` is `PROFILE/build/PACKAGE-HASH`. Each run of the script has such a directory too, for the host or
@@ -106,4 +138,40 @@ fn list_git_files(directory: &Path) -> Option<Vec<PathBuf>> {
     let names = Vec::from_iter(text.split_terminator('\0'));
     (output.status.success() && names.contains(&MANIFEST_NAME))
         .then(|| names.iter().map(|name| directory.join(name)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_are_the_files_that_include_and_exclude_select() {
+        let root = tempfile::tempdir().unwrap();
+        let write_file = |path: &str, text: &str| {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        };
+        write_file(MANIFEST_NAME, "workspace.package.exclude = ['/a.txt']");
+        for path in ["a.txt", "docs/a.txt", "docs/b.sql"] {
+            write_file(&format!("notes/{path}"), "");
+        }
+        let script = BuildScript {
+            executable_path: PathBuf::new(),
+            package_directory: root.path().join("notes"),
+        };
+        for (settings, expected) in [
+            ("", "a.txt docs/a.txt docs/b.sql"),
+            ("exclude = ['a.txt', '*.toml']", "docs/b.sql"),
+            ("exclude = ['docs/', '!*.sql']", "a.txt docs/b.sql"),
+            ("exclude.workspace = true", "docs/a.txt docs/b.sql"),
+            ("include = ['*.sql']\nexclude = ['docs']", "docs/b.sql"),
+            ("include = []\nexclude = ['docs']", "a.txt"),
+        ] {
+            write_file("notes/Cargo.toml", &format!("[package]\n{settings}"));
+            let names = [MANIFEST_NAME].into_iter().chain(expected.split(' '));
+            let expected = Vec::from_iter(names.map(|name| script.package_directory.join(name)));
+            assert_eq!(script.list_inputs(), expected, "{settings}");
+        }
+    }
 }

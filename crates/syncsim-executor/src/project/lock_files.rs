@@ -3,7 +3,7 @@
 //! Each manager records what it has installed. A file that is absent or has an unknown format shows no difference.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -38,8 +38,8 @@ pub struct Installation<'a> {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct YarnEntry {
-    version: String,
+pub struct YarnEntry {
+    pub version: String,
     #[serde(alias = "resolved")]
     resolution: String,
     dependencies: BTreeMap<String, String>,
@@ -75,7 +75,7 @@ impl Installation<'_> {
     fn differs_from_yarn_1_lock(&self) -> bool {
         let record: Yarn1Record = read_yaml(&self.root.join(YARN_1_RECORD_PATH));
         let text = read_text_file(&self.root.join(YARN_LOCK_NAME), MAX_LOCK_FILE_BYTES);
-        let lock = parse_yarn_1_lock(&text.unwrap_or_default());
+        let lock = BTreeMap::from_iter(parse_yarn_1_lock(&text.unwrap_or_default()));
         let has_other_resolution = |(pattern, installed): (&String, &String)| {
             (lock.get(pattern)).is_some_and(|entry| entry.resolution != *installed)
         };
@@ -199,6 +199,23 @@ impl Installation<'_> {
             || (lock.is_object() && lists.peek().is_some() && !lists.any(is_locked))
     }
 
+    /// Returns true if the dependency `name` resolves to an installed package that is not the locked `version`.
+    ///
+    /// `pnpm --filter OTHER add` copies every importer of the lock file into `record`, but links only those of `OTHER`.
+    fn has_stale_pnpm_link(&self, name: &str, version: &str, record: &Value) -> bool {
+        let Some(directory) = resolve_installed_package(self.directory, name) else {
+            return false;
+        };
+        // The version of an alias starts with the package's name.
+        let keys = [format!("{name}@{version}"), version.to_owned()];
+        let snapshots = record["snapshots"].as_object();
+        let without_peers = version.split(['(', '_']).next().unwrap_or_default();
+        let number = without_peers.rsplit('@').next().unwrap_or_default();
+        version.starts_with("link:")
+            || snapshots.is_some_and(|it| !keys.iter().any(|key| it.contains_key(key)))
+            || (!version.contains(':') && differs_from_version(&directory, number))
+    }
+
     fn differs_from_pnpm_lock(&self) -> bool {
         let record: Value = read_yaml(&self.root.join(PNPM_RECORD_PATH));
         let store = record["virtualStoreDir"].as_str().unwrap_or(".pnpm");
@@ -222,6 +239,8 @@ impl Installation<'_> {
             (!is_declared && !overrides.iter().any(|key| key.contains(name)))
                 || find_pnpm_dependency(&installed, &directory, name)
                     .is_some_and(|(_, installed_version)| installed_version != version)
+                || (version.as_str())
+                    .is_some_and(|version| self.has_stale_pnpm_link(name, version, &installed))
         };
         // `pnpm --filter NAME remove` leaves entries that `lock` lacks. If a package depends on one, its own entry differs.
         let has_stale_entry = |section: &str| {
@@ -277,8 +296,33 @@ fn has_other_version<'a>(
     })
 }
 
+/// Returns the canonical directory of the package `name` as Node finds it from `directory`, or `None` if it is absent or local.
+pub fn resolve_installed_package(directory: &Path, name: &str) -> Option<PathBuf> {
+    (directory.ancestors())
+        .find_map(|path| path.join("node_modules").join(name).canonicalize().ok())
+        .filter(|path| {
+            let mut parents = path.ancestors().skip(1).take(2);
+            parents.any(|parent| parent.ends_with("node_modules"))
+        })
+}
+
+/// Returns true if `version` is one of a registry, and the package in `directory` has another.
+pub fn differs_from_version(directory: &Path, version: &str) -> bool {
+    let manifest = read_manifest(directory);
+    version.starts_with(|character: char| character.is_ascii_digit())
+        && (manifest["version"].as_str())
+            .is_some_and(|installed| normalize_version(installed) != normalize_version(version))
+}
+
+/// Returns null unless `directory` has a valid package.json.
+pub fn read_manifest(directory: &Path) -> Value {
+    let text = read_text_file(&directory.join("package.json"), MAX_LOCK_FILE_BYTES);
+    serde_json::from_str(text.unwrap_or_default().trim_start_matches('\u{feff}'))
+        .unwrap_or_default()
+}
+
 /// A manifest's version may have a prefix `v` or build metadata, which a registry removes.
-pub fn normalize_version(text: &str) -> &str {
+fn normalize_version(text: &str) -> &str {
     let core = text.split('+').next().unwrap_or_default();
     core.trim_start_matches(['v', '='])
 }
@@ -321,17 +365,18 @@ pub fn read_yaml<T: DeserializeOwned + Default>(path: &Path) -> T {
     serde_norway::from_str(document).unwrap_or_default()
 }
 
-/// Returns the entries by pattern, without their dependencies. The format is not YAML.
-fn parse_yarn_1_lock(text: &str) -> BTreeMap<String, YarnEntry> {
-    let mut entries = BTreeMap::<String, YarnEntry>::new();
-    let mut patterns = Vec::new();
+/// Returns each pattern with its entry, without the dependencies. The format is not YAML, and Bun can repeat a pattern.
+pub fn parse_yarn_1_lock(text: &str) -> Vec<(String, YarnEntry)> {
+    let mut entries = Vec::<(String, YarnEntry)>::new();
+    let mut first_index = 0;
     for line in text.lines() {
         if let Some(header) = line.strip_suffix(':').filter(|_| !line.starts_with(' ')) {
-            patterns = Vec::from_iter(header.split(", ").map(|part| part.trim_matches('"')));
+            first_index = entries.len();
+            let patterns = header.split(", ").map(|part| part.trim_matches('"'));
+            entries.extend(patterns.map(|pattern| (pattern.to_owned(), YarnEntry::default())));
         } else if let Some((key, value)) = line.strip_prefix("  ").and_then(|it| it.split_once(' '))
         {
-            for &pattern in &patterns {
-                let entry = entries.entry(pattern.to_owned()).or_default();
+            for (_, entry) in &mut entries[first_index..] {
                 match key {
                     "version" => entry.version = value.trim_matches('"').to_owned(),
                     "resolved" => entry.resolution = value.trim_matches('"').to_owned(),

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 use syncsim_runner::text_file::read_text_file;
 
-use super::bun_lock::{BUN_LOCK_NAME, differs_from_bun_lock};
+use super::bun_lock::{BINARY_LOCK_NAME, BUN_LOCK_NAME, differs_from_bun_lock, uses_binary_lock};
 use super::command::run_tool;
 use super::lock_files::{
     DEPENDENCY_KEYS, Installation, InstalledDependency, MAX_LOCK_FILE_BYTES, PNPM_LOCK_NAME,
@@ -36,7 +36,7 @@ const OTHER_LOCK_MARKERS: [(&str, &str); 4] = [
     ("pnpm", PNPM_LOCK_NAME),
     ("yarn", ".yarnrc.yml"),
     ("bun", BUN_LOCK_NAME),
-    ("bun", "bun.lockb"),
+    ("bun", BINARY_LOCK_NAME),
 ];
 /// npm installs these too, and the other managers may not.
 const PEER_DEPENDENCY_KEY: &str = "peerDependencies";
@@ -48,9 +48,12 @@ pub fn install_declared_packages(directory: &Path) -> Result<(), ExecutorError> 
     while let Some(root) = (&list_outdated_directories(directory)? - &installed_roots).pop_first() {
         // npm would replace that manager's overrides, patches and links.
         if let Some(manager) = find_other_manager(&root) {
-            let setting = match is_yarn_2_project(&root) {
-                true => ", with `nodeLinker: node-modules` in .yarnrc.yml",
-                false => "",
+            let setting = if is_yarn_2_project(&root) {
+                ", with `nodeLinker: node-modules` in .yarnrc.yml"
+            } else if manager == "bun" && uses_binary_lock(&root) {
+                ", and keep `bun` in PATH to read bun.lockb"
+            } else {
+                ""
             };
             return Err(InvalidInput(format!(
                 "the packages of {} are missing or differ from package.json or the lock file; run `{manager} install` there{setting}",

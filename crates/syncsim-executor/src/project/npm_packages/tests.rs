@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use super::*;
+use crate::project::bun_lock::differs_from_printed_lock;
 
 struct Tree(tempfile::TempDir);
 
@@ -396,6 +397,78 @@ fn changed_lock_file_of_bun_needs_an_installation() {
     ] {
         let path = tree.0.path().join("current").join(BUN_LOCK_NAME);
         std::fs::write(path, lock.replace(old_text, new_text)).unwrap();
+        tree.assert_outdated("current", expected);
+    }
+}
+
+/// The text is what Bun 1.1 prints for `bun.lockb`.
+#[test]
+fn changed_binary_lock_file_of_bun_needs_an_installation() {
+    let lock = "library@^2.0.0:\n  version \"2.0.0\"\n\n\"ms@npm:ms@^2\":\n  version \"2.1.2\"\n";
+    let tree = Tree::create();
+    tree.write_project("current", "devDependencies", "^2.0.0");
+    let manifest = json!({"version": "2.0.0", "dependencies": {"alias": "npm:ms@^2"}});
+    tree.write_json("current/node_modules/library/package.json", manifest);
+    let manifest = json!({"name": "ms", "version": "2.1.2"});
+    tree.write_json("current/node_modules/alias/package.json", manifest);
+    let directory = tree.0.path().join("current");
+    let changed_lock = lock.replace("2.1.2", "2.1.3");
+    for (text, expected) in [
+        (lock.to_owned(), false),
+        (lock.replace("\"2.0.0", "\"2.1.0"), true),
+        (format!("{lock}{changed_lock}"), false),
+        (changed_lock, true),
+    ] {
+        assert_eq!(
+            differs_from_printed_lock(&directory, &text),
+            expected,
+            "{text}"
+        );
+    }
+    // No version of Bun can read this file, so nothing shows that the packages are current.
+    tree.write_json(&format!("current/{BINARY_LOCK_NAME}"), json!(null));
+    tree.assert_outdated("current", &["current"]);
+}
+
+/// The records are those that `pnpm --filter OTHER add` of pnpm 9 and 10 leaves after a change of the lock file.
+#[test]
+fn filtered_installation_of_pnpm_leaves_other_packages_outdated() {
+    let create_lock = |version: &str, snapshots: Value| {
+        let dependencies = json!({"library": {"specifier": "^2.0.0", "version": version}});
+        json!({"importers": {".": {"dependencies": dependencies}}, "snapshots": snapshots})
+    };
+    let create_snapshots = |version| json!({"library@2.0.0": {"dependencies": {"ms": version}}});
+    let current = create_snapshots("2.1.2");
+    for (version, locked, installed, expected) in [
+        ("2.0.0", &current, &current, &[][..]),
+        ("2.0.0", &create_snapshots("2.1.3"), &current, &["current"]),
+        (
+            "2.0.0(ms@2.1.3)",
+            &json!({"library@2.0.0(ms@2.1.3)": {}}),
+            &current,
+            &["current"],
+        ),
+        ("link:../library", &json!({}), &current, &["current"]),
+        // `OTHER` has installed the new version too.
+        (
+            "2.1.0",
+            &json!({"library@2.1.0": {}}),
+            &json!({"library@2.1.0": {}}),
+            &["current"],
+        ),
+    ] {
+        let tree = Tree::create();
+        tree.write_project("current", "dependencies", "^2.0.0");
+        tree.write_json(&format!("current/{PNPM_RECORD_PATH}"), json!({}));
+        for (path, snapshots) in [
+            (PNPM_LOCK_NAME, locked),
+            ("node_modules/.pnpm/lock.yaml", installed),
+        ] {
+            tree.write_json(
+                &format!("current/{path}"),
+                create_lock(version, snapshots.clone()),
+            );
+        }
         tree.assert_outdated("current", expected);
     }
 }
