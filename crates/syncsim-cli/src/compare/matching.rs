@@ -14,7 +14,9 @@ use syncsim_report::comparison::{ComparedProblem, ProblemStatus};
 use syncsim_report::problem::{Problem, SavedPlanStatus};
 use syncsim_report::summary::Summary;
 
-use super::regressions::{create_executor, find_merged_regressions};
+use super::regressions::{
+    create_executor, find_merged_regressions, is_gate_regression, is_seed_failure,
+};
 use super::{RepeatedFailures, SavedCampaign};
 use crate::error::{CliError, CliResult};
 use crate::terminal::{print_warning, quote_path};
@@ -50,6 +52,11 @@ pub fn match_problems(
         add_repeated_matches(&old.summary, &new.summary, repeated, &mut matches);
         if matches.iter().any(|old_indexes| !old_indexes.is_empty()) {
             remove_refuted_matches(old, new, &mut matches)?;
+        }
+    }
+    for (problem, old_indexes) in new.summary.problems.iter().zip(&mut matches) {
+        if !old_indexes.is_empty() && is_gate_regression(old, new, problem)? {
+            old_indexes.clear();
         }
     }
     let mut problems = Vec::new();
@@ -160,10 +167,6 @@ fn add_repeated_matches(
             old_indexes.extend(same_example.or(same_symptom));
         }
     }
-}
-
-fn is_seed_failure(problem: &Problem) -> bool {
-    (problem.failure_file).starts_with(crate::input::FAILURES_DIRECTORY_NAME)
 }
 
 /// Clears the matches of each problem of `new` that the old build does not have. A build that does not run

@@ -6,12 +6,13 @@ use rayon::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_gate::is_regression;
 use syncsim_problems::{create_problem_id, create_title};
-use syncsim_report::problem::Problem;
+use syncsim_report::problem::{FailureStatus, Problem};
 use syncsim_runner::failure::ShrunkFailure;
 
 use super::{RepeatedFailures, SavedCampaign};
 use crate::error::CliResult;
 use crate::gate::QueueExecutor;
+use crate::input::FAILURES_DIRECTORY_NAME;
 use crate::output::{create_problem, find_saved_verdict, get_relative_failure_path};
 
 /// Of each failure group of a problem, this many plans are executed on the old build.
@@ -30,6 +31,33 @@ pub fn create_executor(
             Some((old_queue.clone(), old.summary.engine.contract.clone())),
         )
     }))
+}
+
+/// Returns false for a problem whose example is a masked failure.
+pub fn is_seed_failure(problem: &Problem) -> bool {
+    (problem.failure_file).starts_with(FAILURES_DIRECTORY_NAME)
+}
+
+/// Returns true if the gate of `new` has shown that the build of `old` lacks `problem`. If that gate had another baseline,
+/// a masked example is judged here, because `find_merged_regressions` reads only the seeds' own failures.
+pub fn is_gate_regression(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+    problem: &Problem,
+) -> CliResult<bool> {
+    let old_build = old.record.get_build_name();
+    let baseline = (new.summary.known_failures.as_ref()).and_then(|gate| gate.baseline.as_deref());
+    if baseline.is_some_and(|baseline| baseline == old_build) {
+        return Ok(problem.status == Some(FailureStatus::Regression));
+    }
+    if !is_seed_failure(problem)
+        && old_build != new.record.get_build_name()
+        && let Some(failure) = new.load_shrunk_failure(&problem.failure_file)?
+        && let Some(mut executor) = create_executor(old, new)?
+    {
+        return Ok(is_regression(&mut executor, &failure)?);
+    }
+    Ok(false)
 }
 
 /// Returns a problem for each of `persisting_ids`, which are problems of `new`, that has failures which the old build lacks.
