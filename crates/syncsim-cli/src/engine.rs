@@ -14,6 +14,7 @@ use syncsim_runner::ContainmentLevel;
 use crate::arguments::EngineArguments;
 use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult};
+use crate::terminal::disambiguate_path;
 
 const REFERENCE_ENGINE_NAME: &str = "reference";
 /// A directory that has one of these paths is an engine project.
@@ -51,7 +52,11 @@ pub fn open_engine(path: &Path, options: &CargoOptions) -> CliResult<Build> {
     if path.as_os_str() == REFERENCE_ENGINE_NAME {
         Ok(Build::open_reference()?)
     } else if path.is_dir() {
-        Ok(build_project(path, BuildTarget::Native, options)?)
+        Ok(build_project(
+            &disambiguate_path(path),
+            BuildTarget::Native,
+            options,
+        )?)
     } else if path.exists() {
         Ok(Build::open(path)?)
     } else {

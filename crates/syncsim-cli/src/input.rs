@@ -15,6 +15,8 @@ use crate::terminal::print_warning;
 pub const FAILURES_DIRECTORY_NAME: &str = "failures";
 /// Files of an output directory that are no failure files.
 const CAMPAIGN_FILE_NAMES: [&str; 2] = ["campaign.json", "summary.json"];
+/// The scenario of an output directory has every default, and a table header for each value that its source had inline.
+const MAX_SAVED_SCENARIO_BYTES: usize = 16 * MAX_SCENARIO_BYTES;
 /// How many failure files are in memory at once.
 const BATCH_FILE_COUNT: usize = 1_024;
 
@@ -30,11 +32,16 @@ pub fn load_scenario(name: &Path) -> CliResult<Scenario> {
             Scenario::PRESET_NAMES.join(", ")
         )));
     }
-    let text = read_text(name, MAX_SCENARIO_BYTES)?;
+    let is_saved = (CAMPAIGN_FILE_NAMES.iter()).any(|other| name.with_file_name(other).exists());
+    let max_size_bytes = match is_saved {
+        true => MAX_SAVED_SCENARIO_BYTES,
+        false => MAX_SCENARIO_BYTES,
+    };
+    let text = read_text(name, max_size_bytes)?;
     for warning in Scenario::list_warnings(&text) {
         print_warning(format_args!("scenario {}: {warning}", name.display()));
     }
-    Scenario::parse(&text).map_err(|error| {
+    Scenario::parse_with_limit(&text, max_size_bytes).map_err(|error| {
         CliError::InvalidInput(format!("invalid scenario {}: {error}", name.display()))
     })
 }

@@ -2,11 +2,11 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anstyle::{AnsiColor, Style};
 use serde::Serialize;
-use syncsim_report::text::{escape_lines, quote_argument};
+use syncsim_report::text::{escape_json, escape_lines, quote_argument};
 
 use crate::error::{CliError, CliResult, ExitStatus};
 
@@ -39,9 +39,8 @@ pub fn print_json(value: &impl Serialize) -> CliResult<()> {
     check_stdout_result(text.and_then(|text| writeln!(io::stdout().lock(), "{text}")))
 }
 
-/// A CI runner executes `##[error]` and similar commands anywhere in a line, so engine text must not contain them.
 fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
-    Ok(serde_json::to_string_pretty(value)?.replace("##", r"#\u0023"))
+    Ok(escape_json(&serde_json::to_string_pretty(value)?))
 }
 
 /// Prints `value` if `is_json`, and otherwise the result of `format_text`.
@@ -89,9 +88,15 @@ fn print_labeled_message(style: Style, label: &str, message: &str) {
 
 /// Formats `path` as one argument of a command that a user can paste into a shell.
 pub fn quote_path(path: &Path) -> String {
-    let text = path.to_string_lossy();
-    let prefix = if text.starts_with('-') { "./" } else { "" };
-    quote_argument(&format!("{prefix}{text}")).into_owned()
+    quote_argument(&disambiguate_path(path).to_string_lossy()).into_owned()
+}
+
+/// Returns `path` in a form that no program takes for an option.
+pub fn disambiguate_path(path: &Path) -> PathBuf {
+    match path.as_os_str().as_encoded_bytes().starts_with(b"-") {
+        true => Path::new(".").join(path),
+        false => path.to_owned(),
+    }
 }
 
 #[cfg(test)]

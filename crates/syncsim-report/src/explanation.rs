@@ -12,6 +12,7 @@ use crate::text::{escape_control_characters, format_timestamp, truncate_text};
 const MAX_EDIT_CHARACTER_COUNT: usize = 200;
 
 /// The steps of a plan by ID, each with its position from 1, which is the number that users see.
+#[derive(Default)]
 pub struct NumberedSteps {
     steps: BTreeMap<StepId, (usize, Step)>,
     topology: Option<Topology>,

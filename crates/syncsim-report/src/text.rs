@@ -43,6 +43,11 @@ pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
     Cow::Owned(escaped)
 }
 
+/// Returns the same JSON value without `##`, which starts a CI system's log command anywhere in a line.
+pub fn escape_json(json: &str) -> String {
+    json.replace("##", r"#\u0023")
+}
+
 /// Escapes each line of `text` and prefixes it with `indent`, so that no line of an engine's text
 /// can pass for a line of the harness.
 pub fn escape_lines(text: &str, indent: &str) -> String {

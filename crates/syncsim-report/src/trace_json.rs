@@ -9,6 +9,7 @@ use syncsim_core::id::NodeId;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
+use crate::text::escape_json;
 
 const TRACE_LINE_VERSION: u32 = 1;
 
@@ -72,6 +73,32 @@ pub fn write_trace_json(
         fields,
         version: TRACE_LINE_VERSION,
     };
-    serde_json::to_writer(&mut writer, &line)?;
-    writer.write_all(b"\n")
+    writeln!(writer, "{}", escape_json(&serde_json::to_string(&line)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn line_keeps_its_message_but_has_no_log_command() {
+        let message = "a ##[error]b";
+        let record = TraceRecord {
+            event_index: 0,
+            time: Default::default(),
+            node: None,
+            event: TraceEvent::Log {
+                message: message.into(),
+            },
+            process: None,
+        };
+        let mut bytes = Vec::new();
+        write_trace_json(&record, &NumberedSteps::default(), &mut bytes).unwrap();
+        let line = String::from_utf8(bytes).unwrap();
+        assert!(!line.contains("##"), "{line}");
+        assert_eq!(
+            serde_json::from_str::<Value>(&line).unwrap()["message"],
+            message
+        );
+    }
 }

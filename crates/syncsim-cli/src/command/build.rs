@@ -10,7 +10,7 @@ use crate::campaign::encode_description;
 use crate::engine::{Engine, add_engine_options, add_previous_engines};
 use crate::error::{CliResult, ExitStatus};
 use crate::output::{AtomicFile, check_output_path};
-use crate::terminal::print_line;
+use crate::terminal::{disambiguate_path, print_line};
 
 pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     // Creating the file first reports an unwritable path before a long compilation.
@@ -21,7 +21,11 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
         Target::Wasm => BuildTarget::Wasm,
     };
     let options = arguments.cargo.to_options();
-    let build = build_project(&arguments.project_directory, target, &options)?;
+    let build = build_project(
+        &disambiguate_path(&arguments.project_directory),
+        target,
+        &options,
+    )?;
     let build = add_previous_engines(build, &arguments.previous_engine, &options)?;
     let build = add_engine_options(build, &arguments.engine_options)?;
     let engine = std::thread::scope(|scope| {

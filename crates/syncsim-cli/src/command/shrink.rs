@@ -1,5 +1,6 @@
 //! `syncsim shrink`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,14 +8,15 @@ use syncsim_core::id::TraceHash;
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_executor::Build;
 use syncsim_gate::is_shrunk_against_baseline;
-use syncsim_report::text::{escape_lines, format_quantity};
+use syncsim_report::text::{escape_json, escape_lines, format_quantity};
 use syncsim_runner::FailedAttempt;
-use syncsim_runner::failure::{Failure, ShrunkFailure, is_same_failure};
+use syncsim_runner::failure::{Failure, FailureSignature, ShrunkFailure, Symptom, is_same_failure};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
 use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
+use crate::input::rewrite_kinds;
 use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path};
 use crate::replay::{
     Replay, ReplaySubject, ShrinkProgress, SubjectLoader, find_saved_build, format_replay,
@@ -89,14 +91,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         Some((Outcome::Fail(violation), trace_hash)) => (*violation, trace_hash),
         _ => (shrunk.violation.clone(), TraceHash::default()),
     };
-    let is_same_problem = |saved: &&Failure| {
-        (saved.shrunk_failure.as_ref())
-            .is_some_and(|previous| is_same_failure(&previous.violation, &shrunk.violation))
-    };
-    let problem_members = (subject.saved_failure.as_ref())
-        .map(|(_, saved)| saved)
-        .filter(is_same_problem)
-        .map(|saved| saved.problem_members.clone());
+    let problem_members = list_problem_members(&subject, &shrunk)?;
     print_diagnostic(format_args!(
         "Shrunk to {} in {}; saved in {}\n",
         format_quantity(shrunk.plan.steps.len() as u64, "step"),
@@ -111,7 +106,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         violation,
         trace_hash,
         shrunk_failure: Some(shrunk),
-        problem_members: problem_members.unwrap_or_default(),
+        problem_members,
     };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();
@@ -121,7 +116,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let subject = subject.replace_failure(path, failure);
     let replay = Replay::execute(&subject, true)?;
     print_line(if arguments.json {
-        text.trim_end().to_owned()
+        escape_json(text.trim_end())
     } else {
         format_replay(&replay)
     })?;
@@ -131,6 +126,25 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         ExitStatus::Success
     } else {
         ExitStatus::HarnessError
+    })
+}
+
+/// Returns the members of the subject's file if `shrunk` has its symptom. They are symptoms too, and a shorter plan may
+/// have other values in its message, so the message does not count.
+fn list_problem_members(
+    subject: &ReplaySubject,
+    shrunk: &ShrunkFailure,
+) -> CliResult<BTreeSet<FailureSignature>> {
+    let Some((_, mut saved)) = subject.saved_failure.clone() else {
+        return Ok(BTreeSet::new());
+    };
+    rewrite_kinds(&subject.engine.build.load_checkout_paths()?, &mut saved);
+    let has_same_symptom = saved.shrunk_failure.is_some_and(|previous| {
+        Symptom::from(&previous.violation).matches_other_build(&Symptom::from(&shrunk.violation))
+    });
+    Ok(match has_same_symptom {
+        true => saved.problem_members,
+        false => BTreeSet::new(),
     })
 }
 
@@ -194,7 +208,7 @@ fn shrink_failure(
     let engine = &subject.engine;
     let plan = engine.resolve_plan(subject.get_plan_source())?;
     let initial_state = ShrinkState::from_original_result(&plan, original_result);
-    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, job_count);
+    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, subject.limits, job_count);
     let state = progress.load_state().unwrap_or(initial_state);
     let shrunk = extract_shrunk_failure(engine.resume_shrink(
         &plan,

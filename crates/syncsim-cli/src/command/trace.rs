@@ -9,6 +9,7 @@ use syncsim_core::trace::TraceRecord;
 use syncsim_report::explanation::NumberedSteps;
 use syncsim_report::idle_timers::IdleTimerWriter;
 use syncsim_report::summary::describe_reduced_checks;
+use syncsim_report::text::escape_json;
 use syncsim_report::trace_annotation::TraceAnnotator;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
@@ -117,7 +118,7 @@ fn write_result_line(
     if is_json {
         let mut line = serde_json::to_value(ReplayJson::from(replay))?;
         line["event"] = "result".into();
-        return writeln!(writer, "{line}");
+        return writeln!(writer, "{}", escape_json(&line.to_string()));
     }
     let Some(result) = &replay.result else {
         return Ok(());

@@ -13,6 +13,7 @@ use super::count_cores;
 use crate::arguments::WorkerCountArguments;
 use crate::engine::get_current_executable;
 use crate::error::{CliError, CliResult};
+use crate::terminal::disambiguate_path;
 
 /// With two workers, one continues while the other is paused or restarting.
 const DEFAULT_WORKER_COUNT: u32 = 2;
@@ -27,6 +28,7 @@ pub struct LocalNode {
 
 impl LocalNode {
     pub fn for_store(directory: &Path, store: StoreId) -> Self {
+        let directory = &disambiguate_path(directory);
         let config = FarmDirectory::new(directory).get_store_config_path(store);
         let arguments = vec!["store".into(), "--config".into(), config.into()];
         Self {
@@ -81,6 +83,7 @@ impl LocalNode {
 
 /// Returns the workers of this machine. They share the jobs evenly, and each has at least one.
 pub fn list_worker_nodes(directory: &Path, counts: &WorkerCountArguments) -> Vec<LocalNode> {
+    let directory = &disambiguate_path(directory);
     let job_count = counts
         .jobs
         .unwrap_or_else(|| count_cores().max(counts.worker_count.unwrap_or(1)));

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use syncsim_core::plan::Plan;
 use syncsim_executor::{Build, ShrinkControl, ShrinkStateFile};
 use syncsim_report::text::format_quantity;
+use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::ShrinkState;
 
 use crate::terminal::{print_diagnostic, print_warning};
@@ -19,11 +20,17 @@ pub struct ShrinkProgress {
 }
 
 impl ShrinkProgress {
-    /// The state of shrinking `plan` on `build` is kept beside `failure_path`.
-    pub fn new(failure_path: &Path, build: &Build, plan: &Plan, job_count: usize) -> Self {
+    /// The state of shrinking `plan` on `build` under `limits` is kept beside `failure_path`.
+    pub fn new(
+        failure_path: &Path,
+        build: &Build,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        job_count: usize,
+    ) -> Self {
         let directory = failure_path.parent().unwrap_or(Path::new(""));
         Self {
-            file: ShrinkStateFile::new(directory, build.get_digest(), plan),
+            file: ShrinkStateFile::new(directory, build.get_digest(), plan, limits),
             job_count,
             save_time: Instant::now(),
         }

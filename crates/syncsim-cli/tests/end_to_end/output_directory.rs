@@ -357,3 +357,24 @@ fn gate_never_deletes_the_masked_failures_that_it_reads() {
     }
     assert_eq!(workspace.read_text("out/masked_failures/1-1.json"), failure);
 }
+
+#[test]
+fn printed_command_works_for_a_name_with_a_leading_hyphen_and_a_backslash() {
+    let workspace = Workspace::new();
+    let run = FAILING_RUN.replace("--output-directory out", r"'--output-directory=-x\y'");
+    let summary = workspace.run_json_command(&run, 1);
+    let command = summary["problems"][0]["replay_command"].as_str().unwrap();
+    workspace.run_command(command.strip_prefix("syncsim ").unwrap(), 1);
+}
+
+#[test]
+fn saved_scenario_replays_although_its_defaults_exceed_the_size_limit() {
+    let workspace = Workspace::new();
+    let name = "a".repeat((1 << 20) - 100);
+    workspace.write_file("small.toml", format!("[[client_classes]]\nname = '{name}'"));
+    workspace.run_command(&format!("{RUN} --seed-count 1 --output-directory out"), 0);
+    workspace.run_command("replay --seed 0 --scenario out/scenario.toml", 0);
+    workspace.write_file("copy.toml", workspace.read_text("out/scenario.toml"));
+    let output = workspace.run_command("replay --seed 0 --scenario copy.toml", 2);
+    assert_contains(&output.stderr, "1048576");
+}

@@ -119,6 +119,37 @@ fn shrink_keeps_the_members_that_a_file_covers() {
     assert_eq!(workspace.read_json(&path)["problem_members"], members);
 }
 
+/// Another plan of the same crash can have other values in its message.
+#[test]
+fn shrink_keeps_the_members_although_the_message_changes() {
+    let workspace = Workspace::new();
+    let options = "--scenario quick --seed-count 4 --jobs 2 --engine-option bug=retry_after_close";
+    let summary = workspace.run_json_command(&format!("run {options} --output-directory out"), 1);
+    let file = summary["problems"][0]["failure_file"].as_str().unwrap();
+    let mut failure = workspace.read_json(&format!("out/{file}"));
+    assert_eq!(failure["shrunk_failure"]["oracle"], "engine_error");
+    let message = &mut failure["shrunk_failure"]["message"];
+    *message = format!("{} for alice", message.as_str().unwrap()).into();
+    workspace.write_file("out/saved.json", failure.to_string());
+    let shrunk = workspace.run_json_command("shrink out/saved.json", 0);
+    assert!(failure["problem_members"][0].is_object());
+    assert_eq!(shrunk["problem_members"], failure["problem_members"]);
+}
+
+#[test]
+fn json_of_shrink_and_trace_has_no_log_command() {
+    let workspace = Workspace::new();
+    let scenario = workspace.read_text("small.toml") + "\n[[client_classes]]\nname = '##[error]'\n";
+    workspace.write_file("small.toml", scenario);
+    let path = workspace.create_failure_file();
+    let shrink = format!("shrink {path} --json --output '##[error].json'");
+    for command in [&shrink, "trace '##[error].json' --json"] {
+        let stdout = workspace.run_command(command, 0).stdout;
+        assert_contains(&stdout, r"#\u0023[error]");
+        assert!(!stdout.contains("##"), "{command}");
+    }
+}
+
 #[test]
 fn altered_failure_is_a_harness_error() {
     let workspace = Workspace::new();

@@ -61,9 +61,15 @@ impl Scenario {
 
     /// Parses and validates the text of a scenario file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        if text.len() > MAX_SCENARIO_BYTES {
+        Self::parse_with_limit(text, MAX_SCENARIO_BYTES)
+    }
+
+    /// Like [`Scenario::parse`], for a text of up to `max_size_bytes`. That of [`Scenario::to_toml`] has every default, so
+    /// it can be longer than its source.
+    pub fn parse_with_limit(text: &str, max_size_bytes: usize) -> Result<Self, ScenarioError> {
+        if text.len() > max_size_bytes {
             let problem = format!(
-                "the scenario has {} bytes; the limit is {MAX_SCENARIO_BYTES}",
+                "the scenario has {} bytes; the limit is {max_size_bytes}",
                 text.len()
             );
             return Err(ScenarioError::new(text, None, &problem));

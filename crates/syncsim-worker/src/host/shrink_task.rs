@@ -78,7 +78,12 @@ impl ShrinkHost {
         let mut control = Control {
             host: self,
             job,
-            file: ShrinkStateFile::new(&self.state_directory, job.spec.build, &plan),
+            file: ShrinkStateFile::new(
+                &self.state_directory,
+                job.spec.build,
+                &plan,
+                job.spec.limits,
+            ),
             saved_at: Instant::now(),
         };
         let leader_state = (job.input.as_ref()).and_then(|input| ShrinkState::from_bytes(&input.0));
