@@ -17,7 +17,7 @@ use super::group::Membership;
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::seed::SeedState;
-use super::slot::Slot;
+use super::slot::{ResultCoverage, Slot};
 use super::transaction::Transaction;
 use crate::error::StoreError;
 use crate::scheduler::{PendingShrink, SchedulerEvent};
@@ -25,8 +25,7 @@ use crate::settings::Defect;
 
 #[derive(Clone, Copy)]
 enum Record<'a> {
-    /// With whether its batch has coverage.
-    Result(&'a ResultRecord, bool),
+    Result(&'a ResultRecord, ResultCoverage),
     Attempt(&'a AttemptRecord),
     Shrink(&'a ShrinkRecord),
 }
@@ -94,11 +93,14 @@ impl Transaction<'_> {
         if self.rows.is_discarded(&batch)? {
             return Ok(());
         }
-        let has_coverage = batch.coverage != Coverage::default();
+        let coverage = match batch.coverage == Coverage::default() {
+            true => ResultCoverage::Missing,
+            false => ResultCoverage::Attributed,
+        };
         let results = batch
             .results
             .iter()
-            .map(|result| (result.seed, Record::Result(result, has_coverage)));
+            .map(|result| (result.seed, Record::Result(result, coverage)));
         let attempts = batch
             .attempts
             .iter()
@@ -174,8 +176,8 @@ impl Transaction<'_> {
         machine: MachineId,
         other_slot: Option<&(CampaignId, Slot)>,
     ) -> Result<bool, StoreError> {
-        let (result, has_coverage) = match record {
-            Record::Result(result, has_coverage) => (result, has_coverage),
+        let (result, coverage) = match record {
+            Record::Result(result, coverage) => (result, coverage),
             Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result, machine)),
             Record::Attempt(attempt)
                 if self.rows.keeps_provenance() && state.is_stale_attempt(attempt) =>
@@ -193,7 +195,7 @@ impl Transaction<'_> {
         };
         let is_resend = state.slot.execution_ids.contains(&result.execution_id)
             && !self.settings.has_defect(Defect::DoubleCounting);
-        if is_resend || !state.add_result(result, machine, has_coverage) {
+        if is_resend || !state.add_result(result, machine, coverage) {
             return Ok(false);
         }
         if self.rows.has_version_4() && state.slot.verdict.is_none() {

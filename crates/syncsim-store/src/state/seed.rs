@@ -16,7 +16,7 @@ use syncsim_farm::verdict::{
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;
-use super::slot::{FirstResult, Origin, Slot, UNKNOWN_MACHINE};
+use super::slot::{FirstResult, Origin, ResultCoverage, Slot, UNKNOWN_MACHINE};
 use crate::error::StoreError;
 use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
 
@@ -267,7 +267,7 @@ impl SeedState {
         &mut self,
         record: &ResultRecord,
         machine: MachineId,
-        has_coverage: bool,
+        coverage: ResultCoverage,
     ) -> bool {
         let fingerprint = Fingerprint::from(record);
         let first_result = self.slot.first_result.as_ref();
@@ -295,8 +295,7 @@ impl SeedState {
         let is_distinct = usize::from(record_index) == stored_count;
         let is_needed = is_distinct || self.slot.execution_ids.len() < MAX_EXECUTION_ID_COUNT;
         if is_needed {
-            let index = self.slot.execution_ids.len() as u32;
-            self.slot.missing_coverage_bits |= u64::from(!has_coverage).unbounded_shl(index);
+            (self.slot).set_coverage(self.slot.execution_ids.len(), coverage);
             self.slot.execution_ids.push(record.execution_id);
             self.slot.origins.push(Origin {
                 machine,
@@ -408,12 +407,20 @@ impl SeedState {
         self.slot.has_detail = !self.detail.results.is_empty() || !self.detail.attempts.is_empty();
     }
 
-    /// Makes a rerun report the seed's coverage, also if the remaining results are enough for a pass.
-    pub fn require_new_coverage(&mut self, execution_count: u8) {
+    /// Follows the removal of the unattributed coverage. Unless a result has other coverage, it makes
+    /// a rerun report it, also if the remaining results are enough for a pass.
+    pub fn require_attributed_coverage(&mut self, execution_count: u8) {
         let result_count = self.slot.execution_ids.len();
-        self.slot.missing_coverage_bits = !u64::MAX.unbounded_shl(result_count as u32);
+        for index in 0..result_count {
+            if self.slot.get_coverage(index) == ResultCoverage::Unattributed {
+                self.slot.set_coverage(index, ResultCoverage::Missing);
+            }
+        }
         self.update_verdict(execution_count);
-        if self.slot.verdict == Some(Verdict::Pass) && result_count + 2 <= MAX_EXECUTION_ID_COUNT {
+        if self.slot.verdict == Some(Verdict::Pass)
+            && !self.slot.has_coverage()
+            && result_count + 2 <= MAX_EXECUTION_ID_COUNT
+        {
             self.slot.rerun_start = Some(result_count as u8);
         }
     }
@@ -431,8 +438,7 @@ impl SeedState {
                 &self.list_own_fingerprints(),
             ),
             result_machine: origin.map(|(machine, _)| machine),
-            has_coverage: (0..self.slot.execution_ids.len())
-                .any(|index| self.slot.has_coverage(index)),
+            has_coverage: self.slot.has_coverage(),
             attempts: self.detail.count_attempts(TaskKind::Execute),
         }
     }

@@ -10,6 +10,9 @@ use syncsim_farm::verdict::{Fingerprint, Verdict};
 /// The machine of a record that was saved before the store kept machines.
 pub(super) const UNKNOWN_MACHINE: MachineId = MachineId(0);
 
+/// A seed has fewer results than this.
+const ATTRIBUTED_BIT_OFFSET: usize = 32;
+
 /// All that is stored of a pass. Any other seed also has a [`super::seed::SeedDetail`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Slot {
@@ -24,9 +27,20 @@ pub(super) struct Slot {
     /// How many results were left when a discard took the verdict. The next one needs two more.
     #[serde(default, with = "since_version_3")]
     pub rerun_start: Option<u8>,
-    /// Bit `N` is set if the result at index `N` of `execution_ids` came without coverage.
+    /// For the result at index `N` of `execution_ids`, bit `N` means [`ResultCoverage::Missing`], and
+    /// bit `ATTRIBUTED_BIT_OFFSET + N` means [`ResultCoverage::Attributed`].
     #[serde(default, with = "since_version_4")]
-    pub missing_coverage_bits: u64,
+    pub coverage_bits: u64,
+}
+
+/// Whether and where the campaign's coverage includes that of a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ResultCoverage {
+    Missing,
+    /// In the part that names no machine, if the result is from before version 4.
+    Unattributed,
+    /// In the part of the result's machine.
+    Attributed,
 }
 
 /// Says that a machine gave one of a seed's distinct results.
@@ -37,9 +51,30 @@ pub(super) struct Origin {
 }
 
 impl Slot {
-    /// Returns whether the campaign's coverage includes the result at `index` of `execution_ids`.
-    pub fn has_coverage(&self, index: usize) -> bool {
-        self.missing_coverage_bits.unbounded_shr(index as u32) & 1 == 0
+    /// Returns the coverage of the result at `index` of `execution_ids`.
+    pub fn get_coverage(&self, index: usize) -> ResultCoverage {
+        let is_set = |bit: usize| self.coverage_bits.unbounded_shr(bit as u32) & 1 == 1;
+        match (is_set(index), is_set(ATTRIBUTED_BIT_OFFSET + index)) {
+            (true, _) => ResultCoverage::Missing,
+            (false, false) => ResultCoverage::Unattributed,
+            (false, true) => ResultCoverage::Attributed,
+        }
+    }
+
+    /// The result at `index` of `execution_ids` must be new or `Unattributed`.
+    pub fn set_coverage(&mut self, index: usize, coverage: ResultCoverage) {
+        let bit = match coverage {
+            ResultCoverage::Missing => index,
+            ResultCoverage::Unattributed => return,
+            ResultCoverage::Attributed => ATTRIBUTED_BIT_OFFSET + index,
+        };
+        self.coverage_bits |= 1_u64.unbounded_shl(bit as u32);
+    }
+
+    /// Returns whether the campaign's coverage includes that of any result.
+    pub fn has_coverage(&self) -> bool {
+        (0..self.execution_ids.len())
+            .any(|index| self.get_coverage(index) != ResultCoverage::Missing)
     }
 
     /// Returns one origin for each of `execution_ids`.

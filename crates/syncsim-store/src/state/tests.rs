@@ -335,10 +335,10 @@ fn create_version_3_campaign() -> (Rows, CampaignId) {
     (rows, id.unwrap().unwrap())
 }
 
-fn discard_first_machine(rows: &mut Rows) {
+fn discard_machine(rows: &mut Rows, machine: u64) {
     let discard = Operation::StartDiscard {
         idempotency_key: rows.enabled_version.to_string(),
-        machines: vec![MachineId(1)],
+        machines: vec![MachineId(machine)],
         name: None,
     };
     apply_operation(rows, discard).unwrap();
@@ -359,22 +359,23 @@ fn a_repeated_discard_reruns_a_seed_that_version_3_left_without_evidence() {
     }
     for (version, expected_error_count) in [(3, 1), (4, 0)] {
         rows.enable_version(ProtocolVersion(version));
-        discard_first_machine(&mut rows);
+        discard_machine(&mut rows, 1);
         let counts = rows.get_campaign(id).unwrap().unwrap().overview.counts;
         assert_eq!(counts.harness_error_count, expected_error_count);
     }
     check_campaign(&rows, id);
 }
 
+fn save_pass(rows: &mut Rows, id: CampaignId, seed: u64, machine: u8, checked_edit_count: u64) {
+    const PASS: u8 = 0;
+    let mut batch = RecordBatch::new(id, MachineId(machine.into()));
+    add_record(&mut batch, Seed(seed), PASS, machine);
+    batch.coverage.checked_edit_count = checked_edit_count;
+    apply_operation(rows, Operation::SaveRecords(vec![batch])).unwrap();
+}
+
 #[test]
 fn a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns() {
-    const PASS: u8 = 0;
-    let save_pass = |rows: &mut Rows, id, seed, machine: u8, checked_edit_count| {
-        let mut batch = RecordBatch::new(id, MachineId(machine.into()));
-        add_record(&mut batch, Seed(seed), PASS, machine);
-        batch.coverage.checked_edit_count = checked_edit_count;
-        apply_operation(rows, Operation::SaveRecords(vec![batch])).unwrap();
-    };
     // The machines of seed 63, and the checked edits and pending seeds after the discard of machine 1.
     let cases: [(&[u8], _); 3] = [
         (&[1, 2], (10, 1)),
@@ -396,7 +397,7 @@ fn a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns() {
                 counts.pending_count,
             )
         };
-        discard_first_machine(&mut rows);
+        discard_machine(&mut rows, 1);
         assert_eq!(get_counts(&rows), expected, "{machines:?}");
         check_campaign(&rows, id);
         let campaign = rows.get_campaign(id).unwrap().unwrap();
@@ -405,10 +406,42 @@ fn a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns() {
             .unwrap()
             .get_slot(Seed(63))
             .clone();
-        assert_eq!(slot.has_coverage(0), expected.1 == 0);
+        assert_eq!(slot.has_coverage(), expected.1 == 0);
 
         save_pass(&mut rows, id, 63, 4, 100);
         save_pass(&mut rows, id, 63, 5, 0);
         assert_eq!(get_counts(&rows), (expected.0 + 100, 0));
+    }
+}
+
+#[test]
+fn discards_in_a_campaign_from_version_3_count_each_seed_once() {
+    for discarded_machines in [[1, 2, 3], [2, 1, 4], [1, 3, 2], [2, 4, 1]] {
+        let (mut rows, id) = create_version_3_campaign();
+        save_pass(&mut rows, id, 63, 1, 1);
+        save_pass(&mut rows, id, 63, 2, 0);
+        rows.enable_version(ProtocolVersion(4));
+        save_pass(&mut rows, id, 64, 1, 10);
+        save_pass(&mut rows, id, 64, 2, 0);
+        let mut next_machine = 3;
+        for machine in discarded_machines {
+            discard_machine(&mut rows, machine);
+            for (seed, edit_count) in [(63, 1), (64, 10)] {
+                for machine in next_machine..next_machine + 2 {
+                    let campaign = rows.get_campaign(id).unwrap().unwrap();
+                    let block = rows.get_block(&campaign, seed / 64).unwrap();
+                    let slot = block.get_slot(Seed(seed));
+                    // As in the scheduler, an execution reports coverage unless a result has.
+                    if slot.verdict.is_none() {
+                        let edit_count = edit_count * u64::from(!slot.has_coverage());
+                        save_pass(&mut rows, id, seed, machine, edit_count);
+                    }
+                }
+            }
+            next_machine += 2;
+            let edit_count = rows.get_coverage(id).unwrap().checked_edit_count;
+            assert_eq!(edit_count, 11, "{discarded_machines:?}, {machine}");
+            check_campaign(&rows, id);
+        }
     }
 }

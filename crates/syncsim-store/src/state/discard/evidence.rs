@@ -127,7 +127,7 @@ impl SeedState {
             if machines.contains(&origin.machine) {
                 discarded.push(record);
             } else {
-                remaining.add_result(&record, origin.machine, self.slot.has_coverage(index));
+                remaining.add_result(&record, origin.machine, self.slot.get_coverage(index));
             }
         }
         let origins = self.list_origins().into_iter();

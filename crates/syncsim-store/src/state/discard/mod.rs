@@ -296,7 +296,9 @@ impl Transaction<'_> {
                 && self.rows.has_version_4()
                 && self.rows.remove_unattributed_coverage(campaign.get_id())?
             {
-                change.state.require_new_coverage(campaign.execution_count);
+                change
+                    .state
+                    .require_attributed_coverage(campaign.execution_count);
             }
             *block.get_slot_mut(seed) = self.save_changed_seed(campaign, change)?.slot;
         }
