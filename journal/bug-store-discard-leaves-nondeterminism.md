@@ -16,3 +16,7 @@ Any later discard also reruns the seeds that 0.2.0 left without evidence.
 **A seed with five distinct results** was skipped, as a review of the code had suspected. Only four are stored, and the fifth proves a mismatch with any stored result of another machine, so the discard left
 the seed alone. With two faulty boots, each kept the other's results for good. Such a seed now loses the records of all discarded machines at once, if no other stored result remains. Test, seen to fail before:
 `the_discard_of_a_host_covers_a_seed_with_more_distinct_results_than_are_stored`.
+
+**Two discards in one order** still left it, as an independent test of the store found. The first had to leave a seed with five distinct results, and the second removed only its own machine's.
+A discard now also removes the records of a nondeterministic seed that earlier discards cover. That reads the list of discards for each such seed.
+Test: `a_discard_removes_the_results_that_an_earlier_one_had_to_leave`. It was not run without the fix; the finder's script failed before and passes now.

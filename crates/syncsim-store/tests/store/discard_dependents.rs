@@ -135,6 +135,25 @@ async fn the_discard_of_a_host_covers_a_seed_with_more_distinct_results_than_are
 }
 
 #[tokio::test]
+async fn a_discard_removes_the_results_that_an_earlier_one_had_to_leave() {
+    for order in [["a", "b"], ["b", "a"]] {
+        let farm = TestFarm::start(1);
+        let campaign = farm.submit_campaign("key", 0, 1).await;
+        for (id, machine) in (1..).zip(["a", "a", "a", "b", "b"]) {
+            let result = ResultRecord {
+                trace_hash: TraceHash(id.into()),
+                ..create_pass(0, id)
+            };
+            save_result(&farm, campaign, machine, result).await;
+        }
+        for (machine, expected) in order.into_iter().zip([MISMATCH, None]) {
+            discard_machine(&farm, machine).await;
+            assert_eq!(list_verdicts(&farm, campaign).await, [expected]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_failure_does_not_keep_the_plan_of_a_discarded_hang() {
     let farm = TestFarm::start(1);
     let campaign = farm.submit_campaign("key", 0, 1).await;

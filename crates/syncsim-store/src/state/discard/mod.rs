@@ -61,12 +61,6 @@ impl Rows {
         )
     }
 
-    fn list_discarded_machines(&self, campaign: CampaignId) -> Result<Vec<MachineId>, StoreError> {
-        let discards = self.list::<Discard>(key::DISCARDS)?.into_iter();
-        let discards = discards.filter(|discard| campaign <= discard.last_campaign);
-        Ok(discards.map(|discard| discard.machine).collect())
-    }
-
     pub fn has_pending_discard(&self) -> Result<bool, StoreError> {
         Ok(self.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?.is_some())
     }
@@ -89,6 +83,18 @@ impl Rows {
 }
 
 impl Discard {
+    /// Returns whether it covers the machine's records of `seed` in `campaign`, which is among `blocks`.
+    fn covers_seed(&self, campaign: CampaignId, blocks: &[(Campaign, Block)], seed: Seed) -> bool {
+        // A later campaign may have copied a discarded result as a conflicting one. It cannot be
+        // told from a new result of the machine, which must count.
+        let has_new_result = |(campaign, block): &(Campaign, Block)| {
+            let mut origins = block.get_slot(seed).origins.iter();
+            campaign.get_id() > self.last_campaign
+                && origins.any(|origin| origin.machine == self.machine)
+        };
+        campaign <= self.last_campaign || !blocks.iter().any(has_new_result)
+    }
+
     fn create_event(&self) -> SchedulerEvent {
         SchedulerEvent::MachineDiscarded {
             machine: self.machine,
@@ -227,30 +233,14 @@ impl Transaction<'_> {
         blocks: &mut [(Campaign, Block)],
         seed: Seed,
     ) -> Result<(), StoreError> {
-        // A later campaign may have copied a discarded result as a conflicting one. It cannot be
-        // told from a new result of the machine, which must count.
-        let has_new_result = blocks.iter().any(|(campaign, block)| {
-            let mut origins = block.get_slot(seed).origins.iter();
-            campaign.get_id() > discard.last_campaign
-                && origins.any(|origin| origin.machine == discard.machine)
-        });
         let mut changes = Vec::new();
         for (campaign, block) in &*blocks {
             let id = campaign.get_id();
             let mut previous = (self.rows).load_seed(id, seed, block.get_slot(seed).clone())?;
             let mut state = previous.clone();
-            let applies = id <= discard.last_campaign || !has_new_result;
             let mut discarded = None;
-            if applies && state.has_record_of(discard.machine) {
-                discarded = state.remove_records(&[discard.machine]);
-                // The seed has a result beyond the stored ones, which may differ only from discarded ones.
-                if discarded.is_none() && self.rows.has_version_4() {
-                    let machines = self.rows.list_discarded_machines(id)?;
-                    discarded = state.remove_records(&machines);
-                    for machine in machines {
-                        self.rows.remove_coverage(id, machine)?;
-                    }
-                }
+            if state.has_record_of(discard.machine) && discard.covers_seed(id, blocks, seed) {
+                discarded = self.remove_discarded_records(discard, id, blocks, &mut state)?;
             }
             if self.rows.has_version_4() {
                 if discarded.is_some() {
@@ -303,6 +293,38 @@ impl Transaction<'_> {
             *block.get_slot_mut(seed) = self.save_changed_seed(campaign, change)?.slot;
         }
         Ok(())
+    }
+
+    /// A discard leaves a seed that has a result beyond the stored ones, because that differs from
+    /// them. So a later discard also removes the records that earlier ones have left.
+    fn remove_discarded_records(
+        &mut self,
+        discard: &Discard,
+        campaign: CampaignId,
+        blocks: &[(Campaign, Block)],
+        state: &mut SeedState,
+    ) -> Result<Option<DiscardedRecords>, StoreError> {
+        let mut others = Vec::new();
+        if self.rows.has_version_4() && state.slot.verdict == Some(Verdict::NONDETERMINISM) {
+            others = self.rows.list::<Discard>(key::DISCARDS)?;
+            others.retain(|other| {
+                other.machine != discard.machine
+                    && state.has_record_of(other.machine)
+                    && other.covers_seed(campaign, blocks, state.seed)
+            });
+        }
+        let machines = others
+            .iter()
+            .chain([discard])
+            .map(|discard| discard.machine);
+        let discarded = state.remove_records(&Vec::from_iter(machines));
+        for other in others
+            .iter()
+            .filter(|other| campaign <= other.last_campaign)
+        {
+            self.rows.remove_coverage(campaign, other.machine)?;
+        }
+        Ok(discarded)
     }
 
     /// Decides the verdict from the remaining evidence, and creates the tasks that it lacks.
