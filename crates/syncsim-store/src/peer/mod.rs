@@ -294,7 +294,12 @@ impl Peers {
         request: PeerRequest,
     ) -> Result<PeerResponse, PeerError> {
         let request = self.encode_message(request);
-        let response = self.transport.send_request(target, channel, request).await;
+        // Raft's tasks can outlive the node, whose process may then run it again with another history.
+        let response = tokio::select! {
+            biased;
+            error = self.fatal_error.wait() => return Err(error.into()),
+            response = self.transport.send_request(target, channel, request) => response,
+        };
         let response = response.map_err(PeerError::Transport)?;
         let response = self.accept_message(target, &response, Validator::validate_response);
         match response.await? {
