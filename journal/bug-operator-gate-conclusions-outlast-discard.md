@@ -15,4 +15,4 @@ gates run again.
 **Test.** `a_discard_revises_the_failing_campaigns_of_a_team_whose_tasks_the_machine_ran`.
 
 **A running gate** kept its checks of the known failures' files across a discard, and saved conclusions that rested on them under the new revision. A review of this fix suspected that, and an independent test showed a known failure as `new`; its script passes now. The gate now
-checks the files again whenever it meets another revision, which costs one more check in any revised campaign. No regular test holds a campaign open at that moment without a race.
+checks the files again whenever it meets another revision, which costs one more check in any revised campaign. `only_a_check_of_the_files_that_follows_the_latest_revision_counts` tests that without threads, because no real campaign stays open at that moment without a race.

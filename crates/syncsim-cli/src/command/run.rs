@@ -22,7 +22,7 @@ use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
     Analysis, BackgroundTasks, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
     FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory,
-    SavedResults, export_single_failure, has_unsaved_changes, print_summary,
+    SavedResults, export_single_failure, has_unlisted_revision, has_unsaved_changes, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -187,7 +187,8 @@ async fn load_current_summary(
     if let Some(client) = analysis.farm
         && let client = client.clone().with_deadline(analysis.deadline)
         && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?
-        && has_unsaved_changes(&client, &status, directory, &results.summary).await?
+        && (has_unsaved_changes(&client, &status, directory, &results.summary).await?
+            || has_unlisted_revision(&client, &status).await?)
     {
         return Ok(None);
     }

@@ -16,18 +16,22 @@ const MAX_REQUEST_ENTRY_COUNT: usize = 1_000;
 /// Errors are ignored, because a conclusion that is not saved or read is only computed again.
 pub struct FarmConclusions {
     pub(super) saved_conclusions: BTreeMap<Digest, Conclusion>,
+    /// Whether the campaign has a revision. A restored farm uses their numbers again.
+    pub(super) is_revised: bool,
     sender: mpsc::UnboundedSender<ConclusionEntry>,
 }
 
 impl FarmConclusions {
     pub async fn load(client: &FarmClient, campaign: CampaignId) -> Self {
         let entries = client.list_conclusions(campaign).await.unwrap_or_default();
+        let status = client.get_campaign(campaign).await;
         let parse_entry =
             |entry: ConclusionEntry| Some((entry.key, entry.conclusion.parse().ok()?));
         let (sender, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_entries(client.clone(), campaign, receiver));
         Self {
             saved_conclusions: entries.into_iter().filter_map(parse_entry).collect(),
+            is_revised: status.is_ok_and(|status| status.overview.revision > 0),
             sender,
         }
     }

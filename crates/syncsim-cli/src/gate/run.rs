@@ -62,9 +62,24 @@ impl GateRun {
         farm: Option<FarmConclusions>,
         deadline: Option<Instant>,
     ) -> CliResult<Self> {
-        let (threads, conclusions) =
-            GateThreads::start(executor, saved_failures.clone(), progress_path, farm)?;
-        Ok(Self {
+        let started = GateThreads::start(executor, saved_failures.clone(), progress_path, farm)?;
+        Ok(Self::new(
+            known_failures,
+            saved_failures,
+            dispatcher,
+            started,
+            deadline,
+        ))
+    }
+
+    fn new(
+        known_failures: KnownFailures,
+        saved_failures: Arc<[SavedFailure]>,
+        dispatcher: Dispatcher,
+        (threads, conclusions): (GateThreads, BTreeMap<Digest, Conclusion>),
+        deadline: Option<Instant>,
+    ) -> Self {
+        Self {
             known_failures,
             saved_failures,
             threads,
@@ -76,7 +91,7 @@ impl GateRun {
             conclusions,
             deadline,
             _phase: InterruptiblePhase::start(),
-        })
+        }
     }
 
     /// Returns the key of the conclusion. A discard raises `revision`, so no conclusion outlasts one.
@@ -220,5 +235,42 @@ impl GateRun {
             }
             GateEvent::SeedJudged(key, Err(_)) => self.threads.forget_seed(&key),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::task::DispatchOptions;
+
+    #[test]
+    fn only_a_check_of_the_files_that_follows_the_latest_revision_counts() {
+        let known_failures = KnownFailures {
+            digest: String::new(),
+            files: Vec::new(),
+            baseline: None,
+            tally: Default::default(),
+            undecided_failures: Vec::new(),
+            masked_harness_errors: Vec::new(),
+        };
+        let dispatcher = Dispatcher::new(DispatchOptions::from_farm(None, Some(1)));
+        let (threads, event_sender, count_checks) = GateThreads::create_detached();
+        let started = (threads, BTreeMap::new());
+        let mut run = GateRun::new(known_failures, Arc::new([]), dispatcher, started, None);
+        let finish_check = |run: &mut GateRun| {
+            (event_sender.send(GateEvent::FilesChecked(Vec::new()))).unwrap();
+            run.count_conclusions();
+            run.file_checks.is_some()
+        };
+        assert!(finish_check(&mut run));
+        run.update_revision(0);
+        assert_eq!((count_checks(), run.file_checks.is_some()), (0, true));
+        // The second discard comes while the check for the first one runs.
+        for revision in [1, 1, 2] {
+            run.update_revision(revision);
+        }
+        assert_eq!((count_checks(), run.file_checks.is_some()), (2, false));
+        assert!(!finish_check(&mut run));
+        assert!(finish_check(&mut run));
     }
 }

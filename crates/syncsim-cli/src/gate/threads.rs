@@ -68,6 +68,10 @@ impl GateThreads {
     ) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
         let (progress_file, mut saved_conclusions) = ProgressFile::open(progress_path)?;
         if let Some(farm) = &mut farm {
+            // The file may be from a history that a restore has ended. The farm's entries never are.
+            if farm.is_revised {
+                saved_conclusions.clear();
+            }
             saved_conclusions.append(&mut farm.saved_conclusions);
         }
         let (sender, messages) = mpsc::channel();
@@ -205,4 +209,22 @@ impl Coordinator {
 
 fn create_host_error(message: &str) -> GateError {
     syncsim_executor::ExecutorError::Host(message.to_owned()).into()
+}
+
+#[cfg(test)]
+impl GateThreads {
+    /// Starts no thread. Also returns the sender of the events, and a function that counts the
+    /// checks of the files that were requested since its last call.
+    pub fn create_detached() -> (Self, mpsc::Sender<GateEvent>, impl Fn() -> usize) {
+        let (sender, messages) = mpsc::channel();
+        let (event_sender, events) = mpsc::channel();
+        let threads = Self {
+            sender,
+            events,
+            submitted_keys: BTreeSet::new(),
+        };
+        let is_check = |message: &Message| matches!(message, Message::CheckFiles);
+        let count_checks = move || messages.try_iter().filter(is_check).count();
+        (threads, event_sender, count_checks)
+    }
 }

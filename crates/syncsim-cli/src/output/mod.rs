@@ -43,7 +43,7 @@ pub use self::paths::{
 pub use self::plan_details::create_plan_details;
 pub use self::problems::{ProblemAnalyzer, create_problem, list_masked_files};
 pub use self::protection::check_output_path;
-pub use self::provenance::has_unsaved_changes;
+pub use self::provenance::{has_unlisted_revision, has_unsaved_changes};
 pub use self::record::CampaignRecord;
 pub use self::saved_build::{open_saved_build, save_build};
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};

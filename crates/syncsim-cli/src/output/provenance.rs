@@ -144,3 +144,23 @@ pub async fn has_unsaved_changes(
     }
     Ok(false)
 }
+
+/// Returns whether a discard has revised only the outputs of task queues. Such a revision has nothing
+/// but its number, so one that follows a restore cannot be told from one that the restore has lost.
+pub async fn has_unlisted_revision(
+    client: &FarmClient,
+    status: &CampaignStatus,
+) -> CliResult<bool> {
+    let overview = &status.overview;
+    if overview.revision == 0 || overview.counts.fail_count == 0 || !status.has_provenance {
+        return Ok(false);
+    }
+    let mut listed_count = 0;
+    let mut next_seed = Some(status.spec.seeds.first);
+    while let Some(first) = next_seed {
+        let page = client.list_revisions(overview.id, first).await?;
+        listed_count += (page.entries.iter().flat_map(|entry| &entry.revisions)).count() as u64;
+        next_seed = page.next;
+    }
+    Ok(listed_count < overview.revision)
+}

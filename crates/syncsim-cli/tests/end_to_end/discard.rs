@@ -7,6 +7,16 @@ use crate::workspace::{Workspace, assert_contains, parse_json_lines, wait_until}
 
 const RUN: &str = "run --farm farm --scenario small.toml --engine-option bug=duplicate_applied \
                    --timeout 5m";
+const BACKUP_COMMAND: &str = "cp -a farm/store-1/data backup";
+const RESTORE_COMMAND: &str =
+    "rm -r farm/store-1/data farm/clients/*/state.json && mv backup farm/store-1/data";
+
+/// Runs `shell_command` while the store is stopped.
+fn restart_store(workspace: &Workspace, shell_command: &str) {
+    workspace.run_command("farm down farm", 0);
+    (workspace.with_program("sh".into())).run_command(&format!("-c '{shell_command}'"), 0);
+    workspace.run_command("farm up farm --no-workers", 0);
+}
 
 /// Returns the machines of each seed's results.
 fn read_machines(workspace: &Workspace, directory: &str) -> Vec<BTreeSet<String>> {
@@ -73,12 +83,7 @@ fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
     let campaign = workspace.run_json_command(run, 0)["campaign_id"].clone();
     let wait = format!("campaign wait {} --farm farm", campaign.as_str().unwrap());
     drop(first_worker);
-    let restart_store = |change_data: &str| {
-        workspace.run_command("farm down farm", 0);
-        (workspace.with_program("sh".into())).run_command(&format!("-c '{change_data}'"), 0);
-        workspace.run_command("farm up farm --no-workers", 0);
-    };
-    restart_store("cp -a farm/store-1/data backup");
+    restart_store(&workspace, BACKUP_COMMAND);
     let rerun_seeds_twice = |machines: [&str; 2]| {
         for (discarded, machine) in ["first", machines[0]].into_iter().zip(machines) {
             workspace.run_command(
@@ -91,9 +96,7 @@ fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
         assert_eq!(workspace.run_json_command(run, 0)["revision"], 4);
     };
     rerun_seeds_twice(["second", "third"]);
-    restart_store(
-        "rm -r farm/store-1/data farm/clients/*/state.json && mv backup farm/store-1/data",
-    );
+    restart_store(&workspace, RESTORE_COMMAND);
 
     // The directory keeps a revision that the farm has merely lost.
     assert_eq!(workspace.run_json_command(run, 0)["revision"], 4);
@@ -102,4 +105,39 @@ fn run_exports_a_revision_that_has_the_number_of_one_that_a_restore_has_lost() {
         read_machines(&workspace, "out"),
         vec![["fifth".into()].into(); 2]
     );
+}
+
+#[test]
+fn gate_runs_again_after_a_discard_that_has_the_number_of_one_that_a_restore_has_lost() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let run = format!("{RUN} --seed-count 2 --output-directory out");
+    // The gate's verdict does not matter here.
+    let run_gate = || {
+        let command = format!("{run} --known-failures base/failures");
+        let output = workspace.create_command(&command).output().unwrap();
+        let messages = String::from_utf8_lossy(&output.stderr);
+        assert!(matches!(output.status.code(), Some(0 | 1)), "{messages}");
+        assert_contains(&messages, "with the known failures");
+    };
+    let worker = start_worker(&workspace, "seeds");
+    workspace.run_command(&run, 1);
+    drop(worker);
+    (workspace.with_program("cp".into())).run_command("-r out base", 0);
+    let worker = start_worker(&workspace, "tasks");
+    // Without a connected worker, the gate would run on this machine.
+    let other_run = "run --farm farm --scenario small.toml --seed-count 2 --output-directory other";
+    workspace.run_command(other_run, 0);
+    run_gate();
+    drop(worker);
+    restart_store(&workspace, BACKUP_COMMAND);
+    let _worker = start_worker(&workspace, "other");
+    for is_restored in [false, true] {
+        if is_restored {
+            restart_store(&workspace, RESTORE_COMMAND);
+        }
+        workspace.run_command("farm discard-results farm --machine tasks", 0);
+        run_gate();
+        assert_eq!(workspace.read_json("out/summary.json")["revision"], 1);
+    }
 }
