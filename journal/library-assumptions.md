@@ -17,4 +17,4 @@ For rustls 0.23.49, only the farm's configuration was read. Their issue trackers
 | redb: dropping the database closes the file | Each checkpoint holds the database |
 | rustls: a resumed session skips the verifier | The server issues no tickets, and admits each connection after its handshake |
 | hyper: 200 streams on a connection; h2: 20 resets before they are accepted | Further requests wait, or the connection closes, and callers retry |
-| hyper: keep-alive pings exist only in HTTP/2 | **A dead peer of HTTP/1, such as Prometheus, kept a descriptor until its certificate expired.** The listener now sets `SO_KEEPALIVE`, so the kernel ends it, by default after about two hours. This has no test. |
+| hyper: keep-alive pings exist only in HTTP/2 | **A dead peer of HTTP/1, such as Prometheus, kept a descriptor until its certificate expired.** The listener now sets `SO_KEEPALIVE`, so the kernel ends it, by default after about two hours. `kernel_probes_the_peer_of_an_accepted_connection` checks the option on an accepted socket. |

@@ -63,7 +63,26 @@ pub(super) fn is_send_queue_empty(socket: RawFd) -> bool {
     bytes == 0
 }
 
-#[cfg(not(target_os = "linux"))]
+#[cfg(target_vendor = "apple")]
+#[allow(unsafe_code)]
+pub(super) fn is_send_queue_empty(socket: RawFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    let mut length = size_of_val(&bytes) as libc::socklen_t;
+    let value = (&raw mut bytes).cast();
+    // SAFETY: For any descriptor, this call changes nothing and writes at most `length` bytes.
+    unsafe {
+        libc::getsockopt(
+            socket,
+            libc::SOL_SOCKET,
+            libc::SO_NWRITE,
+            value,
+            &mut length,
+        )
+    };
+    bytes == 0
+}
+
+#[cfg(not(any(target_os = "linux", target_vendor = "apple")))]
 pub(super) fn is_send_queue_empty(_: RawFd) -> bool {
     true
 }
@@ -87,7 +106,7 @@ mod tests {
         }
     }
 
-    #[cfg(target_os = "linux")]
+    #[cfg(any(target_os = "linux", target_vendor = "apple"))]
     #[test]
     fn the_send_queue_has_the_bytes_that_the_peer_has_no_room_for() {
         use std::io::Write;

@@ -289,3 +289,16 @@ fn encode_reply(mut reply: Reply, version: ProtocolVersion, is_json: bool) -> im
         Bytes::from(body),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn kernel_probes_the_peer_of_an_accepted_connection() {
+        let listener = bind_listener("127.0.0.1:0").await.unwrap();
+        let _peer = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let stream = listener.accept().await.unwrap().0.into_std().unwrap();
+        assert!(TcpSocket::from_std_stream(stream).keepalive().unwrap());
+    }
+}
