@@ -30,7 +30,22 @@ Two runs of 70 random commands, outages and restores, with clients of three rele
 **Cost:** A revocation also ends a key that was issued later in real time, by a directory that lacked it and reached no node; the next command warns. A certificate grows by
 9 bytes for each revocation of its holder, so the 64 KiB of a handshake message allow about 7,000.
 
-**Limits:** Of two keys from copies that do not know of each other, `--old-keys` takes the one with the later clock for the newest, if both have been reported.
+## Generations without clocks
 
-**Not fixed for released programs.** They take a generation that holds a time for a count of keys, and exit with 2: "has had 16000 keys". An independent test with mixed releases showed that for
-`renew --new-key` of 823fabe and `add-team` of 0.2.0. No fix was tried. [store_released_command_exceeds_key_limit](../tests/known-issues/bugs/store_released_command_exceeds_key_limit) is expected to fail.
+An independent test with mixed releases showed that `add-team` and `renew --new-key` of released programs then exited with 2: "has had 16000 keys". They take a generation for a count. A review
+added that clocks chose among two keys for `--old-keys`.
+
+**Fix:** With the IDs, the time in a generation served only earlier releases, so generations count again, and the authority reads no clock for them.
+
+- A revocation skips 64 generations, for unreported keys where a released program ignores the IDs.
+- A released command states no IDs in its certificates. If no node has heard of a revocation, the next command therefore extends it by generation to each such key that only the nodes list.
+- Two copies that continue from one record give two keys the same generation. `--old-keys` refuses then, because any choice may revoke the key that is in use. A key that follows both skips a generation, which ends that state.
+
+**Rejected,** by reasoning: a coarse time in the generation, because 16,000 values leave no room for keys; the time in the registry's version, which released nodes do not compare with a certificate.
+
+**Cost:** Released commands reach their limit after about 240 revocations of one holder. A store node of an earlier release admits an unreported key from a copy that has made
+a revocation of its own, which right clocks had prevented. So does any node for such a key of a released command. The releases cover no unreported key at all.
+
+**Tests:** `key_of_the_released_program_works_after_a_revocation_and_ends_with_the_next`, `generations_stay_within_the_limit_of_earlier_releases` and
+`revocation_of_old_keys_needs_a_key_that_follows_those_of_both_copies`. They were not run without the fix; the former known-issue test failed before. The tests with wrong clocks now have a copy that is 1 or 70 keys
+or revocations ahead, which is what a clock had caused: `revocation_covers_an_unreported_key_of_a_higher_generation` is the former test of the clock that was ahead.

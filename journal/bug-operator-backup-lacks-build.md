@@ -17,3 +17,7 @@ lost build would block every restart recipe.
 **A node of an earlier release** does not report its blobs, and still counted as caught up. `farm status --wait` now lists the builds of all campaigns that its
 certificates can read, and asks such a node for the first chunk of each blob. That costs a request for each campaign, and up to 512 KiB for each blob and old node.
 A build without a campaign is not checked. Test: `released_node_that_lacks_a_blob_has_not_caught_up`; an expected-failure test showed the bug before.
+
+**A backup during a submission,** a lead of a review, is not a bug. A campaign that is confirmed between the status and the stop can be in the copy without its blobs, but a backup promises only what
+precedes the status. With the blobs deleted from a backup of three nodes, the restored farm caught up, and the campaign stayed queued with no verdict. The next `run` with that build
+uploaded it again, and both campaigns passed. The recipe now says so.

@@ -20,5 +20,12 @@ Running every seed again would be exact, but would take verdicts that do not res
 
 **Test.** `a_discard_replaces_the_coverage_from_version_3_with_that_of_reruns`. It was not run without the fix; the former known-issue test failed before and passes now.
 
-**Not fixed for a second discard,** as an independent test of the farm found. In [store_second_discard_overcounts_coverage](../tests/known-issues/bugs/store_second_discard_overcounts_coverage),
-`checked_edit_count` is 876 before and after the first discard, and 1,752 after the second. The likely cause is that seeds whose coverage the first reruns have reported run and report again. No fix was tried.
+**A second discard** counted seeds twice, as an independent test of the farm found: `checked_edit_count` went from 876 to 1,752. A result from before version 4 looked like one whose
+coverage is in its machine's part, so each discard took every seed that lost a result for one without coverage. The first discard did the same to seeds that ran after the upgrade.
+A slot now has a bit for each result whose coverage is in its machine's part, and a seed that keeps such a result does not report again. The bits are in the unused half of an
+existing field, so earlier stores open; that costs 4 bytes for each seed. Test: `discards_in_a_campaign_from_version_3_count_each_seed_once`. It was not run without the fix; the former known-issue test failed before and passes now.
+
+**Not fixed: a sound campaign from before version 4 can exit with 3 after a discard,** which an independent test of the store showed with one wrong result for a seed that checks no edit. The old coverage is one
+total, so the store has only three choices. Keeping it is the first bug. Running the other passing seeds again takes confirmed verdicts that do not rest on the machine. Subtracting the `edit_count` of the discarded results
+is a lower bound only if the faulty machine's counters agree with each other, so a vacuous campaign could pass. The false alarm is the least harmful, and a new submission ends it.
+[store_discard_in_old_campaign_checks_nothing](../tests/known-issues/bugs/store_discard_in_old_campaign_checks_nothing) is expected to fail.

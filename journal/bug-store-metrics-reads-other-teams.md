@@ -35,6 +35,18 @@ upgraded farm and in a new one.
 
 **Workers** keep the whole registry. They must refuse a revoked team's request for metrics, and their key already downloads every team's builds.
 
-**Not fixed for `add-team` on an upgraded farm,** as an independent test of the farm found. Only `publish` starts the views, and `add-team` does not call it. The new team gets the whole
-registry, and later keeps those names. No fix was tried. A `farm publish` before `add-team` is the documented way to start them.
+## `add-team` on an upgraded farm
+
+An independent test of the farm found that the first new team got the whole registry, and later kept those names. Only `publish` started the views, and only if every node answered.
+
+**Fix.** `add-team` publishes a registry with views before it issues the key, because a node without one gives the whole to any team. A silent node no longer prevents views
+if another has enabled protocol version 4, which takes a report from every node. A stopped farm on loopback gets the views through its directory.
+
+**Cost.** The request `get_enabled_version`, and one publication by the first `add-team`.
+
+**Test.** `team_that_is_added_to_an_upgraded_farm_learns_no_other_name`, for each release, with none, one and all of three nodes stopped. The former known-issue test failed before.
+
+**Not fixed while a store node runs an earlier release, or on separate machines while none answers.** No fix exists but to refuse the team. Either node has a registry without views, and gives it to any valid
+certificate. A node cannot sign a view, and the team's view cannot bring it one, because the key to the whole registry inside is only in the whole. The releases promise that
+`add-team` needs no node, and themselves hand out every name, so refusing would break a documented procedure for less than it costs. The command warns instead.
 [store_upgraded_registry_names_other_teams](../tests/known-issues/bugs/store_upgraded_registry_names_other_teams) is expected to fail.

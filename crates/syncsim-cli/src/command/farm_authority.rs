@@ -117,10 +117,28 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
 
 /// The team's first connection gives the registry to the store nodes, so none needs to answer.
 pub async fn add_team(directory: &Path, team: &TeamName) -> CliResult<()> {
-    let (mut authority, _) = open_authority(&FarmDirectory::new(directory)).await?;
+    let farm = FarmDirectory::new(directory);
+    let (mut authority, _) = open_authority(&farm).await?;
+    if !authority.has_views() {
+        start_views(&mut authority, &farm).await?;
+    }
     let config_path = authority.add_team(team)?;
     sync_tree(&directory.join("clients"))?;
     print_line(config_path.display())
+}
+
+/// A node gives any team the whole registry until it has one with views, so that must precede the key.
+async fn start_views(authority: &mut Authority, farm: &FarmDirectory) -> CliResult<()> {
+    if authority.can_serve_views() {
+        authority.publish().await?;
+    } else if has_run_from(authority, farm) && is_stopped_on_loopback(authority).await {
+        authority.start_views();
+    } else {
+        print_warning(
+            "the team gets the names of the other teams, because no store node has shown that all of them are upgraded",
+        );
+    }
+    Ok(())
 }
 
 /// Returns the authority with what the store nodes know, and their answers.

@@ -271,3 +271,69 @@ fn released_node_that_lacks_a_blob_has_not_caught_up() {
     max_bytes.store(u64::MAX, Ordering::Relaxed);
     workspace.run_command("farm status farm --wait 5m", 0);
 }
+
+/// Checks the files of `team` after a request, which gives it the registry of a store node.
+fn assert_no_other_team_is_named(workspace: &Workspace, team: &str) {
+    let directory = format!("farm/clients/{team}");
+    workspace.run_command(&format!("campaign list --farm {directory}/client.toml"), 0);
+    for name in workspace.list_directory(&directory) {
+        let text = workspace.read_text(&format!("{directory}/{name}"));
+        assert!(!text.contains("search"), "{name}: {text}");
+    }
+}
+
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn team_that_is_added_to_an_upgraded_farm_learns_no_other_name() {
+    for stopped_count in [0, 1, STORE_COUNT] {
+        let current = Workspace::new();
+        let init = format!("farm init farm --store-count {STORE_COUNT} --team search");
+        use_released_program(&current).run_command(&init, 0);
+        let mut stores = Vec::from_iter((1..=STORE_COUNT).map(|id| start_store(&current, id)));
+        // The first status enables the version, and the second waits until each node has applied that.
+        for _ in 0..2 {
+            current.run_command("farm status farm --wait 5m", 0);
+        }
+        stores.drain(..stopped_count);
+        current.run_command("farm add-team farm calendar", 0);
+        stores.extend((1..=stopped_count).map(|id| start_store(&current, id)));
+        assert_no_other_team_is_named(&current, "calendar");
+    }
+}
+
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn key_of_the_released_program_works_after_a_revocation_and_ends_with_the_next() {
+    let current = Workspace::new();
+    let released = use_released_program(&current);
+    let shell = current.with_program("sh".into());
+    released.run_command(
+        "farm init farm --store-count 1 --team search --team other",
+        0,
+    );
+    let has_registry = current.get_path("farm/authority/registry.json").exists();
+    shell.run_command("-c 'cp -a farm backup; cp -a farm node'", 0);
+    let start_node = || {
+        let store = current.start_command("store --config node/store-1/store.toml");
+        current.run_command("farm status node/clients/other/client.toml --wait 5m", 0);
+        store
+    };
+    let store = start_node();
+    current.run_command("farm revoke farm --team search", 0);
+    released.run_command("farm add-team farm search", 0);
+    let list = "campaign list --farm farm/clients/search/client.toml";
+    if !has_registry {
+        // Every key of the first release has the first generation.
+        return assert_contains(&current.run_command(list, 2).stderr, "revoked");
+    }
+    released.run_command("farm publish farm", 0);
+    current.run_command(list, 0);
+    current.run_command("farm publish farm", 0);
+    current.run_command(list, 0);
+
+    drop(store);
+    current.run_command("farm revoke backup --team search", 4);
+    let _store = start_node();
+    current.run_command("farm publish backup", 0);
+    assert_contains(&current.run_command(list, 2).stderr, "revoked");
+}

@@ -16,6 +16,11 @@ pub enum AuthorityError {
         "{0} has reached the highest generation of keys, which is {MAX_GENERATION} for a store node"
     )]
     TooManyKeys(Identity),
+    #[error(
+        "two copies of authority/ have issued keys for {0} without knowing of each other, so none is \
+         the newest; issue another with {command} and hand it out first", command = get_issuing_command(.0)
+    )]
+    ConcurrentKeys(Identity),
     #[error("{0}")]
     InvalidAddress(InvalidSetting),
     #[error(

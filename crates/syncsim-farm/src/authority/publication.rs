@@ -12,10 +12,11 @@ use super::issuer::generate_key;
 use super::{Authority, DEFAULT_VALIDITY};
 use crate::client::{FarmClient, TransportError};
 use crate::config::ConfigError;
+use crate::encoding::ProtocolVersion;
 use crate::http::{Connection, ExchangeError, HttpTransport, TlsContext};
 use crate::id::StoreId;
 use crate::identity::Identity;
-use crate::message::{NodeStatus, Request, Response};
+use crate::message::{NodeStatus, Reply, Request, Response};
 use crate::registry::{FIRST_GENERATION, HolderRecords, SignedRegistry, ViewSettings};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,7 +44,10 @@ impl Authority {
     /// Adopts the records that the store nodes have and `authority/` lacks, as after a restore of
     /// it. Returns the status of each node.
     pub async fn query_stores(&mut self) -> Result<Vec<NodeView>, ConfigError> {
-        let transport = self.connect()?;
+        let tls = self.create_tls_context(&Identity::Worker)?;
+        // A renewal counts only if it follows the registry of the node that has expired.
+        let connect = |(id, address)| Connection::to_expired_store(&tls, address, id);
+        let connections = Vec::from_iter(self.farm.list_stores().map(connect));
         let query = async |connection: &Connection| {
             let registries = fetch_registries(connection).await;
             let reply = connection.send_request(&Request::GetNodeStatus).await;
@@ -52,14 +56,21 @@ impl Authority {
                 _ => (registries, None),
             }
         };
-        let connections = transport.get_connections().iter();
-        let answers =
-            join_all(connections.map(|connection| timeout(REQUEST_TIMEOUT, query(connection))))
-                .await;
+        let answers = join_all(
+            connections
+                .iter()
+                .map(|connection| timeout(REQUEST_TIMEOUT, query(connection))),
+        )
+        .await;
         let mut views = Vec::new();
+        let own_records = self.registry.holders.clone();
+        let mut reported_ids = BTreeSet::new();
         for (id, answer) in (1..).zip(answers) {
             let (registries, status) = answer.unwrap_or_default();
             if let Some((registry, retained_records)) = &registries {
+                let records = retained_records.iter().chain([&registry.content.holders]);
+                let records = records.flat_map(HolderRecords::values);
+                reported_ids.extend(records.flat_map(|record| &record.revocation_ids));
                 self.merge_registry(registry)?;
                 self.merge_earlier_revocations(registry)?;
                 if let Some(records) = retained_records {
@@ -74,11 +85,36 @@ impl Authority {
                 status,
             });
         }
+        self.extend_unreported_revocations(&own_records, &reported_ids)?;
         self.registry.is_rotation_provisional &= !self.has_queried_majority();
         if self.has_old_store() {
             self.registry.view_settings = None;
+        } else if !self.has_views() {
+            let answered =
+                (connections.iter().zip(&views)).filter(|(_, view)| view.has_sent_registry);
+            let queries = answered.map(|(connection, _)| has_enabled_version_4(connection));
+            self.is_upgrade_complete = join_all(queries).await.contains(&true);
         }
         Ok(views)
+    }
+
+    /// Returns whether each team gets a view of the registry instead of the whole.
+    pub fn has_views(&self) -> bool {
+        self.registry.view_settings.is_some()
+    }
+
+    /// Returns whether the answers of the store nodes show that each of them can serve views.
+    pub fn can_serve_views(&self) -> bool {
+        let has_all_answers = self.queried_stores.len() == self.farm.store_addresses.len();
+        (has_all_answers || self.is_upgrade_complete) && !self.has_old_store()
+    }
+
+    /// From now on, a new team does not get the names of the others.
+    pub fn start_views(&mut self) {
+        if !self.has_views() {
+            let settings = ViewSettings::generate(self.registry.list_teams().cloned());
+            self.registry.view_settings = Some(settings);
+        }
     }
 
     /// Such a node gives a team the whole registry, and would take a rotated view for the whole.
@@ -99,12 +135,8 @@ impl Authority {
 
     /// Saves the registry and sends it to each store node.
     pub async fn publish(&mut self) -> Result<Vec<(StoreId, Delivery)>, ConfigError> {
-        if self.registry.view_settings.is_none()
-            && self.queried_stores.len() == self.farm.store_addresses.len()
-            && !self.has_old_store()
-        {
-            let settings = ViewSettings::generate(self.registry.list_teams().cloned());
-            self.registry.view_settings = Some(settings);
+        if self.can_serve_views() {
+            self.start_views();
         }
         let transport = self.connect()?;
         let connections = transport.get_connections().iter();
@@ -193,6 +225,16 @@ impl Authority {
         );
         tls.map_err(|error| ConfigError::from_message(self.directory.get_root(), error))
     }
+}
+
+/// A node enables a version only once every node has reported it.
+async fn has_enabled_version_4(connection: &Connection) -> bool {
+    let reply = connection.send_request(&Request::GetEnabledVersion);
+    matches!(
+        timeout(REQUEST_TIMEOUT, reply).await,
+        Ok(Ok(Reply { result: Ok(Response::EnabledVersion(version)), .. }))
+            if version >= ProtocolVersion(4)
+    )
 }
 
 /// Returns a node's registry, and the records that it retains unless it runs an earlier release.

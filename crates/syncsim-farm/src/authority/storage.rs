@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rcgen::{KeyPair, PublicKeyData};
 
@@ -56,8 +56,8 @@ impl Authority {
             root_certificate,
             saved_registry: None,
             new_keys: BTreeMap::new(),
-            wall_clock: SystemTime::now,
             queried_stores: BTreeMap::new(),
+            is_upgrade_complete: false,
             revoked_addresses: Vec::new(),
             _lock: lock_directory(&path)?,
         };
@@ -76,7 +76,10 @@ impl Authority {
         let mut root_certificate = read_certificate(&path.join(AUTHORITY_CERTIFICATE_FILE_NAME))?;
         let saved_registry = SignedRegistry::load(&path.join(REGISTRY_FILE_NAME))?;
         let registry = match &saved_registry {
-            Some(saved) => saved.content.clone(),
+            Some(saved) => {
+                saved.require_whole(&path.join(REGISTRY_FILE_NAME))?;
+                saved.content.clone()
+            }
             None => create_registry(&farm, &root_certificate, DEFAULT_VALIDITY),
         };
         let index = registry.authorities.len() - 1;
@@ -93,8 +96,8 @@ impl Authority {
             registry,
             saved_registry,
             new_keys: BTreeMap::new(),
-            wall_clock: SystemTime::now,
             queried_stores: BTreeMap::new(),
+            is_upgrade_complete: false,
             revoked_addresses: Vec::new(),
             _lock: lock,
         };

@@ -7,8 +7,8 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::config::file::read_certificate;
-use crate::config::{ConfigFile, FarmOptions, WorkerConfig};
-use crate::http::TlsContext;
+use crate::config::{ConfigFile, FarmOptions, StoreConfig, WorkerConfig};
+use crate::http::{Connection, ExchangeError, TlsContext, bind_listener, serve_router};
 use crate::registry::RegistryError;
 
 fn create_farm() -> (TempDir, FarmDirectory) {
@@ -186,14 +186,63 @@ fn restored_directory_without_a_node_neither_revives_nor_misses_a_key() {
             true => change_farm(&directory, |_| Ok(())),
             false => change_farm(&directory, issue_key),
         };
-        let mut merged = change_farm(&FarmDirectory::new(restored.path()), |authority| {
-            authority.wall_clock = || SystemTime::now() + Duration::from_secs(1);
-            match keeps_newest_key {
-                true => authority.revoke_old_keys(&Identity::Worker),
-                false => authority.revoke(&Identity::Worker),
-            }
-        });
+        let mut merged =
+            change_farm(
+                &FarmDirectory::new(restored.path()),
+                |authority| match keeps_newest_key {
+                    true => authority.revoke_old_keys(&Identity::Worker),
+                    false => authority.revoke(&Identity::Worker),
+                },
+            );
         merged.content.merge(&current.content);
         assert_eq!(merged.content.holders[&Identity::Worker].certificates, []);
     }
+}
+
+#[test]
+fn generations_stay_within_the_limit_of_earlier_releases() {
+    let (_root, directory) = create_farm();
+    let registry = change_farm(&directory, |authority| {
+        (0..100).try_for_each(|_| {
+            authority.revoke(&Identity::Worker)?;
+            authority.issue_key(&Identity::Worker, None)?;
+            authority.revoke_old_keys(&Identity::Worker)
+        })
+    });
+    assert!(registry.content.holders[&Identity::Worker].generation < MAX_GENERATION);
+}
+
+#[tokio::test]
+async fn revoked_machine_cannot_report_the_revocation_of_a_current_node() {
+    let (root, directory) = create_farm();
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["authority", "worker", "store-2"] {
+        copy_files(&root.path().join(name), &copy.path().join(name));
+    }
+    let old_directory = FarmDirectory::new(copy.path());
+    for (directory, id) in [(&directory, 2), (&old_directory, 1)] {
+        change_farm(directory, |authority| {
+            authority.revoke(&Identity::Store(id))
+        });
+    }
+    let [tls, old_tls] = [(&directory, 1), (&old_directory, 2)].map(|(directory, id)| {
+        let config = StoreConfig::load(&directory.get_store_config_path(id)).unwrap();
+        TlsContext::load(&config.farm).unwrap()
+    });
+    let listener = bind_listener("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(serve_router(listener, old_tls, axum::Router::new()));
+    let connection = Connection::to_revoked_store(&tls, &address, 2);
+    // A rejected connection may close before its reply is sent.
+    let mut result = connection.exchange_registry().await;
+    for _ in 0..20 {
+        if matches!(result, Err(ExchangeError::Transport(_))) {
+            result = connection.exchange_registry().await;
+        }
+    }
+    assert!(
+        matches!(result, Err(ExchangeError::Failed { .. })),
+        "{result:?}"
+    );
+    assert!(!tls.is_revoked());
 }

@@ -38,12 +38,20 @@ const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 type Sender = SendRequest<Full<Bytes>>;
 type Handshake = Shared<BoxFuture<'static, Result<Sender, TransportError>>>;
 
+/// Which key the peer of a connection must have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerKey {
+    Valid,
+    ValidOrExpired,
+    /// Such a peer stays at the configured address.
+    Revoked,
+}
+
 /// A connection to one node. Concurrent requests share it. Callers apply their own timeouts.
 pub struct Connection {
     configured_address: String,
     pub(super) peer: Identity,
-    /// Whether the peer must have a revoked key, and stays at `configured_address`.
-    is_peer_revoked: bool,
+    peer_key: PeerKey,
     pub(super) tls: TlsContext,
     /// The latest handshake and its address. It runs in its own task, so a canceled request does
     /// not restart it.
@@ -58,7 +66,7 @@ impl Connection {
         Self {
             configured_address: address.to_owned(),
             peer,
-            is_peer_revoked: false,
+            peer_key: PeerKey::Valid,
             tls: tls.clone(),
             handshake: Mutex::new(None),
             exchanged_tags: ExchangedTags::default(),
@@ -68,14 +76,23 @@ impl Connection {
     /// Returns a connection that accepts only a revoked key of node `id`, to send it the registry.
     pub(crate) fn to_revoked_store(tls: &TlsContext, address: &str, id: StoreId) -> Self {
         Self {
-            is_peer_revoked: true,
+            peer_key: PeerKey::Revoked,
+            ..Self::new(tls, address, Identity::Store(id))
+        }
+    }
+
+    /// Returns a connection that accepts an expired key of node `id` too, to fetch its registry.
+    pub(crate) fn to_expired_store(tls: &TlsContext, address: &str, id: StoreId) -> Self {
+        Self {
+            peer_key: PeerKey::ValidOrExpired,
             ..Self::new(tls, address, Identity::Store(id))
         }
     }
 
     /// Returns the address at which the node is now.
     pub fn get_address(&self) -> String {
-        let address = (self.tls.find_address(&self.peer)).filter(|_| !self.is_peer_revoked);
+        let address =
+            (self.tls.find_address(&self.peer)).filter(|_| self.peer_key != PeerKey::Revoked);
         address.unwrap_or_else(|| self.configured_address.clone())
     }
 
@@ -105,7 +122,9 @@ impl Connection {
                 .header(header::CONTENT_TYPE, content_type)
                 .body(Full::new(body))?;
             let (head, body) = sender.send_request(request).await?.into_parts();
-            if head.headers.contains_key(REVOKED_HEADER) && self.peer != Identity::Worker {
+            // The header is unsigned, so it counts only from a store node with a valid key.
+            let is_trusted = self.peer != Identity::Worker && self.peer_key == PeerKey::Valid;
+            if is_trusted && head.headers.contains_key(REVOKED_HEADER) {
                 self.tls.report_own_revocation();
             }
             let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await?;
@@ -173,7 +192,7 @@ impl Connection {
             self.tls.clone(),
             address.clone(),
             self.peer.clone(),
-            self.is_peer_revoked,
+            self.peer_key,
         );
         let handshake = handshake.boxed().shared();
         tokio::spawn(handshake.clone());
@@ -185,9 +204,9 @@ async fn open_connection(
     tls: TlsContext,
     address: String,
     peer: Identity,
-    is_peer_revoked: bool,
+    peer_key: PeerKey,
 ) -> Result<Sender, TransportError> {
-    let result = connect(&tls, &address, peer, is_peer_revoked).await;
+    let result = connect(&tls, &address, peer, peer_key).await;
     if result.is_err() {
         // If no known address answers, only a new file can tell where the farm is.
         tls.reload_registry().await;
@@ -199,7 +218,7 @@ async fn connect(
     tls: &TlsContext,
     address: &str,
     peer: Identity,
-    is_peer_revoked: bool,
+    peer_key: PeerKey,
 ) -> Result<Sender, BoxError> {
     let stream = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
@@ -207,10 +226,11 @@ async fn connect(
     let tls_handshake = TlsConnector::from(tls.get_client_config()).connect(server_name, stream);
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls_handshake).await??;
     let admission = tls.admit_peer(stream.get_ref().1.peer_certificates().unwrap_or_default());
-    let server = match admission {
-        Err(Rejection::Revoked(_)) if is_peer_revoked => None,
-        Ok(_) if is_peer_revoked => return Err("the node has a valid key".into()),
-        admission => Some(admission?),
+    let server = match (admission, peer_key) {
+        (Err(Rejection::Revoked(_)), PeerKey::Revoked)
+        | (Err(Rejection::Expired(_)), PeerKey::ValidOrExpired) => None,
+        (Ok(_), PeerKey::Revoked) => return Err("the node has a valid key".into()),
+        (admission, _) => Some(admission?),
     };
     let (sender, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

@@ -78,7 +78,13 @@ impl TlsContext {
         .chain(enforced_path.clone())
         .chain([get_sibling(REGISTRY_FILE_NAME)]);
         let files = RegistryFiles::new(paths.collect());
-        for registry in files.load()? {
+        let registries = files.load()?;
+        if let [registry] = &registries[..]
+            && !identity.is_team()
+        {
+            registry.require_whole(&get_sibling(REGISTRY_FILE_NAME))?;
+        }
+        for registry in registries {
             policy =
                 (policy.create_successor(farm.cluster_id, identity, registry)).unwrap_or(policy);
         }

@@ -121,6 +121,8 @@ pub enum Request {
     GetLogTerm { index: u64 },
     /// Any store node answers, once its earlier writes are durable. Answer: `NodeProgress`.
     GetNodeProgress,
+    /// Any store node answers with the version that it has applied. Answer: `EnabledVersion`.
+    GetEnabledVersion,
 }
 
 impl Request {
@@ -136,7 +138,9 @@ impl Request {
             | Self::SaveConclusions { .. }
             | Self::ListConclusions { .. }
             | Self::DiscardResults { .. } => ProtocolVersion(3),
-            Self::GetLogTerm { .. } | Self::GetNodeProgress => ProtocolVersion(4),
+            Self::GetLogTerm { .. } | Self::GetNodeProgress | Self::GetEnabledVersion => {
+                ProtocolVersion(4)
+            }
             _ => ProtocolVersion::FIRST,
         }
     }
@@ -158,7 +162,10 @@ impl Request {
         match self {
             Self::Exchange(_) => matches!(identity, Identity::Worker),
             Self::DiscardResults { .. } => matches!(identity, Identity::Operator),
-            Self::GetNodeStatus | Self::GetLogTerm { .. } | Self::GetNodeProgress => true,
+            Self::GetNodeStatus
+            | Self::GetLogTerm { .. }
+            | Self::GetNodeProgress
+            | Self::GetEnabledVersion => true,
             Self::GetBuild { .. } | Self::GetBuildChunk { .. } => {
                 !matches!(identity, Identity::Operator)
             }
@@ -204,6 +211,7 @@ pub enum Response {
     Conclusions(Page<ConclusionEntry>),
     LogTerm(Option<u64>),
     NodeProgress(NodeProgress),
+    EnabledVersion(ProtocolVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

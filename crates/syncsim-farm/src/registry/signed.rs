@@ -126,6 +126,16 @@ impl SignedRegistry {
         Ok(Some(registry))
     }
 
+    /// Fails for a team's view, which was read from `path`.
+    pub(crate) fn require_whole(&self, path: &Path) -> Result<(), ConfigError> {
+        let message = "it is a team's view of the registry, which lacks the other teams; replace it \
+                       with the copy in authority/, worker/ or the directory of a store node";
+        match self.content.is_view {
+            true => Err(ConfigError::from_message(path, message)),
+            false => Ok(()),
+        }
+    }
+
     pub fn as_str(&self) -> &str {
         &self.text
     }

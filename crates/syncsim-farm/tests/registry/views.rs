@@ -106,3 +106,23 @@ async fn view_in_a_restored_directory_revokes_no_key_of_another_team() {
     restored.run_command(|_| Ok(())).await;
     assert_eq!(probe_access(&farm.copy_role(&other_team)).await, "ok");
 }
+
+#[tokio::test]
+async fn only_a_team_takes_a_view_as_its_registry() {
+    let (farm, _) = TestFarm::create().await;
+    let view_path = (farm.directory.get_role_directory(&get_team())).join("registry.json");
+    for identity in [Identity::Store(1), Identity::Worker] {
+        let access = farm.copy_role(&identity);
+        fs::copy(
+            &view_path,
+            access.certificate_file.with_file_name("registry.json"),
+        )
+        .unwrap();
+        let error = TlsContext::load(&access).err().unwrap();
+        assert!(error.to_string().contains("a team's view"), "{error}");
+    }
+    let authority_path = farm.directory.get_root().join("authority/registry.json");
+    fs::copy(&view_path, authority_path).unwrap();
+    let error = Authority::open(&farm.directory).err().unwrap();
+    assert!(error.to_string().contains("a team's view"), "{error}");
+}

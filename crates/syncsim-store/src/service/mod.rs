@@ -76,6 +76,9 @@ impl Node {
         match request {
             Request::GetNodeStatus => Ok(Response::Node(self.get_node_status())),
             Request::GetNodeProgress => Ok(Response::NodeProgress(self.get_node_progress().await?)),
+            Request::GetEnabledVersion => {
+                Ok(Response::EnabledVersion(self.state.get_enabled_version()))
+            }
             Request::GetLogTerm { index } => self.get_log_term(index).await,
             Request::GetBuildChunk { build, index } => {
                 self.get_build_chunk(identity, build, index).await
@@ -202,6 +205,7 @@ impl RequestContext<'_> {
             | Request::GetBuildChunk { .. }
             | Request::GetNodeStatus
             | Request::GetNodeProgress
+            | Request::GetEnabledVersion
             | Request::GetLogTerm { .. } => {
                 unreachable!("the callers answer these requests")
             }

@@ -1,4 +1,4 @@
-"""A team that is added to a farm of release 0.2.0 gets the names of all teams."""
+"""A team that is added to a farm of release 0.2.0 while no node answers gets all names."""
 
 from pathlib import Path
 
@@ -10,8 +10,7 @@ from support.releases import select_programs
 
 def test_behavior(is_control: bool) -> None:
     with select_programs(is_released=not is_control):
-        farm = Farm()
-    farm.start_stores()
+        Farm()
     run_syncsim("farm add-team farm calendar")
     paths = Path("farm/clients/calendar").iterdir()
     file_names = [path.name for path in paths if b"search" in path.read_bytes()]
