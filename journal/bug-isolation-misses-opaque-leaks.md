@@ -19,4 +19,9 @@ only have moved the hole. The test is `isolation::leak_in_an_unknown_encoding_th
 **What no search can do.** A leak of constant size in an unknown encoding equals a heartbeat or a notification without content. `summary.json` counts all
 messages without a value in `isolation_messages_without_values`.
 
-**Not fixed** for that case. [oracles_isolation_misses_opaque_leak](../tests/known-issues/bugs/oracles_isolation_misses_opaque_leak) leaks 256 reversed bytes, and is expected to fail.
+Only that counter showed them, so a backend that leaked 256 reversed bytes passed with nothing listed. The outputs now list the counter as untested
+whenever it is not 0, which it is for most engines. The leak itself is still not reported. The test is `each_feature_without_an_effect_is_listed_with_its_reason` in
+syncsim-report. The expected-failure test with that backend showed the bug before the change.
+
+Two narrower rules were considered and not written. Messages of equal length that differ in many bytes miss records that differ only in their digits, and any
+difference matches every sequence number. Comparing the deliveries of a control run with other values is exact, but takes two more executions of each seed, and cannot tell a leak from a checksum.

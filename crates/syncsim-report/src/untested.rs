@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
-use syncsim_core::result::{Coverage, SETTLED_INVARIANTS_CHECK, UNDECODED_VALUES_COUNTER};
+use syncsim_core::result::{
+    Coverage, SETTLED_INVARIANTS_CHECK, UNDECODED_VALUES_COUNTER, UNJUDGED_CREATIONS_COUNTER,
+    VALUELESS_MESSAGES_COUNTER,
+};
 use syncsim_generator::scenario::Scenario;
 use syncsim_generator::{is_fault_stated, list_disabled_features};
 use syncsim_runner::EngineDescription;
@@ -16,6 +19,17 @@ const NOT_DECLARED: &str = "not declared in the contract";
 const NOT_IN_SCENARIO: &str = "not in the scenario";
 const NEVER_FIRED: &str = "never fired";
 const OLDER_BUILD: &str = "unknown to the syncsim that made the build";
+/// The counters of what a check could not judge, with their reasons.
+const UNJUDGED_COUNTERS: [(&str, &str); 2] = [
+    (
+        VALUELESS_MESSAGES_COUNTER,
+        "a message without a searchable value may be a heartbeat or an encoded leak",
+    ),
+    (
+        UNJUDGED_CREATIONS_COUNTER,
+        "needs an edit kind that updates the created items",
+    ),
+];
 
 /// A fault, edit kind or check that took effect in no execution.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +197,11 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
         };
         entries.push((name, reason));
     }
+    for (name, reason) in UNJUDGED_COUNTERS {
+        if is_counted(&coverage.check_counts, name) {
+            entries.push((name.to_owned(), reason));
+        }
+    }
     entries
 }
 
@@ -307,6 +326,16 @@ mod tests {
             containment_level: ContainmentLevel::Full,
         };
         assert_eq!(list_untested_features(&scenario, &engine, &coverage), []);
+
+        for name in [VALUELESS_MESSAGES_COUNTER, UNJUDGED_CREATIONS_COUNTER] {
+            let mut coverage = coverage.clone();
+            coverage.check_counts.insert(name.into(), 1);
+            let features = list_untested_features(&scenario, &engine, &coverage);
+            assert_eq!(
+                Vec::from_iter(features.iter().map(|feature| &feature.name)),
+                [name]
+            );
+        }
 
         let mut misspelled_scenario = scenario.clone();
         let weight = syncsim_core::distribution::Distribution::Constant(1);
