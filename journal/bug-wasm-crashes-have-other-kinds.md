@@ -17,7 +17,12 @@ before the fix. `channel_that_never_blocks_passes` is the control.
 
 **Wrong guess.** `exit` was to store its status in memory before it traps, but its body of 9 bytes is one too short for that.
 
-**Not fixed.** A wait for a held `RwLock` is an `engine_error` at the same line as natively, but its kind says `abort`. A loop around `thread::park` stays `handler_timeout`, because `unpark` compiles to nothing.
-[wasm_deadlock_has_other_kind](../tests/known-issues/bugs/wasm_deadlock_has_other_kind) has both cases, and is expected to fail.
+**A held `RwLock`** was `abort`, because its stub aborts without a message. The executor now reports an abort as `deadlock` if the line tables place it in that stub.
+The first attempt failed the test: LLVM had merged two traps of one function, and the result had no source line. So wasm builds pass `-enable-tail-merge=false`, which made the test's module 0.2% larger.
+The actions `wait_for_read_lock` and `wait_for_write_lock` of the same test cover it.
+
+**Not fixed.** A loop around `thread::park` stays `handler_timeout`. `unpark` is an empty inline function: a function that unparks and parks compiles to the same
+code as one that only parks, and only the second blocks natively. Calling every timeout in `park` a deadlock would blame a correct executor on a slow machine.
+[wasm_deadlock_has_other_kind](../tests/known-issues/bugs/wasm_deadlock_has_other_kind) is expected to fail.
 
 **Limits.** Link-time optimization may inline the two overwritten functions, which restores their earlier results.

@@ -27,5 +27,8 @@ Of 13 calls that we compiled with Rust 1.94 at `opt-level=3`, 4 kept a call of t
 | `opt-level=1`, or `opt-level=3` without the MIR inliner | 0 |
 | The latter with LLVM's `-inline-threshold=-100000`, which affects the whole simulator | 5 |
 | No passes before the link, then `--lto-O3` with `--wrap` for each stub | None: the stubs are internal symbols, and rust-lld crashed |
+| LLVM's `-force-attribute` with `noinline` and `optnone` for each stub, at `opt-level=3` | 1 |
+| The same in an incremental build, which has no MIR inliner | 6 |
 
-The target `wasm32-wasip1` calls its host for files, but it would change each engine's `cfg`.
+The last two need each stub's mangled name, which differs from crate to crate, so every crate would be compiled twice. A result such as `fs::read(path).is_ok()` is
+otherwise a constant, which leaves no instruction to trap. The target `wasm32-wasip1` calls its host for files, but it would change each engine's `cfg`.

@@ -122,6 +122,18 @@ impl Symbolizer {
         Ok(())
     }
 
+    /// Returns the frames of the standard library in which `termination` happened, innermost first.
+    pub fn list_library_frames(
+        &mut self,
+        termination: &Termination,
+    ) -> Result<Vec<SourceFrame>, ExecutorError> {
+        let tables = self.load_tables(termination)?;
+        Ok((termination.backtrace.iter())
+            .flat_map(|&address| tables.resolve_address(address))
+            .map_while(|(origin, frame)| (origin == Origin::StandardLibrary).then_some(frame))
+            .collect())
+    }
+
     /// Returns the frames of the engine and its dependencies, innermost first.
     pub fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
         if termination.backtrace.is_empty() {

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::io::Read;
-use std::sync::{Condvar, LazyLock, Mutex, Once, mpsc};
+use std::sync::{Condvar, LazyLock, Mutex, Once, RwLock, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Returns what the action observed, which becomes part of the trace.
@@ -122,6 +122,14 @@ fn perform_waiting_action(action: &str) -> String {
             format!("{results:?} {:?} {:?}", receiver.recv(), receiver.recv())
         }
         "wait_for_condition" => format!("{:?}", Condvar::new().wait(Mutex::new(0).lock().unwrap())),
+        "wait_for_read_lock" => {
+            let lock = RwLock::new(0);
+            format!("{:?} {:?}", lock.write(), black_box(&lock).read())
+        }
+        "wait_for_write_lock" => {
+            let lock = RwLock::new(0);
+            format!("{:?} {:?}", lock.read(), black_box(&lock).write())
+        }
         "wait_for_initialization" => {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| black_box(&ONCE).call_once(|| {}));

@@ -138,6 +138,8 @@ fn wait_for_another_thread_is_a_deadlock() {
         "wait_for_receiver",
         "wait_for_condition",
         "wait_for_initialization",
+        "wait_for_read_lock",
+        "wait_for_write_lock",
     ];
     assert_kinds_are_native(&actions, "deadlock at ");
 }

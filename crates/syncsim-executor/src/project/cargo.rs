@@ -40,8 +40,12 @@ const LINUX_FLAGS: &[&str] = &[
     "-Crelocation-model=static",
     "-Clink-arg=-Wl,--compress-debug-sections=zlib",
 ];
-/// Makes the `getrandom` crate call the runner instead of JavaScript.
-const GETRANDOM_FLAG: &str = r#"--cfg=getrandom_backend="custom""#;
+const WASM_FLAGS: [&str; 2] = [
+    // Makes the `getrandom` crate call the runner instead of JavaScript.
+    r#"--cfg=getrandom_backend="custom""#,
+    // Merged traps have no source line, which is all that tells a held `RwLock` from an abort.
+    "-Cllvm-args=-enable-tail-merge=false",
+];
 const BUILD_FLAGS_VARIABLE: &str = "CARGO_BUILD_RUSTFLAGS";
 
 /// How Cargo compiles a project. The feature fields mean what Cargo's options of those names do.
@@ -187,7 +191,7 @@ pub fn build_cargo_project(
     let mut advice = String::new();
     if target == BuildTarget::Wasm {
         command.args(["--target", WASM_TARGET]);
-        add_getrandom_flag(&mut command, directory)?;
+        add_wasm_flags(&mut command, directory)?;
         advice = format!(
             "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
              {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"
@@ -201,8 +205,8 @@ pub fn build_cargo_project(
     Build::open(path)
 }
 
-/// Appends `GETRANDOM_FLAG` to the flags of a wasm build. Cargo takes those from only the first of four sources that has any.
-fn add_getrandom_flag(command: &mut Command, directory: &Path) -> Result<(), ExecutorError> {
+/// Appends `WASM_FLAGS` to the flags of a wasm build. Cargo takes those from only the first of four sources that has any.
+fn add_wasm_flags(command: &mut Command, directory: &Path) -> Result<(), ExecutorError> {
     const ENCODED_VARIABLE: &str = "CARGO_ENCODED_RUSTFLAGS";
     let mut overriding_variables = [ENCODED_VARIABLE, "RUSTFLAGS"].into_iter();
     let variable = match overriding_variables.find(|name| std::env::var_os(name).is_some()) {
@@ -211,14 +215,15 @@ fn add_getrandom_flag(command: &mut Command, directory: &Path) -> Result<(), Exe
         None => "CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUSTFLAGS",
     };
     let mut flags = std::env::var_os(variable).unwrap_or_default();
+    let separator = if variable == ENCODED_VARIABLE {
+        "\x1f"
+    } else {
+        " "
+    };
     if !flags.is_empty() {
-        flags.push(if variable == ENCODED_VARIABLE {
-            "\x1f"
-        } else {
-            " "
-        });
+        flags.push(separator);
     }
-    flags.push(GETRANDOM_FLAG);
+    flags.push(WASM_FLAGS.join(separator));
     command.env(variable, flags);
     Ok(())
 }
@@ -614,7 +619,7 @@ mod tests {
                 fs::write(path, text).unwrap();
             }
             let mut command = create_cargo_command(root.path(), BuildTarget::Wasm).unwrap();
-            add_getrandom_flag(&mut command, root.path()).unwrap();
+            add_wasm_flags(&mut command, root.path()).unwrap();
             // The error for the unknown flag has the command line of rustc.
             command
                 .args(["check", "--target", WASM_TARGET])

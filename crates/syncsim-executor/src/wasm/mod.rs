@@ -26,6 +26,7 @@ use syncsim_runner::termination::{Termination, TerminationCause};
 use self::instance::LinkedModule;
 use self::instance::{InstanceInput, run_instance};
 use self::module::{MAX_NATIVE_STACK_BYTES, load_module};
+use self::stubs::is_lock_stub;
 use crate::resource_limits::check_memory_limits;
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
@@ -164,6 +165,11 @@ impl TaskRunner for WasmRunner {
         let mut termination =
             self.run_request(request, plan, limits, |chunk| stream.push_chunk(chunk))?;
         termination.cpu_micros += generator_micros;
+        if self.module.stubs.is_abort_ambiguous(&termination.cause)
+            && (self.symbolizer.list_library_frames(&termination)?.iter()).any(is_lock_stub)
+        {
+            termination.cause = TerminationCause::Crash("deadlock".into());
+        }
         self.symbolizer.attribute_crash(&mut termination)?;
         Ok(termination)
     }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use object::{Object, ObjectSymbol, SymbolKind};
+use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::TerminationCause;
 use syncsim_symbols::demangle_name;
 use wasmparser::{Parser, Payload};
@@ -82,14 +83,32 @@ impl Stub {
     }
 }
 
-/// The functions that now trap, by their addresses relative to the code section.
+/// Returns true if `frame` is in the stub of `RwLock`, which aborts where a native thread waits.
+pub fn is_lock_stub(frame: &SourceFrame) -> bool {
+    frame.function.contains("::rwlock::no_threads::")
+        || (frame.location.as_ref()).is_some_and(|path| path.contains("/rwlock/no_threads.rs"))
+}
+
 #[derive(Clone, Default)]
-pub struct TrappedStubs(Vec<(Range<u64>, TerminationCause)>);
+pub struct TrappedStubs {
+    /// The functions that now trap, by their addresses relative to the code section.
+    functions: Vec<(Range<u64>, TerminationCause)>,
+    /// False for the runner of an earlier release, whose saved results rest on its stubs.
+    is_enabled: bool,
+}
 
 impl TrappedStubs {
+    /// Returns true if `cause` is an abort that may come from a stub.
+    pub fn is_abort_ambiguous(&self, cause: &TerminationCause) -> bool {
+        self.is_enabled && matches!(cause, TerminationCause::Crash(text) if text == "abort")
+    }
+
     /// Returns the cause that a trap at `address` stands for, if that is in a stub.
     pub fn find_cause(&self, address: u64) -> Option<TerminationCause> {
-        let (_, cause) = self.0.iter().find(|(it, _)| it.contains(&address))?;
+        let (_, cause) = self
+            .functions
+            .iter()
+            .find(|(it, _)| it.contains(&address))?;
         Some(cause.clone())
     }
 }
@@ -102,10 +121,10 @@ pub fn replace_stubs(
     is_valid_module: impl Fn(&[u8]) -> bool,
 ) -> TrappedStubs {
     let mut trapped_stubs = TrappedStubs::default();
-    // The saved results of an earlier release's runner rest on its stubs.
     let Some(exit_index) = find_export_index(runner, EXIT_EXPORT_NAME) else {
         return trapped_stubs;
     };
+    trapped_stubs.is_enabled = true;
     for symbol in file.symbols().filter(|it| it.kind() == SymbolKind::Text) {
         let Some(stub) = Stub::from_name(&demangle_name(symbol.name().unwrap_or_default())) else {
             continue;
@@ -130,7 +149,7 @@ pub fn replace_stubs(
             }
         };
         overwrite_body(runner.get_mut(offsets).unwrap_or_default(), &[]);
-        trapped_stubs.0.push((addresses, cause));
+        trapped_stubs.functions.push((addresses, cause));
     }
     trapped_stubs
 }
