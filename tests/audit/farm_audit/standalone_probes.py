@@ -45,6 +45,14 @@ def probe_local_run(workload: Workload, directory: Path) -> Iterator[Probe | Exp
     for command in ("resumed local run", "repeated local run"):
         status = run_syncsim(*arguments, expected_statuses=ALL_STATUSES).returncode
         yield read_export(directory, command, workload.name, seeds, status)
+    # A lost report and a farm of the user are no reason to delete anything.
+    (directory / "report.html").unlink()
+    shutil.rmtree(directory / "farm", ignore_errors=True)
+    run_syncsim("farm", "init", directory / "farm")
+    status = run_syncsim(*arguments, expected_statuses=ALL_STATUSES).returncode
+    yield read_export(directory, "local run without its report", workload.name, seeds, status)
+    has_key = (directory / "farm/authority/ca.key").exists()
+    yield Probe("commands", "a run keeps a farm that it has not created", [True], has_key)
     yield _probe_status("another campaign's directory", [2], "run", *options, "--seed-count", 1)
     yield _probe_status("too many seeds", [2], "run", *options, "--seed-count", 10_000_001)
     yield from _probe_altered_failure(directory)

@@ -95,5 +95,6 @@ OPERATIONS_CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "no command takes another campaign for a lost one": probes.check_lost_campaigns,
     "only the operator discards results, and they stay listed": probes.check_discards,
     "faulty disks and links lose nothing (without --upgrade-from)": probes.check_hardware,
+    "sharing a build disturbs nobody (without --upgrade-from)": probes.check_shared_builds,
     "old and new programs work together (with --upgrade-from)": probes.check_upgrade,
 }

@@ -73,3 +73,7 @@ def check_hardware(history: History) -> Iterator[str]:
 
 def check_stops(history: History) -> Iterator[str]:
     return _check_topic(history, "stops", is_required=False)
+
+
+def check_shared_builds(history: History) -> Iterator[str]:
+    return _check_topic(history, "shared builds", is_required=not _is_upgraded(history))

@@ -10,7 +10,7 @@ from ..client import PROGRESS_TIMEOUT_SECONDS
 from ..evidence import Evidence
 from ..history import Json, Probe
 from ..local_farm import STORE_PORT, LocalFarm
-from ..program import REPOSITORY, AuditError, probe_status
+from ..program import REPOSITORY, AuditError, probe_status, run_syncsim
 from ..teams import upload_build
 from ..workloads import Workload
 
@@ -37,6 +37,7 @@ class HardwareProbes:
             self._probe_stalled_disk,
             self._probe_failed_fsync,
             self._probe_lagging_node,
+            self._probe_missing_blobs,
             self._probe_slow_links,
         ):
             probe(self._farm.wait_for_recovery(self._client))
@@ -74,6 +75,22 @@ class HardwareProbes:
         self._submit_campaign(self._spec)
         self._probe_catch_up("with a lagging node", "1s", INCOMPLETE_STATUS)
         self._farm.network.set_blocked_links([])
+
+    def _probe_missing_blobs(self, leader: str) -> None:
+        """A follower has every log entry, and copies the blobs over a slow link."""
+        farm = self._farm
+        follower = next(name for name in farm.stores if name != leader)
+        farm.kill_node(follower)
+        blob_files = list(farm.get_disk(follower).directory.glob("build-*"))
+        for path in blob_files:
+            path.unlink()
+        farm.network.max_bytes_per_second = SLOW_LINK_BYTES_PER_SECOND
+        farm.start_node(follower)
+        command = ("farm", "status", self._config_file, "--wait", "2s")
+        status = run_syncsim(*command, expected_statuses=(0, INCOMPLETE_STATUS)).returncode
+        is_early = status == 0 and not all(path.exists() for path in blob_files)
+        self._add_probe("farm status --wait ends while a node lacks a blob", False, is_early)
+        farm.network.max_bytes_per_second = None
 
     def _probe_slow_links(self, leader: str) -> None:
         """One log entry takes over 5 s to reach a follower."""

@@ -26,7 +26,7 @@ from ..workloads import (
     run_baseline,
 )
 from .certificates import CertificateProcedures
-from .discard import probe_discard
+from .discard import probe_dependent_results, probe_discard
 from .farm import OperatedFarm
 from .hardware_probes import probe_hardware_faults
 from .load import LOAD_TEAMS, Load
@@ -34,6 +34,7 @@ from .lost_campaigns import INVALID_INPUT_STATUS, TOPIC, LostCampaigns
 from .replacement import ReplacementProcedures
 from .restore import Backup
 from .revoked_certificates import RevokedCertificates
+from .shared_builds import probe_shared_builds
 from .single_node_probes import TEAM as LOST_TEAM
 from .single_node_probes import probe_new_farm, probe_only_node, probe_reused_ids
 from .upgrade import run_old_client, upgrade_stores, upgrade_workers
@@ -114,8 +115,12 @@ class OperationsRecorder(ThreadGroup):
         farm, evidence = self._farm, self._evidence
         self._start_probes(self._workloads, probe_new_farm, probe_only_node, probe_discard)
         if not released_program:
-            probe = partial(probe_hardware_faults, evidence, self._workloads["correct"])
-            self.probe_threads.append(self.start_thread(probe))
+            for probe in (
+                partial(probe_hardware_faults, evidence, self._workloads["correct"]),
+                partial(probe_dependent_results, evidence, self._workloads),
+                partial(probe_shared_builds, evidence, self._workloads),
+            ):
+                self.probe_threads.append(self.start_thread(probe))
         for name in farm.stores + farm.workers:
             farm.start_node(name)
         load = self._upgrade_farm(released_program) if released_program else self._start_load()

@@ -5,6 +5,7 @@ import resource
 import shutil
 import socket
 import threading
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 
@@ -33,6 +34,15 @@ class SingleNodeFarm(OperatedFarm):
         for name in (*self.stores, self.workers[0]):
             self.start_node(name)
         self.wait_for_catch_up()
+
+    def record_probes(self, evidence: Evidence, probes: Iterator[Probe]) -> None:
+        """The nodes run while `probes` yields."""
+        try:
+            self.start_nodes()
+            for probe in probes:
+                evidence.probes.append(probe)
+        finally:
+            self.kill_all_nodes()
 
     def create_client(self, evidence: Evidence) -> Client:
         return evidence.create_auxiliary_client(self.get_json_config(TEAM), threading.Event())

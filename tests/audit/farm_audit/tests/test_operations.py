@@ -14,6 +14,7 @@ PROBE_CHECKS = {
     "discards": probes.check_discards,
     "lost campaigns": probes.check_lost_campaigns,
     "hardware": probes.check_hardware,
+    "shared builds": probes.check_shared_builds,
     "upgrade": probes.check_upgrade,
 }
 LOST_CAMPAIGN = {"campaign": 2}
@@ -111,11 +112,13 @@ class OperationsTest(CheckTestCase):
         self.assert_violation(operations.check_restores, "was expected to get not_found")
         for events in (self.history.probes, self.history.revocations, self.history.restores):
             events.clear()
-        self.assert_violation(probes.check_hardware, "no probe")
+        checks_without_upgrade = {probes.check_hardware, probes.check_shared_builds}
+        for check in checks_without_upgrade:
+            self.assert_violation(check, "no probe")
         self.history.baseline["released_buggy"] = {}
         self.assert_violation(operations.check_restores, "no restore")
         self.assert_violation(operations.check_revocations, "no revocation")
-        for check in set(PROBE_CHECKS.values()) - {probes.check_hardware}:
+        for check in set(PROBE_CHECKS.values()) - checks_without_upgrade:
             self.assert_violation(check, "no probe")
 
     def test_open_connection_is_told_from_a_closed_one(self) -> None:
