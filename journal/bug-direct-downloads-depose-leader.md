@@ -13,6 +13,6 @@ On loopback, 100 connections got 286 to 398 MB/s, and 296 to 324 without the fix
 
 **Rejected,** by calculation. A fixed rate would slow a fast network. A smaller `SO_SNDBUF` still lets each connection queue one write of 64 KiB, which is 64 MB for 1,000.
 
-**Cost.** One `ioctl` each 5 ms for each chunk on its way. If all receivers are slow, a node sends 32 MiB/s. A link that is slower than that and has a deep queue is not protected. macOS has `SO_NWRITE` for the `ioctl`; that code was type-checked, but never run.
+**Cost.** One `ioctl` each 5 ms for each chunk on its way. If all receivers are slow, a node sends 32 MiB/s, which fast ones share: in an independent test, a worker beside 333 slow JSON receivers had not finished 8 seeds after 150 s, probably for that reason. A link that is slower than that and has a deep queue is not protected. macOS has `SO_NWRITE` for the `ioctl`; that code was type-checked, but never run.
 
 **Tests.** Those of `http/chunk_limiter.rs`. The experiment depends on real time, so it is no regular test; commit 5568291c has it in `tests/known-issues/bugs/store_direct_downloads_depose_leader`.

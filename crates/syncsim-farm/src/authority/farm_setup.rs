@@ -51,7 +51,11 @@ impl FarmDirectory {
         Authority::open(self)?.add_team(team)
     }
 
-    fn write_client(&self, farm: &FarmAccess, team: &TeamName) -> Result<(), ConfigError> {
+    pub(super) fn write_client(
+        &self,
+        farm: &FarmAccess,
+        team: &TeamName,
+    ) -> Result<(), ConfigError> {
         let path = self.get_client_config_path(team);
         let state_file = Some("state.json".into());
         ClientConfig {

@@ -149,7 +149,17 @@ impl Authority {
     /// Signs the registry if it has changed, and writes it durably to `authority/`. Then it brings
     /// the directory of each role up to date.
     pub fn save(&mut self) -> Result<(), ConfigError> {
-        self.write_files(Durability::Immediate)
+        let identities = Vec::from_iter(self.new_keys.keys().cloned());
+        self.write_files(Durability::Immediate)?;
+        // A restored directory lacks the files of a team that was added since.
+        for identity in &identities {
+            if let Identity::Client { team } = identity
+                && !self.directory.get_client_config_path(team).exists()
+            {
+                self.directory.write_client(&self.get_farm_access(), team)?;
+            }
+        }
+        Ok(())
     }
 
     fn write_files(&mut self, durability: Durability) -> Result<(), ConfigError> {

@@ -342,3 +342,18 @@ async fn restored_directory_renews_a_node_that_has_expired() {
         .await;
     assert_eq!(probe_access(&restored.copy_role(&get_team())).await, "ok");
 }
+
+#[tokio::test]
+async fn restored_directory_writes_all_files_with_the_new_key_of_a_later_team() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let restored = farm.copy_directory();
+    let team = Identity::Client {
+        team: "later".parse().unwrap(),
+    };
+    for farm in [&farm, &restored] {
+        farm.run_command(|authority| authority.issue_key(&team, None))
+            .await;
+    }
+    assert_eq!(probe_access(&restored.copy_role(&team)).await, "ok");
+}
