@@ -12,12 +12,22 @@ counted as concurrent, and the excuse `deletion` did not end.
 
 **Test.** That seed in `forbidden_corruptions_of_a_schema_are_reported`. It was an expected failure before the fix.
 
-**Not fixed for an author who may never have had the item.** In 81,000,822, client 1 creates an item and deletes it two minutes later. Client 2 re-creates it, inserts text, and
-its reads hide that text. The specification assumes that a confirmed deletion is known. The oracle needs evidence, and the edits of that item give none: a correct client that lacks the
-item creates it in the same way, and may empty its fields when the deletion arrives. The item's presence in the final state would show that the deletion has lost,
-but not that a replica may not apply it for a while. `hidden_edit_after_a_recreation_of_an_unseen_item_is_reported` is expected to fail.
+## An author who may never have had the item
 
-**Attempt.** We ended the excuse for every deletion that was acknowledged `backend` before the edit, not only for the reader's own. That reports
-81,000,822, and 22 correct designs pass 1,000 `quick` seeds each with it. We did not keep it, because it contradicts the documented excuse `deletion`:
-an acknowledgement does not show that the deletion has lost, or has reached the reader. With Lamport timestamps, that deletion may win over the
-re-creation when it arrives, field by field. That is an argument; no design showed it. So the oracle follows the documented rule here, and the specification is stricter.
+**Found.** The corruption test on the seeds 81,000,000 to 81,005,999. In 81,000,822, client 1 creates an item and deletes it two minutes later. Client 2 re-creates it, inserts text, and
+its reads hide that text, also an hour later and beside text that client 0 has inserted since.
+
+**Cause.** The excuse `deletion` ended only if the re-creation's author had certainly known the deletion. A correct client that never had the item creates it in the same way.
+
+**Failed attempt.** Ending the excuse for every deletion that was acknowledged `backend` before the edit reports that seed, and 22 correct designs passed 1,000 `quick` seeds each with it. We did not keep it:
+an acknowledgement does not show that the reader has the deletion. An engine that keeps concurrent versions of a key may show the first creation until that deletion arrives. The final state would not help
+either, because such an engine ends with the re-creation and its text.
+
+**Fix.** The read itself can show that the reader is past the deletion. The excuse ends if the author read the re-creation before its edit, and the judged read shows that re-creation together with an edit
+of the item that another client made after the backend had confirmed the deletion, the re-creation and the hidden edit. It needs causal `DeleteWins`, one re-creation, and no fault that may have lost one of those edits.
+
+**Cost.** A search of the recorded reads, only for a read that would otherwise be excused.
+
+**Limit.** Without such a later edit, the read equals that of a correct client at which the deletion is arriving, and stays excused. The specification is stricter there.
+
+**Test.** That seed in `forbidden_corruptions_of_notes_are_reported`. It was an expected failure before the fix.

@@ -226,21 +226,10 @@ fn forbidden_corruptions_of_notes_are_reported() {
     assert_no_holes(
         ReferenceEngine::default(),
         // The first hides a tag in an offline tab, which a deletion cannot have reached. The second hides
-        // the removal of a tag that was added twice.
-        get_seeds(300).chain([81_004_411, 81_005_742]),
+        // the removal of a tag that was added twice. The third hides text in a re-created item whose
+        // first version its author never had.
+        get_seeds(300).chain([81_004_411, 81_005_742, 81_000_822]),
         &saved_plans,
-        |_| false,
-    );
-}
-
-/// An open bug of the README: journal/bug-hidden-edit-after-recreation-passes.md.
-#[test]
-#[should_panic(expected = "seed 81000822: Hide edit")]
-fn hidden_edit_after_a_recreation_of_an_unseen_item_is_reported() {
-    assert_no_holes(
-        ReferenceEngine::default(),
-        [81_000_822].into_iter(),
-        &[],
         |_| false,
     );
 }

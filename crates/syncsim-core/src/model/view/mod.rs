@@ -119,6 +119,20 @@ impl ViewLog {
         &self.readers[read.reader_index as usize]
     }
 
+    /// Returns what the author of `edit` showed of `item` in its last read since the previous edit.
+    pub fn find_values_before_edit(&self, item: &ItemCells, edit: Origin) -> Option<&[Value]> {
+        let end =
+            (self.reads).partition_point(|read| self.get_reader(read).edit_count <= edit.index);
+        (self.reads[..end].iter().rev())
+            .map(|read| (read, self.get_reader(read)))
+            .take_while(|(_, reader)| reader.edit_count == edit.index)
+            .find(|(read, reader)| {
+                (reader.client, reader.start_count) == (edit.client, edit.start_count)
+                    && (reader.notebook, read.item_index) == (item.notebook, item.index)
+            })
+            .map(|(read, _)| self.get_values(read))
+    }
+
     /// Returns true if `ledger` confirms that the read of `reader` lacks the move in the cell `index` of
     /// `item`, to which it gave the value `Value::ABSENT`.
     pub fn is_move_judged(

@@ -37,7 +37,54 @@ impl ReadContext<'_> {
         // An engine may apply a deletion field by field.
         let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
         let may_have_arrived = later_writes.any(|write| self.may_have_arrived(write));
-        ((may_return || is_removal) && may_have_arrived).then_some(ExcuseReason::Deletion)
+        ((may_return || is_removal) && may_have_arrived && !self.shows_settled_recreation(write))
+            .then_some(ExcuseReason::Deletion)
+    }
+
+    /// Returns true if the reader's client made `write` on a re-creation that the read still shows,
+    /// together with an edit of the item that another client made after the backend had acknowledged
+    /// `write` and every creation and deletion. The reader has then downloaded the item past those.
+    fn shows_settled_recreation(&self, write: &Write) -> bool {
+        let presence_writes = self.list_writes(&self.item.cells[PRESENCE_CELL]);
+        let [_, deletions @ .., creation] = presence_writes else {
+            return false;
+        };
+        let is_confirmed_before = |other: &Write, time| {
+            (self.get_record(other).acknowledged_backend_at).is_some_and(|at| at < time)
+                && self.find_loss(other.origin).is_none()
+                && !self.may_be_uploaded_again(other.origin)
+        };
+        let is_later_foreign_write = |(_, shown): (CellKind, &Write)| {
+            shown.origin.client != self.reader.client
+                && (presence_writes.iter().chain([write]))
+                    .all(|other| is_confirmed_before(other, self.get_record(shown).time))
+        };
+        let shows_creation = |values| {
+            self.list_shown_writes(values).any(|(kind, shown)| {
+                kind == CellKind::Register && shown.origin.index == creation.origin.index
+            })
+        };
+        let created_at = self.get_record(creation).time;
+        write.origin.client == self.reader.client
+            && self.item.collection.policy.is_deletion_final()
+            && creation.value == Value::PRESENT
+            && (deletions.iter())
+                .all(|other| other.value == Value::ABSENT && is_confirmed_before(other, created_at))
+            && shows_creation(self.values)
+            && (self.list_shown_writes(self.values)).any(is_later_foreign_write)
+            && (self.evidence.view_log)
+                .find_values_before_edit(self.item, write.origin)
+                .is_some_and(shows_creation)
+    }
+
+    /// Returns each write that alone explains one of the `values` of a read, with the kind of its cell.
+    fn list_shown_writes(&self, values: &[Value]) -> impl Iterator<Item = (CellKind, &Write)> {
+        (self.item.cells.iter().zip(values))
+            .filter(|&(cell, &value)| value != Value::ABSENT && cell.kind != CellKind::TextDeletion)
+            .filter_map(|(cell, &value)| {
+                let index = cell.find_unique_write(value, self.reader.edit_count)?;
+                Some((cell.kind, &cell.writes[index]))
+            })
     }
 
     /// Returns the excuse that a deletion of a list element gives its register or increment `cell` for
