@@ -140,6 +140,25 @@ fn an_optional_edit_is_atomic() {
 }
 
 #[test]
+fn a_deletion_that_is_lost_with_part_of_its_text_deletes_none_of_the_rest() {
+    let (mut harness, states) = run_default_sequence(&[(InsertText, END), (InsertText, END)]);
+    let mut deletion = create_intent(3, DeleteText, 0, END);
+    deletion.size_bytes = 12;
+    let deleted = harness.make_edit(&states[2], deletion);
+    assert_eq!(deleted[&ItemId(0)].body, "");
+    harness.set_requirement(2, Optional);
+    for (body, expected) in [
+        ("", "pass"),
+        ("1a 1b ", "pass"),
+        ("1a ", "model partial_edit 3"),
+        ("1b ", "model partial_edit 3"),
+    ] {
+        let outcome = harness.get_outcome(&set_body(&deleted, body));
+        assert_eq!(outcome, expected, "{body}");
+    }
+}
+
+#[test]
 fn a_duplicate_is_not_reported_as_the_deletion_that_it_escaped() {
     let (mut harness, states) = run_default_sequence(&[(InsertText, END), (DeleteText, END)]);
     let duplicated = set_body(&states[1], "1a 1a ");

@@ -346,20 +346,22 @@ impl ElementSet {
             if report.is_rejected(edit) || (survivor.is_some() && !report.is_required(edit)) {
                 continue;
             }
-            for &element in &removal.elements {
-                removal_counts[element as usize] += 1;
-            }
-            let Some(element) = survivor else {
-                applied_removals.push(removal);
-                continue;
-            };
-            let insertion = self.get_origin(element).0;
-            if !self.may_lose_by_clock(edit, element, report)
-                && !removal.elements.iter().any(may_be_lost)
-            {
+            if let Some(element) = survivor {
+                // A removal that is lost as a whole explains the absence of none of its elements.
+                if self.may_lose_by_clock(edit, element, report)
+                    || removal.elements.iter().any(may_be_lost)
+                {
+                    continue;
+                }
+                let insertion = self.get_origin(element).0;
                 report.add(FailureKind::ResurrectedValue, &[edit, insertion], || {
                     format!("it has {}, which {edit} deleted", describe(element))
                 });
+            } else {
+                applied_removals.push(removal);
+            }
+            for &element in &removal.elements {
+                removal_counts[element as usize] += 1;
             }
         }
         for removal in applied_removals {
