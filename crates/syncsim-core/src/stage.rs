@@ -7,6 +7,8 @@ use crate::result::{Oracle, Violation};
 
 /// Ends the message of a violation of the `recovery` oracle that a probe has found.
 pub(crate) const RECOVERY_PROBE_SUFFIX: &str = ", which includes one more edit than the plan";
+/// Ends the message of a violation of another oracle in the state after a probe's edits.
+pub(crate) const PROBE_STATE_SUFFIX: &str = " [found by a check that adds edits after the plan]";
 
 /// The stages in their order. No stage depends on a later one, so an execution that ends early is a
 /// prefix of the complete one: a violation that it finds has the same message and trace hash.
@@ -25,7 +27,7 @@ pub enum Stage {
     /// The oracles of the whole history: `acknowledgement`, `view` and `isolation`. They follow
     /// `Recovery`, so that a bug which damages a state is reported with that damage.
     History,
-    /// Control runs, the searches for leaks, and a power loss of the backend after a further edit.
+    /// Control runs, the searches for leaks, and faults after a further edit.
     Probes,
 }
 
@@ -46,6 +48,7 @@ impl Stage {
     /// Returns the last stage in which the oracle of `violation` judges.
     pub fn from_violation(violation: &Violation) -> Self {
         match violation.oracle {
+            _ if violation.message.ends_with(PROBE_STATE_SUFFIX) => Self::Probes,
             Oracle::Convergence | Oracle::Durability => Self::FinalState,
             Oracle::Recovery if violation.message.ends_with(RECOVERY_PROBE_SUFFIX) => Self::Probes,
             Oracle::Recovery => Self::Recovery,

@@ -11,8 +11,9 @@ from .history import Json, Trace
 from .program import run_syncsim
 from .workloads import Workload, format_verdict
 
-# This phase follows the recovery, and makes one more edit.
+# Each of these phases follows the recovery and makes further edits. A trace has at most one.
 PROBE_PHASE = "unsynced_acknowledgement"
+CLOSED_TAB_PHASE = "closed_tab"
 PROBE_KEY_SUFFIX = " after the probe"
 
 
@@ -80,13 +81,13 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
                 _excuse_edits(
                     pending_edits, client=revocation["client"], notebook=revocation["notebook"]
                 )
-            case "started" | "closed" if not is_recovery:
+            case "started" | "closed" if not is_recovery or event["event"] == "closed":
                 _excuse_edits(pending_edits, client=client, process=event.get("process"))
             case "evicted":
                 _excuse_edits(pending_edits, client=client)
             case "phase" if event["name"] == "recovery":
                 is_recovery = True
-            case "phase" if event["name"] == PROBE_PHASE:
+            case "phase" if event["name"] in (PROBE_PHASE, CLOSED_TAB_PHASE):
                 settled_states = {
                     key: _hash_state(notebooks[key]) for key in {*digests, *notebooks}
                 }

@@ -188,6 +188,7 @@ impl<E: Engine> Progress<'_, E> {
                 let vacuity = simulation.find_vacuity(&self.settled)?;
                 if vacuity.is_none() {
                     simulation.check_unsynced_acknowledgement()?;
+                    simulation.check_closed_tab()?;
                 }
                 simulation.check_leaked_state()?;
                 if let Some(message) = vacuity {

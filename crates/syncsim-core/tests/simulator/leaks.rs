@@ -311,27 +311,31 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
 
 #[test]
 fn timer_for_each_edit_fails_unless_it_ends() {
-    const PERIOD: Duration = Duration::from_secs(3_600);
-    let mut update = create_edit(AUTHOR);
-    if let Action::Edit(intent) = &mut update {
-        intent.kind = syncsim_core::contract::EditKind::SetTitle;
-    }
-    for (firing_count, expected) in [
-        (20, &["pass"][..]),
-        (u64::MAX, &["pass", "settlement/timer_leak"]),
+    const LEAK: &[&str] = &["pass", "settlement/timer_leak"];
+    use syncsim_core::contract::EditKind::{CreateNote, SetTitle};
+    for (kind, period_seconds, firing_count, expected) in [
+        (SetTitle, 3_600, 20, &["pass"][..]),
+        (SetTitle, 3_600, u64::MAX, LEAK),
+        (CreateNote, 2, 2_000, &["pass"]),
+        (CreateNote, 2, u64::MAX, LEAK),
     ] {
+        let period = Duration::from_secs(period_seconds);
+        let mut update = create_edit(AUTHOR);
+        if let Action::Edit(intent) = &mut update {
+            intent.kind = kind;
+        }
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
             plan.seed = Seed(seed);
             let execution = execute_unrecorded(&plan, move |state, context, call| {
                 match call {
-                    Call::Edit(_) => _ = context.set_timer("watch", firing_count, PERIOD),
+                    Call::Edit(_) => _ = context.set_timer("watch", firing_count, period),
                     Call::Event(Event::Timer {
                         name: "watch",
                         token: token @ 1..,
                         ..
                     }) => {
-                        context.set_timer("watch", token - 1, PERIOD);
+                        context.set_timer("watch", token - 1, period);
                     }
                     _ => {}
                 }

@@ -5,7 +5,7 @@ import json
 from ..checks import convergence
 from ..engine.notebook import create_note
 from ..history import Json
-from ..traces import PROBE_PHASE, summarize_trace
+from ..traces import CLOSED_TAB_PHASE, PROBE_PHASE, summarize_trace
 from .fixture import CheckTestCase
 
 
@@ -79,6 +79,15 @@ class ConvergenceTest(CheckTestCase):
         probe = [create_event("phase", name=PROBE_PHASE), *create_edit(3, "set_title", "third")]
         self.set_trace([*EDITS, *READS, reads[0], *RECOVERY, *probe, reads[1]])
         self.assert_violation(convergence.check_traces, "digests")
+
+    def test_edit_of_a_closed_tab_needs_no_acknowledgement_but_must_be_shown(self) -> None:
+        settled = [*EDITS, *READS, *RECOVERY, create_event("phase", name=CLOSED_TAB_PHASE)]
+        edit = create_edit(3, "set_title", "third")[0]
+        closed = [*settled, edit, edit | {"event": "closed"}]
+        self.set_trace(closed + create_read(0, title="third", digest="other"))
+        self.assert_no_violation()
+        self.set_trace(closed + READS)
+        self.assert_violation(convergence.check_traces, "passed, but the states")
 
     def test_author_was_not_read(self) -> None:
         self.set_trace(EDITS + create_read(1))

@@ -25,6 +25,49 @@ impl Checkers {
         model: &mut M,
         settled: &ClientStates<M>,
     ) -> Result<(), Box<Violation>> {
+        self.check_convergence(model, settled)?;
+        self.check_durability(model, settled)?;
+        (settled.list_agreed_states())
+            .try_for_each(|(notebook, state)| model.check_state(notebook, state, &self.ledger))
+    }
+
+    /// Judges the state and the acknowledgements after the further edits of a probe. The coverage keeps
+    /// its counts of the plan's edits, and a custom model may rely on being asked only once.
+    ///
+    /// It omits `model`, whose failures are shrunk through all stages. They would shrink to plans that
+    /// leave their cause to the probe.
+    pub(in crate::execution) fn check_probe_state<M: Model>(
+        &mut self,
+        model: &mut M,
+        settled: &ClientStates<M>,
+    ) -> Result<(), Box<Violation>> {
+        let coverage = std::mem::take(&mut self.coverage);
+        let mut result = self.check_convergence(model, settled);
+        if M::VIEW_SCHEMA.is_some() {
+            result = result.and_then(|()| self.check_durability(model, settled));
+        }
+        self.coverage = coverage;
+        result.and_then(|()| self.check_acknowledged_edits())
+    }
+
+    fn check_durability<M: Model>(
+        &mut self,
+        model: &mut M,
+        settled: &ClientStates<M>,
+    ) -> Result<(), Box<Violation>> {
+        settled
+            .list_agreed_states()
+            .try_for_each(|(notebook, state)| {
+                model.check_durability(notebook, state, &self.ledger, &mut self.coverage)
+            })
+    }
+
+    /// Decides which edits are required, and evaluates `convergence`.
+    fn check_convergence<M: Model>(
+        &mut self,
+        model: &M,
+        settled: &ClientStates<M>,
+    ) -> Result<(), Box<Violation>> {
         let mut ledger = std::mem::take(&mut self.ledger);
         (self.get_fault_history()).classify_edits(ledger.get_records_mut());
         classification::count_edits(ledger.get_records(), &mut self.coverage);
@@ -36,12 +79,7 @@ impl Checkers {
         let due_edit_counts = self.get_evidence().count_due_edits();
         self.ledger.set_due_edit_counts(due_edit_counts);
 
-        convergence::check_groups(model, &self.ledger, &self.table, settled)?;
-        for (notebook, state) in settled.list_agreed_states() {
-            model.check_durability(notebook, state, &self.ledger, &mut self.coverage)?;
-        }
-        (settled.list_agreed_states())
-            .try_for_each(|(notebook, state)| model.check_state(notebook, state, &self.ledger))
+        convergence::check_groups(model, &self.ledger, &self.table, settled)
     }
 
     /// Checks that each edit has reached the levels that the contract declares.

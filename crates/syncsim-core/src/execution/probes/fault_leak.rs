@@ -38,6 +38,9 @@ const MAX_TIMER_MAGNITUDE: u8 = 32;
 const TIMER_EXPIRY: VirtualDuration = VirtualDuration::from_secs(75 * 60);
 /// What is left after this many times `TIMER_EXPIRY` has outlived a daily cleanup.
 const CLEANUP_PERIOD_COUNT: u32 = 20;
+/// After this many events, or a third of the spare ones, a search for leaked timers omits its pauses
+/// between rounds, and suspends the client instead of running until the cleanup.
+const MAX_TIMER_EVENT_COUNT: u64 = 3_000_000;
 /// The timers are counted this often, because their number fluctuates.
 const SAMPLE_COUNT: u64 = 8;
 
@@ -175,6 +178,11 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Has its author make `repeated_edit` under a new ID, and waits for `RESET_INTERVAL`.
     pub(super) fn repeat_edit(&mut self) -> Result<(), Abort> {
+        self.schedule_repeated_edit();
+        self.run_until(self.world.now + RESET_INTERVAL)
+    }
+
+    pub(super) fn schedule_repeated_edit(&mut self) {
         let author = self.find_author(self.repeated_edit.as_ref().expect("an edit was selected"));
         let step_index = self.plan.steps.len() as u32 + self.repeated_edit_count;
         self.repeated_edit_count += 1;
@@ -183,7 +191,6 @@ impl<E: Engine> Simulation<'_, E> {
         let now = self.world.now;
         (self.world).schedule_input(now, author, cause, Input::Edit(step_index));
         self.begin_idle_period(now);
-        self.run_until(now + RESET_INTERVAL)
     }
 
     pub(super) fn find_author(&self, intent: &EditIntent) -> ProcessIndex {
@@ -234,10 +241,17 @@ impl<E: Engine> Simulation<'_, E> {
         };
         let initial_count = initial_counts[process];
         let max_event_count = self.world.event_count + self.count_spare_events();
+        let costly_event_count =
+            self.world.event_count + MAX_TIMER_EVENT_COUNT.min(self.count_spare_events() / 3);
+        let are_timers_costly = |simulation: &Self| {
+            resource == Resource::Timers && simulation.world.event_count > costly_event_count
+        };
         let mut count = self.count_resources(resource)[process];
         let mut round_count = 1;
         while count <= initial_count + MAX_POOL_GROWTH {
-            self.run_until(self.world.now + self.get_settlement_timeout())?;
+            if !are_timers_costly(self) {
+                self.run_until(self.world.now + self.get_settlement_timeout())?;
+            }
             if self.count_resources(resource)[process] > count + resource.get_fluctuation() {
                 return Ok(());
             }
@@ -249,15 +263,25 @@ impl<E: Engine> Simulation<'_, E> {
                 return Ok(());
             }
         }
-        for _ in 0..CLEANUP_PERIOD_COUNT {
-            self.run_until(self.world.now + TIMER_EXPIRY)?;
+        let node = self.world.get_node_id(process);
+        let can_suspend = node != NodeId::Backend && self.survives_fault(FaultKind::Suspension);
+        let cleanup_end =
+            self.world.now + VirtualDuration(TIMER_EXPIRY.0 * u64::from(CLEANUP_PERIOD_COUNT));
+        while self.world.now < cleanup_end {
+            if can_suspend && are_timers_costly(self) {
+                self.run_while_suspended(&[process], |simulation| {
+                    simulation.run_until(cleanup_end)
+                })?;
+                self.begin_idle_period(self.world.now);
+                self.run_until(self.world.now + self.get_settlement_timeout())?;
+            }
+            self.run_until(self.world.now + RECONNECTION_TIME)?;
             if self.count_resources(resource)[process] <= initial_count + MAX_POOL_GROWTH / 2
                 || (resource == Resource::Timers && self.world.event_count > max_event_count)
             {
                 return Ok(());
             }
         }
-        let node = self.world.get_node_id(process);
         let report_leak = match (resource, fault) {
             (Resource::Timers, _) => settlement::report_edit_timers,
             (_, Fault::Resets | Fault::Stall) => settlement::report_abandoned_connections,

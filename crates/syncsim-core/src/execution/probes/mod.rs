@@ -6,6 +6,7 @@
 //! that lasts may still be a poll, which `control` decides. The modules of leaks find what
 //! grows without an edit: connections, timers and storage.
 
+mod closed_tab;
 mod connection_leak;
 mod control;
 mod control_edits;

@@ -1,8 +1,8 @@
 //! Finding a backend that acknowledges an edit which is only in its page cache.
 //!
-//! Any later sync repairs that, and so does a client that uploads the edit again. So the probe makes one
-//! more edit, and crashes the backend's process at the start of its sync. If the backend then acknowledges
-//! the edit beside unsynced writes, it loses power, and only new clients run.
+//! Any later sync repairs that, and so does a client that uploads the edit again. So the probe makes
+//! further edits, and crashes the backend's process at the start of a sync. If the backend then acknowledges
+//! such an edit beside unsynced writes, it loses power, and only new clients run.
 
 use super::control_edits::simplify_intent;
 use crate::contract::{FaultKind, ItemEffect};
@@ -15,11 +15,18 @@ use crate::ledger::EditRecord;
 use crate::plan::{CrashTrigger, EditIntent, EffectKind, UnsyncedWrites};
 use crate::result::Oracle;
 use crate::stage::RECOVERY_PROBE_SUFFIX;
-use crate::time::VirtualDuration;
+use crate::time::{VirtualDuration, VirtualTime};
 use crate::world::process::crash::Crash;
+use crate::world::storage::WRITEBACK_DELAY;
 
 /// How often the probe checks whether its edit has been acknowledged.
 const POLL_INTERVAL: VirtualDuration = VirtualDuration::from_secs(10);
+/// The probe crashes the backend at each of the syncs for one edit, up to this many.
+const MAX_SYNC_COUNT: u32 = 4;
+/// The first edit meets a client's period at any phase, the second measures it, and the third uses it.
+const MAX_EDIT_COUNT: u32 = 3;
+/// An edit precedes the expected resend by this time, in which the backend crashes and restarts.
+const RESEND_MARGIN: VirtualDuration = VirtualDuration::from_secs(15);
 
 impl<E: Engine> Simulation<'_, E> {
     /// It changes the settled state, so it follows the other oracles.
@@ -36,22 +43,21 @@ impl<E: Engine> Simulation<'_, E> {
             .table
             .list_node_processes(NodeId::Backend)
             .to_vec();
-        let change_counts = Vec::from_iter(
-            (services.iter()).map(|&service| self.world.get_device(service).disk.change_count),
-        );
         self.resume_idle_system("unsynced_acknowledgement");
-        let is_acknowledged = self.repeat_edit_with_crashes(&services)?;
-        let has_unsynced_writes = (services.iter().zip(change_counts)).any(|(&service, count)| {
-            (self.world.get_device(service).disk).has_unsynced_change_since(count)
-        });
-        if !is_acknowledged || !has_unsynced_writes {
-            return Ok(());
+        let mut is_unsynced = false;
+        // A commit may take several syncs, and become visible before any of them.
+        for sync_count in 1..=MAX_SYNC_COUNT {
+            let start_count = self.count_starts(&services);
+            is_unsynced = self.provoke_unsynced_acknowledgement(&services, sync_count)?;
+            if is_unsynced || self.count_starts(&services) == start_count {
+                break;
+            }
         }
-
-        self.finish_recovery_stage()?;
-        let clients = Vec::from_iter(self.plan.clients.iter().map(|client| client.id));
-        let settled = self.observe_clients(&clients)?;
-        if (settled.variants.values()).any(|variants| variants.len() > 1) {
+        let settled = self.settle_probe_edits(
+            "after the plan's steps, this check made further edits, and crashed the backend's process at \
+             the start of a sync for each",
+        )?;
+        if !is_unsynced {
             return Ok(());
         }
         self.begin_recovery_stage();
@@ -67,6 +73,44 @@ impl<E: Engine> Simulation<'_, E> {
             }
             abort
         })
+    }
+
+    /// Returns true if `services` acknowledge `repeated_edit` beside unsynced writes. If the writeback
+    /// precedes that, the client may resend periodically, so the next edit is made just before its
+    /// next resend can be due. That estimate of the period grows by each observed delay.
+    fn provoke_unsynced_acknowledgement(
+        &mut self,
+        services: &[ProcessIndex],
+        sync_count: u32,
+    ) -> Result<bool, Abort> {
+        let mut pause = VirtualDuration(0);
+        for edit_count in 1.. {
+            let change_counts = Vec::from_iter(
+                (services.iter()).map(|&service| self.world.get_device(service).disk.change_count),
+            );
+            let edited_at = self.world.now;
+            let acknowledged_at = self.repeat_edit_with_crashes(services, sync_count)?;
+            let has_unsynced_writes =
+                (services.iter().zip(change_counts)).any(|(&service, count)| {
+                    (self.world.get_device(service).disk).has_unsynced_change_since(count)
+                });
+            let Some(acknowledged_at) = acknowledged_at.filter(|_| has_unsynced_writes) else {
+                return Ok(false);
+            };
+            let delay = acknowledged_at - edited_at;
+            if delay <= WRITEBACK_DELAY || edit_count == MAX_EDIT_COUNT {
+                break;
+            }
+            pause = VirtualDuration(pause.0 + delay.0 - RESEND_MARGIN.0);
+            self.run_until(acknowledged_at + pause)?;
+        }
+        Ok(true)
+    }
+
+    fn count_starts(&self, services: &[ProcessIndex]) -> u32 {
+        (services.iter())
+            .map(|&service| self.world.processes[service].get_start_count())
+            .sum()
     }
 
     /// It is due in 1 seed of 4, and in 3 of 8 if the backend is known to leave writes unsynced. Those
@@ -95,12 +139,16 @@ impl<E: Engine> Simulation<'_, E> {
         })
     }
 
-    /// Makes `repeated_edit`, and crashes each of `services` at its next sync, if it may crash alone.
-    /// Returns whether the edit is acknowledged `backend` within the settlement timeout.
-    fn repeat_edit_with_crashes(&mut self, services: &[ProcessIndex]) -> Result<bool, Abort> {
+    /// Makes `repeated_edit`, and crashes each of `services` at its sync `sync_count`, if it may crash alone.
+    /// Returns when the edit is acknowledged `backend`, if that is within the settlement timeout.
+    fn repeat_edit_with_crashes(
+        &mut self,
+        services: &[ProcessIndex],
+        sync_count: u32,
+    ) -> Result<Option<VirtualTime>, Abort> {
         let trigger = CrashTrigger {
             after_effect: EffectKind::SyncStart,
-            count: 1,
+            count: sync_count,
         };
         let main_process = self.world.table.get_main_process(NodeId::Backend);
         for &service in services {
@@ -134,8 +182,7 @@ impl<E: Engine> Simulation<'_, E> {
         for &service in services {
             self.world.processes[service].crashes.disarm_all();
         }
-        Ok(has_record(self, |record| {
-            record.acknowledged_backend_at.is_some()
-        }))
+        let record = self.checkers.get_ledger().get_records().get(index);
+        Ok(record.and_then(|record| record.acknowledged_backend_at))
     }
 }

@@ -8,6 +8,7 @@ use syncsim::{Engine, Seed};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
 use syncsim_core::simulator::execute_plan;
+use syncsim_core::stage::Stage;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
 
@@ -124,6 +125,38 @@ fn recovery_without_sync_fails_although_clients_refill_the_backend() {
     let failure_count = failing_plans.len();
     println!("{failure_count} seeds failed");
     assert!(failure_count >= 150, "only {failure_count} seeds failed");
+}
+
+#[test]
+fn recovery_without_sync_fails_although_clients_resend_later_than_the_writeback() {
+    let engine = SetEngine::RecoveryWithoutSyncAndLateResend;
+    let plans = generate_plans(engine, QUICK.limit_seeds(200));
+    let failure_count = plans.filter(|plan| is_failing(engine, plan)).count();
+    println!("{failure_count} seeds failed");
+    assert!(failure_count >= 30, "only {failure_count} seeds failed");
+}
+
+#[test]
+fn crash_at_each_sync_of_a_commit_is_judged_in_a_plan_without_faults() {
+    for (engine, oracle) in [
+        (SetEngine::RecoveryWithoutSyncAndTwoSyncs, Oracle::Recovery),
+        (SetEngine::IdStoredFirst, Oracle::Convergence),
+    ] {
+        let seeds = Seeds {
+            scenario: "client_count = 2\nedit_count = 5\nswarm = false",
+            seed_count: 32,
+        };
+        let mut failure_count = 0;
+        for plan in generate_plans(engine, seeds) {
+            if let Outcome::Fail(violation) = execute_in_process(engine, &plan).outcome {
+                assert_eq!(violation.oracle, oracle, "{violation:?}");
+                assert_eq!(Stage::from_violation(&violation), Stage::Probes);
+                assert!(!is_failing(SetEngine::Correct, &plan));
+                failure_count += 1;
+            }
+        }
+        assert!(failure_count >= 4, "{engine:?}: {failure_count}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use syncsim::{Engine, FaultKind, Seed};
 use syncsim_core::result::Outcome;
 use syncsim_core::simulator::execute_plan;
+use syncsim_core::stage::Stage;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -98,6 +99,28 @@ fn connected_tab_that_does_not_push_the_outbox_of_a_closed_one_fails() {
     }));
     println!("failing seeds: {seeds:?}");
     assert!(seeds.len() >= 5, "failing seeds: {seeds:?}");
+    for seed in seeds {
+        assert_eq!(execute_seed(None, seed), Outcome::Pass, "seed {seed}");
+    }
+}
+
+#[test]
+fn outbox_of_a_closed_tab_is_checked_although_the_faults_of_the_plan_repair_it() {
+    let scenario = Scenario::get_preset(QUICK.scenario).unwrap();
+    let execute_seed = |defect, seed| {
+        let engine = OutboxEngine {
+            defect,
+            optional_faults: &[FaultKind::Tab],
+        };
+        let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+    };
+    let defect = Some(OutboxDefect::OutboxLoadedOnlyOnConnect);
+    let seeds = Vec::from_iter((0..200).filter(|&seed| {
+        matches!(execute_seed(defect, seed), Outcome::Fail(violation) if Stage::from_violation(&violation) == Stage::Probes && violation.kind == "missing_edit")
+    }));
+    println!("failing seeds: {seeds:?}");
+    assert!(seeds.len() >= 3, "failing seeds: {seeds:?}");
     for seed in seeds {
         assert_eq!(execute_seed(None, seed), Outcome::Pass, "seed {seed}");
     }

@@ -16,6 +16,7 @@ use syncsim::{
 
 const DAY: Duration = Duration::from_secs(86_400);
 const RECONNECT_DELAY: Duration = Duration::from_secs(15);
+const RECONNECT_PERIOD: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SetEngine {
@@ -30,6 +31,12 @@ pub enum SetEngine {
     AnswerWithoutSync,
     /// The backend serves what a crash of its process has left in the page cache, without a sync.
     RecoveryWithoutSync,
+    /// The same, and a client reconnects only at the next firing of a timer with a period of 2 minutes.
+    RecoveryWithoutSyncAndLateResend,
+    /// `RecoveryWithoutSync` in a backend that syncs an intent record before each commit.
+    RecoveryWithoutSyncAndTwoSyncs,
+    /// The backend stores the ID of an operation before the operation, and ignores a known ID.
+    IdStoredFirst,
     /// The backend forgets a deleted note after 90 days.
     TombstonesPurged,
     /// The backend ignores an operation whose author's clock was more than a year ahead of its own.
@@ -101,6 +108,20 @@ impl SetBackend {
             let is_ignored = self.engine == SetEngine::FutureOperationsIgnored
                 && operation.author_wall_clock > context.get_wall_clock() + 366 * DAY;
             if !is_ignored && !self.operations.contains_key(&operation.id) {
+                if matches!(
+                    self.engine,
+                    SetEngine::RecoveryWithoutSyncAndTwoSyncs | SetEngine::IdStoredFirst
+                ) {
+                    let name = format!("intent-{}", operation.id.0);
+                    let file = context.open_file(&name);
+                    if self.engine == SetEngine::IdStoredFirst
+                        && !context.read_file(file).is_empty()
+                    {
+                        continue;
+                    }
+                    context.append_file(file, b"begun");
+                    context.sync_blocking(SyncScope::All);
+                }
                 operation.commit_time = Some(context.get_simulator_time());
                 new_ids.push(operation.id);
                 store_operation(context, &mut self.operations, operation);
@@ -191,6 +212,8 @@ pub struct SetClient {
     id: ClientId,
     operations: Operations,
     connection: Option<ConnectionId>,
+    has_periodic_timer: bool,
+    is_disconnected: bool,
 }
 
 impl SetClient {
@@ -246,9 +269,19 @@ impl Node for SetClient {
             }
             Event::ConnectionClosed { .. } => {
                 self.connection = None;
-                context.set_timer("reconnect", 0, RECONNECT_DELAY);
+                self.is_disconnected = true;
+                if !self.has_periodic_timer {
+                    context.set_timer("reconnect", 0, RECONNECT_DELAY);
+                }
             }
-            Event::Timer { .. } => _ = context.connect(NodeId::Backend),
+            Event::Timer { .. } => {
+                if std::mem::take(&mut self.is_disconnected) {
+                    context.connect(NodeId::Backend);
+                }
+                if self.has_periodic_timer {
+                    context.set_timer("reconnect", 0, RECONNECT_PERIOD);
+                }
+            }
             Event::Message { payload, .. } => {
                 self.receive_operations(context, serde_json::from_slice(payload)?);
             }
@@ -329,6 +362,9 @@ impl Engine for SetEngine {
             | Self::TruncatingWithWipes
             | Self::TombstonesPurged
             | Self::RecoveryWithoutSync
+            | Self::RecoveryWithoutSyncAndLateResend
+            | Self::RecoveryWithoutSyncAndTwoSyncs
+            | Self::IdStoredFirst
             | Self::FutureOperationsIgnored => {}
         }
         contract
@@ -341,7 +377,13 @@ impl Engine for SetEngine {
     ) -> EngineResult<SetClient> {
         let operations = load_operations(context, true)?;
         context.connect(NodeId::Backend);
+        let has_periodic_timer = *self == Self::RecoveryWithoutSyncAndLateResend;
+        if has_periodic_timer {
+            context.set_timer("reconnect", 0, RECONNECT_PERIOD);
+        }
         Ok(SetClient {
+            has_periodic_timer,
+            is_disconnected: false,
             id: config.client,
             operations,
             connection: None,
@@ -359,7 +401,15 @@ impl Engine for SetEngine {
         Ok(SetBackend {
             engine: *self,
             members: config.members.clone(),
-            operations: load_operations(context, *self != Self::RecoveryWithoutSync)?,
+            operations: load_operations(
+                context,
+                !matches!(
+                    self,
+                    Self::RecoveryWithoutSync
+                        | Self::RecoveryWithoutSyncAndLateResend
+                        | Self::RecoveryWithoutSyncAndTwoSyncs
+                ),
+            )?,
             confirmations: BTreeMap::new(),
             connections: BTreeMap::new(),
         })
