@@ -32,8 +32,11 @@ pub(crate) struct Symptom {
 }
 
 impl Symptom {
+    /// A failure of a later stage is another one: a probe would supply the faults that `other`'s plan lacks.
     pub fn is_same_failure(&self, other: &Self) -> bool {
-        self.oracle == other.oracle && self.kind == other.kind
+        self.oracle == other.oracle
+            && self.kind == other.kind
+            && other.last_stage <= self.last_stage
     }
 }
 
