@@ -9,7 +9,7 @@
 
 A failure keeps its oracle and kind, so that one defect has one identity whether a plan or the probe reveals it. A suffix of its message tells the shrinker to run the probes.
 
-**Failed attempt.** With `model` among them, a failure of `duplicate_applied` shrank to one edit without a fault, because the probe supplied the resend. The shrinker runs all stages for that oracle, and none of the probes for the other three.
+**Failed attempt.** With `model` among them, a failure of `duplicate_applied` shrank to one edit without a fault, because the probe supplied the resend. The shrinker runs all stages for that oracle, and none of the probes for the other three. It now also refuses a failure of a later stage from an executor that skips no stage.
 
 **Cost.** In 1 seed of 4, a backend that syncs pays for one more edit, one more `max_convergence_time` and a read of every client. Those seeds have another trace hash on a new build.
 

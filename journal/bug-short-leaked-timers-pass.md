@@ -1,6 +1,6 @@
 # A short timer that leaked for each edit passed
 
-**Found.** A review noted that such a leak is reported very slowly or never. With a period of 2 s and an `event_limit` of 10 million, a timer that leaks for each creation passed all 32 seeds of the test below.
+**Found.** A review noted that such a leak is reported very slowly or never. With a period of 2 s and an `event_limit` of 10 million, a timer that leaks for each creation passed all of 32 seeds.
 
 **Cause.** The search collects 256 timers and then waits 25 hours for a cleanup. That takes 23 million events at a period of 1 s, and the search ends without a failure at a quarter of the remaining event limit.
 

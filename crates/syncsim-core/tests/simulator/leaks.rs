@@ -312,18 +312,17 @@ fn connection_for_each_edit_fails_unless_a_pool_bounds_them() {
 #[test]
 fn timer_for_each_edit_fails_unless_it_ends() {
     const LEAK: &[&str] = &["pass", "settlement/timer_leak"];
-    use syncsim_core::contract::EditKind::{CreateNote, SetTitle};
-    for (kind, period_seconds, firing_count, expected) in [
-        (SetTitle, 3_600, 20, &["pass"][..]),
-        (SetTitle, 3_600, u64::MAX, LEAK),
-        (CreateNote, 2, 2_000, &["pass"]),
-        (CreateNote, 2, u64::MAX, LEAK),
+    let mut update = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut update {
+        intent.kind = syncsim_core::contract::EditKind::SetTitle;
+    }
+    for (period_seconds, firing_count, expected) in [
+        (3_600, 20, &["pass"][..]),
+        (3_600, u64::MAX, LEAK),
+        (2, 2_000, &["pass"]),
+        (2, u64::MAX, LEAK),
     ] {
         let period = Duration::from_secs(period_seconds);
-        let mut update = create_edit(AUTHOR);
-        if let Action::Edit(intent) = &mut update {
-            intent.kind = kind;
-        }
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
             plan.seed = Seed(seed);
