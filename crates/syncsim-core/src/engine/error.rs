@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::InvalidRead;
 
+const MAX_CAUSE_COUNT: usize = 16;
+
 /// The result of engine code.
 pub type EngineResult<T> = Result<T, EngineError>;
 
-/// Any `std::error::Error` converts into this type with `?`, which records the source location.
+/// Any `std::error::Error` converts into this type with `?`, which records the source location and its causes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EngineError(Box<(String, String, Option<InvalidRead>)>);
 
@@ -54,12 +56,29 @@ impl From<InvalidRead> for EngineError {
 impl<E: std::error::Error> From<E> for EngineError {
     #[track_caller]
     fn from(error: E) -> Self {
-        Self::new(error)
+        let causes = std::iter::successors(error.source(), |cause| cause.source());
+        let lines = (causes.take(MAX_CAUSE_COUNT)).map(|cause| format!("\ncaused by: {cause}"));
+        Self::new(format_args!("{error}{}", String::from_iter(lines)))
     }
 }
 
 impl fmt::Display for EngineError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.0.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, thiserror::Error)]
+    #[error("sync failed")]
+    struct SyncError(#[source] std::io::Error);
+
+    #[test]
+    fn converted_error_has_its_cause_on_a_further_line() {
+        let error = EngineError::from(SyncError(std::io::Error::other("HTTP 404")));
+        assert_eq!(error.to_string(), "sync failed\ncaused by: HTTP 404");
     }
 }
