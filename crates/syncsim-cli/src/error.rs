@@ -94,7 +94,7 @@ impl CliError {
     pub fn get_exit_status(&self) -> ExitStatus {
         match self {
             Self::File { error, .. } if is_resource_exhausted(error) => ExitStatus::Incomplete,
-            Self::Executor(ExecutorError::Host(message))
+            Self::Executor(ExecutorError::Host(message) | ExecutorError::InvalidInput(message))
                 if find_os_error(message).is_some_and(|it| is_resource_exhausted(&it)) =>
             {
                 ExitStatus::Incomplete
@@ -155,5 +155,8 @@ mod tests {
                 expected
             );
         }
+        let message = format!("cannot write: {}", io::Error::from(Errno::NOSPC));
+        let error = CliError::from(ExecutorError::InvalidInput(message));
+        assert_eq!(error.get_exit_status(), ExitStatus::Incomplete);
     }
 }
