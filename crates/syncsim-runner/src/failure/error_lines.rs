@@ -14,8 +14,10 @@ const CAUGHT_PANIC_PREFIX: &str = "a thread panicked";
 const PYTHON_HEADING: &str = "Traceback (most recent call last):";
 /// One of these stands two lines above the traceback of an exception that has a cause.
 const PYTHON_CHAIN_PREFIXES: [&str; 2] = ["The above exception ", "During handling of "];
-/// What Rust and Go print after a panic's message.
-const PANIC_END_PREFIXES: [&str; 4] = [
+/// What Rust and Go print after a panic's message, and the note that the gate appends to a saved failure.
+const END_PREFIXES: [&str; 6] = [
+    "A known failure has the same symptom",
+    "[signal ",
     "note: run with `RUST_BACKTRACE",
     "stack backtrace:",
     "Stack backtrace:",
@@ -31,7 +33,7 @@ pub(super) fn list_error_lines(violation: &Violation) -> Vec<&str> {
     } else {
         is_reported_error(&violation.message).then_some(0)
     };
-    let end_prefixes = [&PANIC_END_PREFIXES[..], &ABORT_DUMP_PREFIXES].concat();
+    let end_prefixes = [&END_PREFIXES[..], &ABORT_DUMP_PREFIXES].concat();
     let lines = (details[start_index.unwrap_or(details.len())..].iter())
         .take_while(|line| !end_prefixes.iter().any(|prefix| line.starts_with(prefix)));
     let mut error_lines = Vec::new();
@@ -100,7 +102,12 @@ mod tests {
 
     const EXIT: &str = "the process exited with status 1";
     /// Kinds and details. `MESSAGE` belongs to the error, and `OTHER` does not.
-    const CRASHES: [(&str, &str); 11] = [
+    const CRASHES: [(&str, &str); 13] = [
+        (
+            "Error",
+            "MESSAGE\nA known failure has the same symptom, OTHER",
+        ),
+        (EXIT, "panic: MESSAGE\n[signal SIGSEGV: OTHER]"),
         ("Error at a.ts:7", "MESSAGE\nat OTHER (a.ts:7)"),
         ("error at a.rs:7", "OTHER at a.rs:7\nMESSAGE"),
         (
