@@ -1,9 +1,12 @@
 //! The failure file format.
 
 use serde_json::Value;
+use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
 use syncsim_runner::failure::Failure;
+use syncsim_runner::protocol::RunnerError;
+use syncsim_runner::{Attempt, AttemptFailureCause, FailedAttempt};
 
 /// Has a step of every kind. Users commit such files, so this one must never be edited.
 const VERSION_1: &str = include_str!("fixtures/failure_v1.json");
@@ -141,4 +144,20 @@ fn every_truncation_is_named_as_such() {
         let error = Failure::from_json(&VERSION_1[..length]).unwrap_err();
         assert!(error.to_string().contains("truncated"), "{length}: {error}");
     }
+}
+
+#[test]
+fn killed_variant_is_no_evidence_of_a_fix() {
+    let saved = Failure::from_json(VERSION_1).unwrap().shrunk_failure;
+    let mut saved = saved.unwrap();
+    saved.plan.steps.clear();
+    let result = saved.find_failing_variant(&Contract::default(), 100, |_| {
+        Ok(Attempt::Failed(FailedAttempt {
+            cause: AttemptFailureCause::Killed,
+            message: "killed".into(),
+            cpu_micros: 0,
+            hang: None,
+        }))
+    });
+    assert!(matches!(result, Err(RunnerError::Host(_))), "{result:?}");
 }
