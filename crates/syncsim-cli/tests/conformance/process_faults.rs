@@ -11,6 +11,7 @@ use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{BuildTarget, Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{Project, execute_source};
 
@@ -293,4 +294,20 @@ fn sqlite_loses_commits_only_without_syncs() {
             "{journal_mode}"
         );
     }
+}
+
+#[test]
+fn unlinked_file_is_freed_after_the_exit_of_the_child_that_mapped_it() {
+    let mut executor = start_probe("temporary_files", "");
+    let plan = create_plan(&mut executor, 0, []);
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 160 << 20,
+        ..ExecutionLimits::default()
+    };
+    let attempt = executor.execute(PlanSource::Plan(&plan), limits).unwrap();
+    assert!(
+        matches!(&attempt, Attempt::Completed(report)
+            if matches!(&report.result.outcome, Outcome::Fail(violation) if violation.kind == "completed")),
+        "{attempt:?}"
+    );
 }

@@ -182,6 +182,7 @@ fn no_state_of_a_process_or_thread_reaches_another() {
         // The last child reads an address that only the earlier ones have mapped, and exits with 11.
         ("repeated_fork", "[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2816]"),
         ("repeated_execution", "identities=6 code=Some(127)"),
+        ("private_page", "[1, 0, 0]"),
         ("regrown_heap", "0"),
         ("registers", "0"),
     ] {

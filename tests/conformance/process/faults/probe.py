@@ -125,7 +125,22 @@ def observe_connection(options: str) -> str:
     return f"{result} at {time.monotonic() - start:.0f} s"
 
 
+def map_temporary_files(_: str) -> str | None:
+    """Each child exits with a mapping of an unlinked file. Together, these files have 256 MiB."""
+    for _index in range(64):
+        if os.fork() == 0:
+            descriptor = os.open("/tmp/scratch", os.O_RDWR | os.O_CREAT)
+            os.unlink("/tmp/scratch")
+            os.write(descriptor, b"-" * (4 << 20))
+            with mmap.mmap(descriptor, 0):
+                os._exit(0)
+        os.wait()
+        os.sync()
+    return "completed"
+
+
 FUNCTIONS = {
+    ("backend", "temporary_files"): map_temporary_files,
     ("backend", "files"): observe_files,
     ("backend", "directories"): observe_directories,
     ("backend", "failed_sync"): observe_failed_sync,

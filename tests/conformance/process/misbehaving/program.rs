@@ -296,6 +296,7 @@ fn main() {
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),
         "repeated_fork" => observation = reuse::fork_repeatedly(),
+        "private_page" => observation = reuse::fork_with_private_page(),
         "repeated_execution" => observation = reuse::execute_repeatedly(),
         "identity" => reuse::print_identity(),
         "regrown_heap" => observation = reuse::regrow_heap(),

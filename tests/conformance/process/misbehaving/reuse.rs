@@ -4,6 +4,8 @@
 use std::arch::asm;
 use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::process::{Command, exit};
 
 use super::{PRIVATE_ANONYMOUS, READ_WRITE, fork, mmap, signal, syscall, wait};
@@ -174,4 +176,26 @@ pub fn count_changed_registers() -> String {
     let threads = [0, 1, 2].map(|index| std::thread::spawn(move || count_changes(index)));
     let counts = threads.map(|thread| thread.join().unwrap());
     counts.iter().sum::<usize>().to_string()
+}
+
+/// Each child changes a file, after its parent has stored the file's own byte into a private mapping of it.
+/// Returns the exit statuses, which are 1 if the child sees the change in that mapping.
+pub fn fork_with_private_page() -> String {
+    const PRIVATE: i32 = 2;
+    let file = std::fs::File::create_new("mapped").unwrap();
+    let page = unsafe { mmap(0, PAGE_BYTES, READ_WRITE, PRIVATE, file.as_raw_fd(), 0) };
+    let statuses = [false, true, true].map(|is_copied| unsafe {
+        file.write_all_at(b"o", 0).unwrap();
+        if is_copied {
+            page.write_volatile(b'o');
+        }
+        if fork() == 0 {
+            file.write_all_at(b"n", 0).unwrap();
+            exit((page.read_volatile() == b'n').into());
+        }
+        let mut status = 0;
+        wait(&mut status);
+        status >> 8
+    });
+    format!("{statuses:?}")
 }

@@ -31,6 +31,7 @@ impl Kernel {
         context: &mut Context<'_>,
         opened: DiskFile,
     ) -> CallResult<Rc<SharedObject>> {
+        self.close_unmapped_files(context);
         if let Entry::Vacant(entry) = self.mapping_handles.entry(opened.file) {
             entry.insert(context.reopen_handle(opened.handle, Access::ReadWrite)?);
         }
@@ -48,6 +49,20 @@ impl Kernel {
         let key = (self.settings.device, opened.file);
         (self.settings.mapped_files.borrow_mut()).insert(key, Rc::downgrade(&object));
         Ok(object)
+    }
+
+    /// Closes the files whose last regions have ended with their address space, or belonged to another node.
+    fn close_unmapped_files(&mut self, context: &mut Context<'_>) {
+        let mut handles = std::mem::take(&mut self.mapping_handles);
+        handles.retain(|&file, &mut handle| {
+            let is_mapped = self.find_mapped_file(file).is_some();
+            if !is_mapped {
+                // A handle is invalid only once the disk is gone.
+                let _ = context.close_handle(handle);
+            }
+            is_mapped
+        });
+        self.mapping_handles = handles;
     }
 
     /// Passes the pages that were changed through mappings to the page cache.

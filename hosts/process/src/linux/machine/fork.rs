@@ -160,10 +160,12 @@ fn write_regions(
             Some(_) => {}
         }
         // A page that is equal may still be shared with another process, so a store would copy it.
+        // A private mapping needs that copy, or it would show later changes of its file.
+        let needs_every_page =
+            retained_version.is_none() || matches!(region.backing, Backing::Private(_));
         let changed_pages =
             (addresses.iter().copied().zip(&mut pages)).filter(|&(address, page)| {
-                retained_version.is_none()
-                    || process.inspect_page(address, |current| current != page)
+                needs_every_page || process.inspect_page(address, |current| current != page)
             });
         if region.is_writable() {
             // SAFETY: the pages are writable.
