@@ -11,7 +11,10 @@
 **Test.** The probe `values_that_depend_on_the_version_of_node`.
 
 A build now records the version of Node that made it, and a differing replay names that and the local one: `typescript_node_version::differing_replay_names_another_version_of_node`.
-The cost is that another minor version gives the build another digest. The version of a farm's worker is not recorded.
+The cost is that another minor version gives the build another digest. 
+With the real 20.18.1 and 20.20.2, the replay of one file named both versions, but that of a directory named none. A failure that a worker had executed under another version than the build's was called
+nondeterministic or edited. Each line of a directory now names the versions. The version of a farm's worker is not recorded, so the second message can only list it among the causes. The same test covers both,
+and was first run with the fix.
 
 ## Stack overflows
 
@@ -37,6 +40,9 @@ Padding at the start of a handler could equalize tasks, but not also microtasks,
 
 **Not fixed.** For 14 common properties, case conversion and normalization, 10,686 code points differ between 20.18.1 and 20.20.2. All but 698 were unassigned in the older one, and 660 of those only lost `Extended_Pictographic`.
 None is below U+019B, and none occurs in a plan's values, so an engine must bring such a character itself.
+
+**Failed attempt.** The bundler replaced each `\p{...}` of a literal by its ranges under the Node of the build. That made the literal equal under 20.18.1, but `/\p{L}/u.source` grew from 5 to 11,911 characters, which libraries
+copy into schemas and messages. The six other uses that were tried still differed: `new RegExp`, the flags `iu`, `toUpperCase`, `normalize`, an identifier in evaluated code, and `Intl.Segmenter`.
 
 These tables are compiled into ICU's code, so `--icu-data-dir` does not replace them. V8 reads them for every regular expression with `\p` or the flags `iu`, and for identifiers, `URL` and `Intl`.
 Equal results would need our own implementation of all of these, with tables that differ from those of the user's real platform. `javascript_replay_differs_on_node_minor_version` is expected to fail.

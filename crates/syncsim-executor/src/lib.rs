@@ -43,7 +43,7 @@ pub use self::executor::{AbortHandle, Executor};
 pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions};
 pub use self::pool::ExecutorPool;
 pub use self::project::{
-    BuildTarget, CargoOptions, TEMPORARY_FILE_PREFIX, build_project, find_node_version_change,
+    BuildTarget, CargoOptions, TEMPORARY_FILE_PREFIX, build_project, find_node_versions,
     write_typescript_sdk,
 };
 pub use self::shrink::{Interruption, ShrinkControl, convert_interruption, retry_candidate};

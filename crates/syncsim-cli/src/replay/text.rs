@@ -1,6 +1,6 @@
 //! The explanation of a replay for a terminal.
 
-use syncsim_core::result::Outcome;
+use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_report::explanation::ExplainedStep;
 use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
@@ -9,7 +9,7 @@ use syncsim_runner::failure::ShrinkStatus;
 use syncsim_runner::{Divergence, EngineDescription};
 
 use super::Replay;
-use super::verification::OriginalVerification;
+use super::verification::{OriginalVerification, find_node_versions};
 use crate::terminal::{BOLD, DIM, GREEN, MAGENTA, RED, apply_style, get_status_style};
 
 /// Returns the plan as numbered steps, the oracle's finding and the comparison with the saved failure.
@@ -54,7 +54,24 @@ pub fn format_replay_line(replay: &Replay<'_>) -> String {
     } else {
         ""
     };
-    format!("{}: {title}{label}", escape_control_characters(&path))
+    let cause = format_node_version_change(replay).unwrap_or_default();
+    format!(
+        "{}: {title}{label}{cause}",
+        escape_control_characters(&path)
+    )
+}
+
+/// Names the versions of Node if the replay differs under another one than the build's.
+fn format_node_version_change(replay: &Replay<'_>) -> Option<String> {
+    let Outcome::HarnessError(error) = &replay.outcome else {
+        return None;
+    };
+    let is_mismatch = error.reason == HarnessErrorReason::Nondeterminism;
+    let (build_version, local_version) =
+        is_mismatch.then(|| find_node_versions(replay.subject))??;
+    (build_version != local_version).then(|| {
+        format!(" (likely cause: the build was made with Node {build_version}, and `node` is {local_version})")
+    })
 }
 
 fn format_heading(replay: &Replay<'_>) -> String {

@@ -210,11 +210,18 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     create_error(HarnessErrorReason::Nondeterminism, message)
 }
 
+/// Returns the versions of Node that made the build and that executed the replay.
+pub(super) fn find_node_versions(subject: &ReplaySubject) -> Option<(String, String)> {
+    subject.engine.get_local_engine().ok()?;
+    syncsim_executor::find_node_versions(&subject.engine.build)
+}
+
 fn describe_mismatch_cause(subject: &ReplaySubject) -> String {
-    let engine = &subject.engine;
-    let version_change = (engine.get_local_engine().ok())
-        .and_then(|_| syncsim_executor::find_node_version_change(&engine.build));
-    match version_change {
+    match find_node_versions(subject) {
+        Some((build_version, local_version)) if build_version == local_version => format!(
+            "Either the build is nondeterministic, the failure file was edited, or the campaign's worker had \
+             another version of Node than {local_version}."
+        ),
         Some((build_version, local_version)) => format!(
             "The likely cause is the version of Node: the build was made with {build_version}, and `node` is \
              {local_version}. Their Unicode tables and stack limits may differ. Replay with {build_version}."

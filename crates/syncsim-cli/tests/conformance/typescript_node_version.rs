@@ -56,5 +56,10 @@ fn differing_replay_names_another_version_of_node() {
     file["trace_hash"] = "1".repeat(32).into();
     fs::write(&file_path, file.to_string()).unwrap();
     assert_contains(&run_syncsim(replay, &other_path, 3), ".999.0");
-    assert_contains(&run_syncsim(replay, &path, 3), "failure file was edited");
+    let replay_all = "replay output/failures";
+    assert_contains(&run_syncsim(replay_all, &other_path, 3), ".999.0");
+    assert!(!run_syncsim(replay_all, &path, 3).contains("Node"));
+    let output = run_syncsim(replay, &path, 3);
+    assert_contains(&output, "failure file was edited");
+    assert_contains(&output, "worker had another version of Node");
 }

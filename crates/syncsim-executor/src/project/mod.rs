@@ -16,7 +16,7 @@ use std::path::Path;
 
 pub use self::cargo::CargoOptions;
 pub use self::command::TEMPORARY_FILE_PREFIX;
-pub use self::typescript::{find_node_version_change, write_typescript_sdk};
+pub use self::typescript::{find_node_versions, write_typescript_sdk};
 use crate::checkout_paths::add_checkout_paths;
 use crate::{Build, ExecutorError};
 

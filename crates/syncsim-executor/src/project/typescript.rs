@@ -75,18 +75,21 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     )
 }
 
-/// Returns the versions of Node that made `build` and that is on the PATH, if they differ.
-pub fn find_node_version_change(build: &Build) -> Option<(String, String)> {
+/// Returns the versions of Node that made `build` and that is on the PATH. Of several parts, one with another version counts.
+pub fn find_node_versions(build: &Build) -> Option<(String, String)> {
     let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
     let parts = composition.unwrap_or_default().parts;
     let mut build_versions = (parts.iter().map(|part| &part.metadata))
         .chain([build.get_metadata()])
         .filter_map(|metadata| metadata.get(NODE_VERSION_KEY))
         .peekable();
-    build_versions.peek()?;
+    let first_version = *build_versions.peek()?;
     let local_version = read_node_version().ok()?;
-    let build_version = build_versions.find(|&version| *version != local_version)?;
-    Some((build_version.clone(), local_version))
+    let build_version = build_versions.find(|&version| *version != local_version);
+    Some((
+        build_version.unwrap_or(first_version).clone(),
+        local_version,
+    ))
 }
 
 /// Writes the SDK into the project in `directory`, where its tsconfig.json expects the types.
