@@ -24,5 +24,18 @@ and every member of the `process` that a bundle for browsers has.
 **Test.** `typescript_node_defects::caught_use_of_a_missing_member_of_process_is_unsupported` and the misuse `caught_member_without_failure`. Both failed without the fix.
 The misuse `harmless_caught_member` expected the pass for `navigator.serviceWorker`, and now uses `process` in a browser.
 
-**Not fixed.** A member that is first stored in a variable looks like feature detection, and the later `TypeError` calls no code of the host. A trap as its value would make every detection succeed. The members of
-`document` and `performance`, and Node's own globals, also still only affect a failure. `tests/known-issues/bugs/javascript_caught_missing_member_passes` is expected to fail.
+## Variables, `document`, `performance` and Node's globals
+
+**Fix.** The fixed list now has the members of `document` and `performance`, and the 13 globals of Node 20 that the simulation lacks. A lookup that is stored in a variable looks like feature detection, and the later
+`TypeError` calls no code of the host. So the bundler follows such a value through assignments, destructuring, `||`, `??` and `?:`, and adds a check to each use that throws for `undefined`.
+
+**Cost.** The analysis ignores the order of statements, so a `TypeError` of such a variable is `unsupported` even if its `undefined` has another source. Of the 97 probes of published packages and APIs, 96 kept their
+results and trace hashes. The other imports Vue's DOM renderer, which calls `document.createElement`; that probe had caught the error. Their bundles got 27 lines with checks.
+
+**Test.** `typescript_missing_apis`, and the misuses `caught_member_of_document` and `caught_alias`. The tests that expect `unsupported` failed without the fix.
+
+**Failed attempt.** V8's undetectable object, like `document.all`, could be the value of a missing member and trap every use: it is falsy, and its `typeof` is `undefined`. But `?.` does not stop at it, and
+it is not `=== undefined`, so those forms of feature detection would end as `unsupported`.
+
+**Not fixed** for a value that passes through a parameter or a property, and for members outside the list, such as `process.binding`. Following those needs the call graph and the aliases of every object, and matching by name alone
+would turn unrelated errors of the engine into `unsupported`. `tests/known-issues/bugs/javascript_caught_missing_member_passes` is expected to fail.

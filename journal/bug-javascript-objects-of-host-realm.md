@@ -28,6 +28,21 @@ Reading this code showed a further bug: in a worker, `response.json()` returned 
 
 **Test.** The probes `returned_classes`, `returned_promise_is_awaited_in_one_microtask` and `worker_and_page_get_their_own_classes`. The first failed without the fix; the test stops at the first difference.
 
-**Not fixed.** The real prototype is still the host's. So `isDeepStrictEqual` and `assert.deepStrictEqual` can tell such an array from a literal, and it lacks what the engine adds to `Array.prototype`.
+## Comparisons and regressions
+
+An independent test of that fix found three regressions. lodash's clone of such an array was no longer `isDeepStrictEqual` to it. `getPrototypeOf(value).isPrototypeOf(value)` was false. The text of `getPrototypeOf` lacked
+`[native code]`. It also found that a worker's listeners of `WebSocket` and `BroadcastChannel` still got the page's classes.
+
+**Fix.** `isDeepStrictEqual` and the strict assertions give their arguments the running realm's prototypes for the time of the call, since all nodes share some of the host's objects. `isPrototypeOf` ignores the realm,
+and `getPrototypeOf` is a bound function. The events of a worker's connections and channels enter its realm, and its `online` and `offline` events are tasks of their own.
+
+**Cost.** Each comparison first visits all objects of its arguments; not measured.
+
+**Test.** The probes `returned_objects_equal_literals`, `prototype_functions` and `worker_gets_its_own_classes_after_events`. The first and the last failed without the fix; the test stops at the first difference.
+
+**Failed attempt.** Making each of the host's prototypes inherit from the running realm's gave such an array the members that the engine adds, with no measurable cost for the template. But the prototype of
+`Object.prototype` is immutable, so a plain object still lacked them, and a replaced method stayed hidden by the host's own. It also takes the host's arrays, errors and promises out of the host's `Object`, in all of Node's code.
+
+**Not fixed.** The real prototype is still the host's. So such an object lacks what the engine adds to a built-in prototype, `__proto__` shows it, and a frozen one differs from a literal.
 Node's modules create objects from the intrinsics of the one realm that they are compiled in, and a `vm` context cannot load them again. So each function's result must be converted, as the common ones are.
 `tests/known-issues/bugs/javascript_objects_of_host_realm` is expected to fail.

@@ -32,3 +32,7 @@ The other two, a rest element and a comment before the operator, were then corre
 **Test.** `typescript_node_defects::evaluated_code_cannot_assign_to_an_undeclared_variable_if_it_is_strict`, which failed without the fix.
 
 **Other options.** A wrapper of `Function` would see the source, but a direct `eval` cannot be wrapped.
+
+**Regression.** An independent test found that `for (globalThis[name] of list)` threw if `name` was `"name"`, and so did `globalThis.name = 1` with a line comment after the dot. The pattern had mistaken these words for targets.
+Now it only locates the word. The host replaces that by `eval` and compiles the source: strict code may read `eval` or use it as a key, but assigning to it is a syntax error.
+Of 38 new forms, each through `new Function` and a direct `eval`, all 76 agree with Node 20.20, and 16 differed before. The test above has four of them, and failed without this fix.

@@ -40,7 +40,7 @@ At first, 99 of the 2,909 tests that pass in Chromium differed, and 55 of those 
 | OPFS had no modification times, and its `File` stayed readable after a write. | The browser's memory has the times, and an earlier one is `unsupported`. Storing them on the disk would add writes, and so faults, that the engine did not make. |
 
 We expected every outdated `File` to be unreadable. Chromium reads an empty one, and also one whose file was closed without a write.
-The simulation rejects the second.
+The simulation [now does too](bug-javascript-web-platform-differences.md#differences-from-the-journal).
 
 The tests of `fetch`'s classes came later, with [our own classes](javascript-platform-cost.md). Forbidden headers and blocked ports, which
 the simulation had accepted, now follow the standard. One test allows a loop fewer than 1,000 messages before a timer, so a tab's limit is 500.

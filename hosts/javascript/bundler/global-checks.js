@@ -1,5 +1,6 @@
 /**
- * Adds the checks of src/host/checked-globals.ts to the uses of undeclared variables.
+ * Adds the checks of src/host/checked-globals.ts to the uses of undeclared variables, and those of
+ * src/host/caught-missing-api.ts to the uses of variables that may hold missing `members`.
  *
  * In strict code, an assignment to one throws. V8 omits that check if the global object inherits from a proxy,
  * as it does in the host. That proxy also cannot tell the read of a missing global from a test with `typeof`.
@@ -8,7 +9,7 @@
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
 
-/** @typedef {{ name: string, start: number, isWrite: boolean, isShorthand: boolean }} GlobalUse */
+/** @typedef {{ name: string, start: number, isWrite?: boolean, isShorthand?: boolean, members?: string[] }} GlobalUse */
 
 /** The analysis recurses once for each operand of a chain such as `a + b + c`, and generated code has long ones. */
 const STACK_SIZE_MEGABYTES = 256;
@@ -30,13 +31,14 @@ async function listGlobalUses(code) {
 export async function addGlobalChecks(code, mayBeSloppy) {
   let output = "";
   let copiedLength = 0;
-  for (const { name, start, isWrite, isShorthand } of await listGlobalUses(code)) {
+  for (const { name, start, isWrite, isShorthand, members } of await listGlobalUses(code)) {
     const lines = isWrite ? code.slice(0, start).split("\n") : [];
     if (isWrite && mayBeSloppy(lines.length - 1, lines.at(-1)?.length ?? 0)) continue;
     output += code.slice(copiedLength, start) + (isShorthand ? `${name}: ` : "");
-    output += isWrite
-      ? "syncsimImports.checkedGlobals."
-      : `(syncsimImports.checkGlobalRead("${name}"), ${name})`;
+    const check = members
+      ? `checkAliasUse(${name}, ${JSON.stringify(members)})`
+      : `checkGlobalRead("${name}")`;
+    output += isWrite ? "syncsimImports.checkedGlobals." : `(syncsimImports.${check}, ${name})`;
     copiedLength = isWrite ? start : start + name.length;
   }
   return output + code.slice(copiedLength);

@@ -1,33 +1,28 @@
-/** A worker thread that gets the code of a bundle, and posts the uses of undeclared variables that need a check. */
+/** A worker thread that gets the code of a bundle, and posts the uses of variables that need a check. */
 
-import { readFileSync } from "node:fs";
 import { parentPort, workerData } from "node:worker_threads";
 
 import { parse } from "acorn";
 import { analyze } from "eslint-scope";
 
-/** Returns the pattern of the names of a browser's globals that the simulation may lack. */
-function loadMissingPattern() {
-  /** @type {unknown} */
-  const table = JSON.parse(
-    readFileSync(new URL("../src/host/missing-globals.json", import.meta.url), "utf8"),
-  );
-  return new RegExp(`^(${Object.keys(/** @type {object} */ (table)).join("|")})$`);
+import { MemberAliases } from "./member-aliases.js";
+import { MISSING_NAME_PATTERNS } from "./missing-names.js";
+
+/** @param {unknown} node @param {(node: import("acorn").AnyNode) => void} visitNode */
+function walkTree(node, visitNode) {
+  if (typeof node !== "object" || node === null) return;
+  visitNode(/** @type {import("acorn").AnyNode} */ (node));
+  for (const child of Object.values(node)) walkTree(child, visitNode);
 }
 
 /**
- * Adds the offsets of the properties such as `name` in `{ name }` beneath `node`, and those of the operands that
- * need not exist.
- * @param {unknown} node @param {{ shorthands: Set<number>, tests: Set<number> }} offsets
+ * Adds the offset of a property such as `name` in `{ name }`, and that of an operand that need not exist.
+ * @param {import("acorn").AnyNode} node @param {{ shorthands: Set<number>, tests: Set<number> }} offsets
  */
 function collectOffsets(node, offsets) {
-  if (typeof node !== "object" || node === null) return;
-  const syntax = /** @type {import("acorn").AnyNode} */ (node);
-  if (syntax.type === "Property" && syntax.shorthand) offsets.shorthands.add(syntax.start);
-  const isTest =
-    syntax.type === "UnaryExpression" && ["typeof", "delete"].includes(syntax.operator);
-  if (isTest && syntax.argument.type === "Identifier") offsets.tests.add(syntax.argument.start);
-  for (const child of Object.values(node)) collectOffsets(child, offsets);
+  if (node.type === "Property" && node.shorthand) offsets.shorthands.add(node.start);
+  const isTest = node.type === "UnaryExpression" && ["typeof", "delete"].includes(node.operator);
+  if (isTest && node.argument.type === "Identifier") offsets.tests.add(node.argument.start);
 }
 
 /**
@@ -37,15 +32,19 @@ function collectOffsets(node, offsets) {
 function listGlobalUses(code) {
   const program = parse(code, { ecmaVersion: "latest", ranges: true });
   const tree = /** @type {import("estree").Program} */ (/** @type {unknown} */ (program));
-  const { globalScope } = analyze(tree, { ecmaVersion: 2022, ignoreEval: true });
-  const missingPattern = loadMissingPattern();
+  const { globalScope, scopes } = analyze(tree, { ecmaVersion: 2022, ignoreEval: true });
+  const missingPattern = MISSING_NAME_PATTERNS.get("globalThis");
   const references = (globalScope?.through ?? []).filter((reference) =>
     reference.isWrite()
       ? reference.isWriteOnly() && reference.from.isStrict
-      : missingPattern.test(reference.identifier.name),
+      : missingPattern?.test(reference.identifier.name),
   );
   const offsets = { shorthands: new Set(), tests: new Set() };
-  if (references.length > 0) collectOffsets(program, offsets);
+  const aliases = new MemberAliases(scopes);
+  walkTree(program, (node) => {
+    collectOffsets(node, offsets);
+    aliases.visitNode(node);
+  });
   // A target with a default value has two references.
   const uses = new Map(
     references.map((reference) => {
@@ -56,7 +55,7 @@ function listGlobalUses(code) {
       ];
     }),
   );
-  return [...uses.values()]
+  return [...uses.values(), ...aliases.listUses()]
     .filter(({ start }) => !offsets.tests.has(start))
     .sort((first, second) => first.start - second.start);
 }

@@ -34,6 +34,7 @@ mod typescript;
 mod typescript_browser_defects;
 mod typescript_coverage;
 mod typescript_isolation;
+mod typescript_missing_apis;
 mod typescript_node_defects;
 mod typescript_node_version;
 mod typescript_platform;

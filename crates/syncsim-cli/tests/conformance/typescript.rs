@@ -150,6 +150,8 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
             "`navigator.serviceWorker` cannot be simulated",
         ),
         ("caught_member_without_failure", "`navigator.serviceWorker`"),
+        ("caught_member_of_document", "`document.createElement`"),
+        ("caught_alias", "`navigator.serviceWorker`"),
         ("synchronous_request", "a synchronous `XMLHttpRequest`"),
         ("integrity", "the option `integrity`"),
     ] {
@@ -173,6 +175,7 @@ fn import_of_a_missing_module_fails_only_when_it_is_reached() {
 #[test]
 fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_platform() {
     assert_eq!(execute_misuse("harmless_caught_member"), Outcome::Pass);
+    assert_eq!(execute_misuse("harmless_member_of_node"), Outcome::Pass);
     for option in [
         ("misuse", "detected_global"),
         ("misuse", "detected_member"),

@@ -55,7 +55,7 @@ fn write_project(directory: &Path, settings: &str, files: &[(&str, &str)]) {
 }
 
 /// Returns what the first of `files` logs as the backend's entry point.
-fn read_backend_log(files: &[(&str, &str)]) -> Vec<String> {
+pub fn read_backend_log(files: &[(&str, &str)]) -> Vec<String> {
     read_log(&mut start_backend(files))
 }
 
@@ -64,7 +64,7 @@ pub fn start_backend(files: &[(&str, &str)]) -> Executor {
     start_executor(&build_backend(files), &[]).unwrap()
 }
 
-fn build_backend(files: &[(&str, &str)]) -> Build {
+pub fn build_backend(files: &[(&str, &str)]) -> Build {
     let parent_directory = tempfile::tempdir().unwrap();
     let directory = parent_directory.path().join("project");
     let settings = format!(r#"{{"backend": "{}"}}"#, files[0].0);
@@ -182,37 +182,18 @@ fn evaluated_code_cannot_assign_to_an_undeclared_variable_if_it_is_strict() {
             ...["a = 1", "for (b of [1]);", "[...c] = []", "({ d } = {})", "e /* comment */ = 1"].map(compile),
             () => eval("f = 1"),
             () => (0, eval)("'use strict'; g = 1"),
+            compile("(q) // comment\n = 1"),
+            compile("new (class { #field; result = eval('this.#field; r = 1'); })()"),
         ].map(run).join(""));
         console.log([
             ...["self.h = 1", "self['i'] = 1", "[self.j] = []", "let k; k = self. k = 1"].map(compile),
+            ...["const o = 'o'; for (self[o] of [1]);", "self. // comment\n p = 1"].map(compile),
             compile("l = Object.assign(self, { l: 1 }); h = 2; debugger"),
             new Function("m = 1"),
             () => (0, eval)("n = 1"),
         ].map(run).join(""), h, i, k, m, n);"#;
     let log = read_backend_log(&[("src/backend.js", entry)]);
-    assert_eq!(log, ["abcdefg", "------- 2 1 1 1 1"]);
-}
-
-#[test]
-fn caught_use_of_a_missing_member_of_process_is_unsupported() {
-    for (call, expected) in [
-        ("process.chdir('/')", "`process.chdir`"),
-        ("alias.stdin.resume()", "`process.stdin`"),
-        ("resourceUsage()", "`process.resourceUsage`"),
-    ] {
-        let entry = format!(
-            "import {{ resourceUsage }} from 'node:process';
-            function run(alias) {{ try {{ {call}; }} catch {{}} }}
-            run(process);"
-        );
-        assert_unsupported(start_backend(&[("src/backend.js", &entry)]), expected);
-    }
-    let entry = "try { process.binding('buffer'); } catch {}
-        process.chdir?.('/');
-        const { stdin } = process, other = { stdin: { fd: 0 } }, descriptor = other.stdin.fd;
-        console.log(String(process.stdin).length, stdin, descriptor);";
-    let log = read_backend_log(&[("src/backend.js", entry)]);
-    assert_eq!(log, ["9 undefined 0"]);
+    assert_eq!(log, ["abcdefgqr", "--------- 2 1 1 1 1"]);
 }
 
 #[test]
@@ -290,7 +271,7 @@ fn write_to_a_leftover_file_of_the_project_is_unsupported() {
     assert_unsupported(executor, "/src/journal, which is part of the build");
 }
 
-fn assert_unsupported(mut executor: Executor, expected: &str) {
+pub fn assert_unsupported(mut executor: Executor, expected: &str) {
     match execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome {
         Outcome::HarnessError(error) if error.reason == HarnessErrorReason::Unsupported => {
             assert_contains(&error.message, expected);

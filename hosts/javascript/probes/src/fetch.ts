@@ -14,6 +14,15 @@ function describeResponse(host: string, path: string, init?: RequestInit): Promi
   });
 }
 
+/** Returns the status of `response`, or the code of the cause of its error. */
+function captureCause(response: Promise<Response>): Promise<unknown> {
+  return response.then(
+    ({ status }) => status,
+    (error: unknown) =>
+      (error as { cause?: { code: string } }).cause?.code ?? (error as Error).name,
+  );
+}
+
 export const FETCH_PROBES: Probes = {
   redirects: (host) =>
     Promise.all(
@@ -27,6 +36,30 @@ export const FETCH_PROBES: Probes = {
       describeResponse(host, "redirect/302", { redirect: "error" }),
       describeResponse(host, "loop"),
     ]),
+  async cache_modes(host) {
+    const results = [];
+    for (const cache of ["default", "no-store", "reload", "no-cache"] as const) {
+      for (const headers of [
+        {},
+        { "cache-control": "own" },
+        { "if-none-match": '"1"' },
+      ] as HeadersInit[])
+        results.push(await (await fetchPath(host, "caching", { cache, headers })).text());
+    }
+    return results;
+  },
+  async framing_headers(host) {
+    const sendBody = (name: string, value: string) =>
+      captureCause(
+        fetchPath(host, "discard", { method: "POST", body: "é", headers: { [name]: value } }),
+      );
+    const results = [await captureCause(fetchPath(host, "large-header"))];
+    for (const length of ["2", "3", "invalid"])
+      results.push(await sendBody("content-length", length));
+    for (const name of ["expect", "keep-alive", "transfer-encoding", "upgrade"])
+      results.push(await sendBody(name, "chunked"));
+    return results;
+  },
   head_request: (host) => describeResponse(host, "echo", { method: "HEAD" }),
   empty_body: (host) => describeResponse(host, "empty"),
   content_encoding: (host) => describeResponse(host, "gzip"),
@@ -113,6 +146,17 @@ export const FETCH_PROBES: Probes = {
 
 /** A browser streams a request only over HTTP/2. */
 export const UPLOAD_PROBES: Probes = {
+  async declared_length_of_an_upload(host) {
+    const sendBody = (length: string, body: BodyInit, signal?: AbortSignal) => {
+      const init = { method: "POST", duplex: "half", headers: { "content-length": length } };
+      return captureCause(fetchPath(host, "discard", { ...init, body, signal }));
+    };
+    return [
+      await sendBody("2", new Blob(["é"]).stream()),
+      await sendBody("3", new Blob(["é"]).stream()),
+      await sendBody("1", "é", AbortSignal.timeout(300)),
+    ];
+  },
   request_stream(host) {
     async function* generateChunks(): AsyncGenerator<Uint8Array> {
       yield new TextEncoder().encode("first ");

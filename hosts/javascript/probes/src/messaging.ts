@@ -106,6 +106,8 @@ export const MESSAGING_PROBES: Probes = {
   },
   worker_and_page_get_their_own_classes: () =>
     Promise.all([callWorker(startWorker(), "describeReturnedClasses"), describeReturnedClasses()]),
+  worker_gets_its_own_classes_after_events: (host) =>
+    callWorker(startWorker(), "describeClassesAfterEvents", host),
   async worker_reports_an_exception_to_its_owner() {
     const worker = startWorker();
     worker.onerror = (event) => event.preventDefault();

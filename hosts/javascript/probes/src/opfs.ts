@@ -54,6 +54,23 @@ export const OPFS_PROBES: Probes = {
       await captureOutcome(() => stream.write("after the close")),
     ];
   },
+  async opfs_stream_without_a_write_keeps_a_snapshot_readable() {
+    const handle = await (await navigator.storage.getDirectory()).getFileHandle("copied", CREATE);
+    const stream = await handle.createWritable();
+    await stream.write("content");
+    await stream.close();
+    const file = await handle.getFile();
+    const results = [];
+    for (const keepExistingData of [true, false]) {
+      await new Promise((resolve) => setTimeout(resolve, 50));
+      await (await handle.createWritable({ keepExistingData })).close();
+      results.push(
+        (await handle.getFile()).lastModified === file.lastModified,
+        await captureOutcome(() => file.text()),
+      );
+    }
+    return results;
+  },
   async opfs_open_stream_locks_its_directory() {
     const root = await navigator.storage.getDirectory();
     const directory = await root.getDirectoryHandle("locked", CREATE);

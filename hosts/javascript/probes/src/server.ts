@@ -28,6 +28,10 @@ const requestCounts = new Map<string, number>();
 /** By the first segment of the path. */
 export const ROUTES: Partial<Record<string, Route>> = {
   echo: async (request, response) => response.end(`${request.method ?? ""} ${await text(request)}`),
+  caching: ({ headers }, response) =>
+    response.end([headers["cache-control"], headers.pragma].join()),
+  "large-header": (_, response) => response.setHeader("padding", "a".repeat(20_000)).end(),
+  discard: (request, response) => request.resume().on("end", () => response.end()),
   empty: (_, response) => response.end(),
   json: (_, response) => response.setHeader("content-type", "application/json").end('{"key":[1]}'),
   loop: (_, response) => response.writeHead(302, { location: "/loop" }).end(),

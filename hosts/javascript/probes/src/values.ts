@@ -1,8 +1,9 @@
 /** Probes of buffers, pure functions and the limits of arguments. */
 
+import assert from "node:assert";
 import { Buffer as ImportedBuffer } from "node:buffer";
 import { randomFillSync, randomInt } from "node:crypto";
-import { readdirSync } from "node:fs";
+import { promises, readdirSync, readFile, readFileSync, writeFileSync } from "node:fs";
 import { isIP, isIPv6 } from "node:net";
 import { loadavg, networkInterfaces } from "node:os";
 import { parse as parsePath } from "node:path";
@@ -73,6 +74,36 @@ export const VALUE_PROBES: Probes = {
     ];
   },
   returned_classes: describeReturnedClasses,
+  returned_objects_equal_literals() {
+    const [entry = []] = new URLSearchParams("a=1");
+    const counts = new TextEncoder().encodeInto("a", new Uint8Array(1));
+    const value = new Map([["key", { entries: new Set([entry]), counts }]]);
+    const createLiteral = (other: unknown) =>
+      new Map([["key", { entries: new Set([other]), counts: { read: 1, written: 1 } }]]);
+    class Entry extends Array {}
+    const comparisons = [
+      isDeepStrictEqual,
+      ...[assert.deepStrictEqual, assert.notDeepStrictEqual, assert.strict.deepEqual],
+    ] as ((left: unknown, right: unknown) => unknown)[];
+    const outcomes = [["a", "1"], ["a", "2"], Entry.of("a", "1")].flatMap((other) =>
+      comparisons.map((compare) => captureOutcome(() => compare(value, createLiteral(other)))),
+    );
+    return Promise.all(outcomes);
+  },
+  prototype_functions() {
+    const [entry = []] = new URLSearchParams("a=1");
+    const isPrototypeOf = Reflect.get(Object.prototype, "isPrototypeOf");
+    const prototypes = [Array.prototype, Object.prototype, Error.prototype, URL.prototype];
+    return [
+      prototypes.map((prototype) => isPrototypeOf.call(prototype, entry)),
+      [Object.getPrototypeOf, Reflect.getPrototypeOf, isPrototypeOf].map((builtin) => [
+        builtin.name,
+        builtin.length,
+        "prototype" in builtin,
+        String(builtin).includes("[native code]"),
+      ]),
+    ];
+  },
   async returned_promise_is_awaited_in_one_microtask() {
     const promise = promisify(queueMicrotask)();
     await promise;
@@ -81,6 +112,15 @@ export const VALUE_PROBES: Probes = {
     queueMicrotask(() => order.push("microtask"));
     await waiting;
     return [order, describeClass(promise), Promise.resolve(promise) === promise];
+  },
+  async results_that_are_slices() {
+    writeFileSync("small", "content");
+    const contents = [
+      readFileSync("small"),
+      await promises.readFile("small"),
+      await promisify(readFile)("small"),
+    ];
+    return [...contents, deflateRawSync("content")].map(({ buffer }) => buffer.byteLength);
   },
   environment_has_strings() {
     Object.assign(process.env, { PROBE_PORT: 80 });

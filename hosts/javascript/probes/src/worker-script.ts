@@ -1,7 +1,7 @@
 /** The script of the dedicated and the shared workers of the probes. */
 
 import { getItems, openDatabase, waitForRequest, writeItems } from "./indexed-db.js";
-import { captureOutcome, describeReturnedClasses } from "./probe.js";
+import { captureOutcome, describeReturnedClasses, waitForEvent } from "./probe.js";
 
 /** The types of the DOM lack what only a worker has. */
 interface AccessHandle {
@@ -28,6 +28,17 @@ const COMMANDS = {
   ],
   describeValue: (value: unknown) => [value instanceof Map, value instanceof Object],
   describeReturnedClasses,
+  async describeClassesAfterEvents(host: unknown) {
+    const socket = new WebSocket(`ws://${String(host)}/echo`);
+    const hasOwnClass = () => new URLSearchParams().getAll("name").constructor === Array;
+    await waitForEvent(socket, "open");
+    const results = [hasOwnClass()];
+    socket.close();
+    const broadcast = waitForEvent(new BroadcastChannel("classes"), "message");
+    new BroadcastChannel("classes").postMessage(1);
+    await broadcast;
+    return [...results, hasOwnClass()];
+  },
   holdLock: (name: unknown) =>
     new Promise<void>((resolve) => {
       void navigator.locks.request(String(name), () => new Promise(() => resolve()));

@@ -1,20 +1,21 @@
 /**
- * Reports each use of a missing global or member, also if the engine catches the exception. That of a browser's
- * global, or of a portable member of `navigator` or `process`, ends the execution. Common libraries try others,
- * such as `process.binding`, so those only affect a failure.
+ * Reports each use of a missing global or member, also if the engine catches the exception. That of one which
+ * every version of the real platform has ends the execution. Common libraries try others, such as `process.binding`,
+ * so those only affect a failure.
  *
  * A lookup that finds nothing reaches the prototype, which is a proxy here. The proxy cannot tell a
  * use from feature detection, so the line of the bundle decides.
  */
 
 import type { RealmServices } from "./active-realm.js";
+import { checkGlobalRead } from "./checked-globals.js";
 import { createAssignmentTrap } from "./evaluated-assignments.js";
 import {
-  findBrowserGlobal,
   findMissingGlobal,
   findMissingMember,
+  findPortableGlobal,
+  findPortableMember,
   isMissingGlobal,
-  isPortableMember,
   type MissingApi,
 } from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
@@ -97,19 +98,47 @@ function watchObject(owner: object, traps: ProxyHandler<object>): void {
   Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, traps));
 }
 
+/** The simulated owners of each realm, by the name of their global. */
+const watchedOwners = new WeakMap<RealmServices, Map<string, object>>();
+
+/** Finds the API if a use of the missing member `name` of the global `ownerName` ends the execution. */
+function findFatalMember(
+  realm: RealmServices,
+  ownerName: string,
+  name: string,
+): MissingApi | undefined {
+  // In a bundle for the browser, `process` is what bundlers provide.
+  if (ownerName === "process" && realm.bundle.platform !== "node") return undefined;
+  const browserScope = realm.page === realm ? "page" : "worker";
+  return findPortableMember(ownerName, name, realm.isBrowser ? browserScope : "node");
+}
+
+/**
+ * Call it before an operation that throws if `value` is undefined. Each of `members` is an `owner.member` from which
+ * the value may come. See bundler/member-aliases.js.
+ */
+export function checkAliasUse(realm: RealmServices, value: unknown, members: string[]): void {
+  if (value !== undefined) return;
+  for (const member of members) {
+    const [ownerName = "", name = ""] = member.split(".");
+    if (ownerName === "globalThis") checkGlobalRead(realm, name);
+    const owner = watchedOwners.get(realm)?.get(ownerName);
+    const api = owner && !Object.hasOwn(owner, name) && findFatalMember(realm, ownerName, name);
+    if (api) realm.runtime.rejectUnsupported(`\`${api.name}\``, api.advice);
+  }
+}
+
 /** `owner` is the value of the global `ownerName`. */
 export function watchMembers(realm: RealmServices, owner: object, ownerName: string): void {
+  const owners = watchedOwners.get(realm) ?? new Map<string, object>();
+  watchedOwners.set(realm, owners.set(ownerName, owner));
   const traps = createLookupTraps(realm.runtime, (name) => findMissingMember(ownerName, name));
-  // In a bundle for the browser, `process` is what bundlers provide.
-  const isReal = ownerName !== "process" || realm.bundle.platform === "node";
   function getMember(prototype: object, name: string | symbol, receiver: unknown): unknown {
-    const isFatal =
-      isReal &&
-      typeof name === "string" &&
-      isPortableMember(ownerName, name, realm.page !== realm) &&
-      isDereferencingLookup(name);
-    const api = isFatal && findMissingMember(ownerName, name);
-    if (api) realm.runtime.rejectUnsupported(`\`${api.name}\``, api.advice);
+    if (typeof name === "string" && !(name in prototype)) {
+      const api = findFatalMember(realm, ownerName, name);
+      if (api && isDereferencingLookup(name))
+        realm.runtime.rejectUnsupported(`\`${api.name}\``, api.advice);
+    }
     return traps.get(prototype, name, receiver);
   }
   watchObject(owner, { ...traps, get: getMember });
@@ -124,7 +153,7 @@ export function watchMissingApis(realm: RealmServices): void {
   }
   const findGlobal = (name: string) =>
     isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
-  const isFatal = (name: string) => isBrowser && findBrowserGlobal(name) !== undefined;
+  const isFatal = (name: string) => findPortableGlobal(name, isBrowser) !== undefined;
   const traps = createLookupTraps(runtime, findGlobal, isFatal);
   watchObject(global, { ...traps, set: createAssignmentTrap(realm) });
 }

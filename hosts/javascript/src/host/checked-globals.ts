@@ -1,7 +1,7 @@
 /** The checks that bundler/global-checks.js adds to the uses of undeclared variables. */
 
 import type { RealmServices } from "./active-realm.js";
-import { findBrowserGlobal, isMissingGlobal } from "./missing-api.js";
+import { findPortableGlobal, isMissingGlobal } from "./missing-api.js";
 
 /** A browser has these, so a script may assign to them, although the simulation never reads them. */
 const WRITABLE_BROWSER_GLOBALS =
@@ -9,7 +9,7 @@ const WRITABLE_BROWSER_GLOBALS =
 
 /** Call it before the variable `name` is evaluated. It ends the execution even if the engine catches. */
 export function checkGlobalRead({ global, isBrowser, runtime }: RealmServices, name: string): void {
-  const api = isBrowser && !Object.hasOwn(global, name) && findBrowserGlobal(name);
+  const api = !Object.hasOwn(global, name) && findPortableGlobal(name, isBrowser);
   if (api) runtime.rejectUnsupported(`\`${name}\``, api.advice);
 }
 

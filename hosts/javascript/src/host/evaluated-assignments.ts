@@ -7,13 +7,14 @@
  */
 
 import type { Session } from "node:inspector";
+import { Script } from "node:vm";
 
 import type { RealmServices } from "./active-realm.js";
 import { checkGlobalWrite } from "./checked-globals.js";
 import { captureCallSites } from "./stack.js";
 
-/** White space and comments. */
-const GAP_PATTERN = String.raw`(?:\s|/\*(?:(?!\*/)[^])*\*/)*`;
+/** White space, comments and closing parentheses. */
+const GAP_PATTERN = String.raw`(?:[\s)]|/\*(?:(?!\*/)[^])*\*/|//.*\n)*`;
 
 let session: Session | undefined;
 /** By the hash of the script. */
@@ -47,16 +48,33 @@ function isStrictEvaluation(callSite: NodeJS.CallSite): boolean {
   return callSite.isEval() && !callSite.getFunction() && callSite.getThis() === undefined;
 }
 
+function findSyntaxError(source: string): string | undefined {
+  try {
+    new Script(source);
+    return undefined;
+  } catch (error) {
+    return (error as Error).message;
+  }
+}
+
 /** Returns true if the store at `callSite` has the variable `name` as its target, and not a property. */
 function isVariableTarget(callSite: NodeJS.CallSite, name: string): boolean {
   if (!/^[\w$]+$/.test(name)) return false;
-  const variable = String.raw`(?<![\w$]|(?<!\.\.)\.${GAP_PATTERN})${name.replaceAll("$", "\\$")}`;
+  const source = readScriptSource(callSite.getScriptHash());
+  const word = String.raw`(?<![\w$])(${name.replaceAll("$", "\\$")})(?![\w$])`;
   // The position is that of the operator, or that of the target in a loop or a pattern.
-  const operator = `(?<=${variable}${GAP_PATTERN})=`;
-  const target = String.raw`(?:\.\.\.\s*)?${variable}(?![\w$]|${GAP_PATTERN}[.[])`;
-  const pattern = new RegExp(`${operator}|${target}`, "y");
+  const pattern = new RegExp(String.raw`(?<=${word}${GAP_PATTERN})=|(?:\.\.\.\s*)?${word}`, "dy");
   pattern.lastIndex = callSite.getPosition();
-  return pattern.test(readScriptSource(callSite.getScriptHash()));
+  const indices = pattern.exec(source)?.indices;
+  const [start, end] = indices?.[1] ?? indices?.[2] ?? [];
+  if (start === undefined) return false;
+  // Strict code may read `eval` and use it as a key, but assigning to it is a syntax error.
+  const changedSource = `${source.slice(0, start)}eval${source.slice(end)}`;
+  // A direct `eval` inherits strict mode, and may use `super` and private names.
+  const wrapInClass = (text: string) => `(class extends Object { constructor() { ${text}\n} })`;
+  return [String, wrapInClass].some(
+    (wrap) => findSyntaxError(wrap(changedSource)) !== findSyntaxError(wrap(source)),
+  );
 }
 
 /** Returns the `set` trap for the prototype of the global object of `realm`. */

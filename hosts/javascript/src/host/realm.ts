@@ -11,6 +11,7 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
+import { checkAliasUse } from "./caught-missing-api.js";
 import { checkGlobalRead, createCheckedGlobals } from "./checked-globals.js";
 import { CompletionDelays } from "./completion-delays.js";
 import { createContext } from "./contexts.js";
@@ -47,6 +48,7 @@ interface BundleImports {
   exportEntry(exports: object): void;
   checkedGlobals: object;
   checkGlobalRead(name: string): void;
+  checkAliasUse(value: unknown, members: string[]): void;
 }
 
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
@@ -115,6 +117,7 @@ export class Realm implements RealmServices {
       exportEntry: (exported) => (exports = exported),
       checkedGlobals: createCheckedGlobals(this),
       checkGlobalRead: (name) => checkGlobalRead(this, name),
+      checkAliasUse: (value, members) => checkAliasUse(this, value, members),
     };
     await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
     return exports;

@@ -3,6 +3,8 @@
  * host's realm, and a worker shares some APIs with its page.
  */
 
+import { types } from "node:util";
+
 type Global = typeof globalThis;
 
 /** The classes of which the host creates instances for the engine. */
@@ -38,7 +40,7 @@ function isInstanceInAnyRealm(value: unknown, name: ClassName): boolean {
   return prototype !== null;
 }
 
-/** Makes `instanceof` and `getPrototypeOf` of the new realm `global` ignore the realm of a class. */
+/** Makes `instanceof`, `isPrototypeOf` and `getPrototypeOf` of the new realm `global` ignore the realm of a class. */
 export function acceptForeignInstances(global: Global): void {
   const classes = registerClasses(global);
   const hasInstance = Function.prototype[Symbol.hasInstance];
@@ -52,14 +54,64 @@ export function acceptForeignInstances(global: Global): void {
       },
     });
   }
+  const objectPrototype = global.Object.prototype;
+  objectPrototype.isPrototypeOf = new Proxy(Reflect.get(objectPrototype, "isPrototypeOf"), {
+    apply(isPrototypeOf, prototype: object, [value]: [object]): boolean {
+      const name = classNames.get(prototype);
+      return name ? isInstanceInAnyRealm(value, name) : isPrototypeOf.call(prototype, value);
+    },
+  });
   for (const owner of [global.Object, global.Reflect]) {
     const getRealPrototype = Reflect.get(owner, "getPrototypeOf") as typeof Reflect.getPrototypeOf;
-    owner.getPrototypeOf = function getPrototypeOf(value: object): object | null {
+    const getPrototypeOf = (value: object): object | null => {
       const prototype = getRealPrototype(value);
       const name = prototype && classNames.get(prototype);
       return name ? classes[name].prototype : prototype;
     };
+    // The text of a bound function has `[native code]`, by which libraries tell a built-in from a polyfill.
+    owner.getPrototypeOf = Object.defineProperty(getPrototypeOf.bind(undefined), "name", {
+      value: "getPrototypeOf",
+    });
   }
+}
+
+/** Returns `roots` and the objects that they contain. It runs no getter and no trap. */
+function listReachableObjects(roots: unknown[]): Set<object> {
+  const objects = new Set<object>();
+  function addValue(value: unknown): void {
+    if (typeof value === "object" && value !== null && !types.isProxy(value)) objects.add(value);
+  }
+  roots.forEach(addValue);
+  for (const object of objects) {
+    if (ArrayBuffer.isView(object)) continue;
+    if (types.isSet(object)) Set.prototype.forEach.call(object, addValue);
+    if (types.isMap(object)) [...Map.prototype.entries.call(object)].flat().forEach(addValue);
+    for (const key of Reflect.ownKeys(object))
+      addValue(Reflect.getOwnPropertyDescriptor(object, key)?.value);
+  }
+  return objects;
+}
+
+/** Makes `owner[method]`, which compares its first two arguments with their prototypes, ignore the realm of a class. */
+export function ignoreComparedRealms(owner: object, method: string): void {
+  const compareValues = Reflect.get(owner, method) as (...parameters: unknown[]) => unknown;
+  Reflect.set(owner, method, function (this: unknown, ...parameters: unknown[]): unknown {
+    const classes = realmClasses.get(runningGlobal) ?? hostClasses;
+    const realPrototypes = new Map<object, object>();
+    for (const object of listReachableObjects(parameters.slice(0, 2))) {
+      const prototype = Reflect.getPrototypeOf(object);
+      const name = prototype && classNames.get(prototype);
+      if (!name || prototype === classes[name].prototype) continue;
+      if (Reflect.setPrototypeOf(object, classes[name].prototype))
+        realPrototypes.set(object, prototype);
+    }
+    try {
+      return compareValues.apply(this, parameters);
+    } finally {
+      // All nodes share some of the host's objects.
+      for (const [object, prototype] of realPrototypes) Reflect.setPrototypeOf(object, prototype);
+    }
+  });
 }
 
 /** Makes `constructor` of the host's objects a class of `global`, whose code runs next. */

@@ -5,6 +5,11 @@ import { promises, symlinkSync } from "node:fs";
 import { connect } from "node:net";
 
 const ECDSA = { name: "ECDSA", hash: "SHA-256" };
+const container = typeof navigator === "object" ? navigator.serviceWorker : (undefined as never);
+
+interface Timing {
+  timerify(): void;
+}
 
 async function ignoreError(operation: () => unknown): Promise<void> {
   await Promise.allSettled([Promise.resolve().then(operation)]);
@@ -74,6 +79,9 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   caught_member: () => failAfter(() => navigator.serviceWorker.getRegistrations()),
   caught_global_without_failure: () => ignoreError(() => screen.width),
   caught_member_without_failure: () => ignoreError(() => navigator.serviceWorker.controller),
+  caught_member_of_document: () => ignoreError(() => document.createElement("canvas")),
+  caught_alias: () => ignoreError(() => container.controller),
+  harmless_member_of_node: () => ignoreError(() => (performance as never as Timing).timerify()),
   harmless_caught_member: () => ignoreError(() => process.memoryUsage()),
   detected_on_a_later_line: () =>
     failAfter(() => {

@@ -1,4 +1,4 @@
-"""A seed passes after the engine has caught the use of a missing member through a variable."""
+"""A seed passes after the engine has caught the use of a missing member through a parameter."""
 
 import json
 
@@ -11,8 +11,8 @@ from support.files import (
 def test_behavior(is_control: bool) -> None:
     create_typescript_template()
     # Chromium has this member, so the engine fails there at its start.
-    defect = "const container = navigator.serviceWorker; "
-    defect += "try { container.controller; isAvailable = true; } catch {} "
+    defect = "const getController = (container) => container.controller; "
+    defect += "try { getController(navigator.serviceWorker); isAvailable = true; } catch {} "
     defect += 'if (isAvailable) throw new Error("defect");'
     insert_line_after(
         TYPESCRIPT_SOURCE,

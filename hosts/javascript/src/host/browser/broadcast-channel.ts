@@ -41,6 +41,7 @@ export function createBroadcastChannelClass(realm: RealmServices): object {
         if (channel === this || channel.name !== this.name) continue;
         tab.postTask(getTab(receiver), `broadcast on ${this.name}`, () => {
           if (!channels.has(channel)) return;
+          receiver.lifetime.onActivity?.();
           const copy = cloneValue(receiver.global, message);
           fireEvent(channel, new MessageEvent("message", { data: copy, origin: BACKEND_ORIGIN }));
         });

@@ -46,7 +46,9 @@ function confineConnections({ global, lifetime }: RealmServices): void {
         }
 
         override dispatchEvent(event: Event): boolean {
-          return lifetime.hasEnded || super.dispatchEvent(event);
+          if (lifetime.hasEnded) return true;
+          lifetime.onActivity?.();
+          return super.dispatchEvent(event);
         }
       };
     });
@@ -95,7 +97,8 @@ class RunningWorker {
     confineConnections(realm);
     watchMissingApis(realm);
     for (const type of ["online", "offline"]) {
-      const forwardEvent = () => this.events.dispatchEvent(new Event(type));
+      const dispatch = lifetime.guardCallback(() => fireEvent(this.events, new Event(type)));
+      const forwardEvent = () => runtime.tasks.queueTask(dispatch);
       runtime.globalEvents.addEventListener(type, forwardEvent);
       lifetime.addCleanup(() => runtime.globalEvents.removeEventListener(type, forwardEvent));
     }

@@ -5,7 +5,8 @@ import { types } from "node:util";
 import type { RealmServices } from "../active-realm.js";
 import { toBuffer } from "../bytes.js";
 import { checkGlobalReceiver } from "../browser/global-functions.js";
-import { Body, type Content, isContent } from "../web/fetch/body.js";
+import { createNodeError } from "../node/system-error.js";
+import { Body, isContent } from "../web/fetch/body.js";
 import { HeaderTable } from "../web/fetch/headers.js";
 import { parseRequestArguments } from "../web/fetch/request.js";
 import type { RequestInit, RequestState } from "../web/fetch/request-state.js";
@@ -23,6 +24,13 @@ import { listHeaderTokens, listHeaderValues } from "./http-parser.js";
 import { addDecoders, IncomingBody } from "./incoming-body.js";
 import { fetchLocalContent } from "./local-content.js";
 import { BACKEND_ORIGIN } from "./network.js";
+import {
+  checkStreamLength,
+  createLengthError,
+  findDeclaredLength,
+  findHeaderError,
+  listRequestHeaders,
+} from "./request-headers.js";
 
 export type Fetch = (input: unknown, init?: RequestInit) => Promise<Response>;
 
@@ -32,8 +40,10 @@ interface HttpResponse {
 }
 
 const MAX_REDIRECT_COUNT = 20;
-/** The client frames a request itself. */
-const FRAMING_HEADERS = /^(connection|content-length|host|transfer-encoding|upgrade)$/;
+/** Node neither completes nor fails a request whose body exceeds its `content-length`. */
+const STALLED = Symbol("stalled");
+/** Node's limit on the names and values of a response's headers. */
+const MAX_NODE_HEADER_BYTES = 16 << 10;
 /** A browser's limit on the bodies of a page's pending `keepalive` requests and beacons. */
 const MAX_KEEPALIVE_BYTES = 64 << 10;
 
@@ -107,14 +117,18 @@ class FetchCall {
     this.#signal = request.abortSource?.signal;
   }
 
-  /** Sends the request with `body`, and follows the redirects. */
-  async run(body: Content | ReadableStream<Uint8Array> | undefined): Promise<Response> {
+  /** Sends the request with `content`, and follows the redirects. */
+  async run(content: HttpRequest["body"]): Promise<Response> {
     const { url, method, options } = this.request;
-    let exchange: HttpRequest = { url, method, headers: this.#listHeaders(), body };
+    const body = this.realm.isBrowser ? content : this.#checkHeaders(content);
+    if (body === STALLED) return this.#waitForAbort();
+    const headers = listRequestHeaders(this.realm, this.request);
+    let exchange: HttpRequest = { url, method, headers, body };
     for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
       if (this.#signal?.aborted) throw this.#signal.reason as Error;
       if (!/^https?:/.test(exchange.url.protocol) || hasBlockedPort(exchange.url)) break;
       const message = await this.#sendRequest(exchange);
+      this.#checkHeaderSize(message);
       const { status } = message.head;
       const location =
         REDIRECT_STATUSES.includes(status) && listHeaderValues(message.head, "location")[0];
@@ -133,16 +147,29 @@ class FetchCall {
     throw this.networkError;
   }
 
-  #listHeaders(): HttpRequest["headers"] {
-    const { headers } = this.request;
-    // The `isolation` oracle looks for values in the bytes that a client receives.
-    const encodings = this.realm.runtime.contract.isolatesNotebooks ? "identity" : "gzip, deflate";
-    const list: HttpRequest["headers"] = [];
-    if (!headers.values.has("accept")) list.push(["accept", "*/*"]);
-    if (!headers.values.has("accept-encoding")) list.push(["accept-encoding", encodings]);
-    for (const header of headers.listEntries())
-      if (!FRAMING_HEADERS.test(header[0])) list.push(header);
-    return list;
+  /** Node does not correct the engine's headers. Returns the body to send if it accepts them. */
+  #checkHeaders(body: HttpRequest["body"]): HttpRequest["body"] | typeof STALLED {
+    const error = findHeaderError(this.request);
+    if (error) throw this.#convertError(error);
+    const declaredLength = findDeclaredLength(this.request);
+    if (body === undefined || declaredLength === undefined) return body;
+    if (!isContent(body)) return checkStreamLength(body, declaredLength);
+    if (Buffer.byteLength(body) < declaredLength) throw this.#convertError(createLengthError());
+    return Buffer.byteLength(body) > declaredLength ? STALLED : body;
+  }
+
+  #waitForAbort(): Promise<never> {
+    const signal = this.#signal;
+    signal?.throwIfAborted();
+    return new Promise((_, reject) =>
+      signal?.addEventListener("abort", () => reject(signal.reason as Error)),
+    );
+  }
+
+  #checkHeaderSize({ head, body }: HttpResponse): void {
+    if (this.realm.isBrowser || head.headers.flat().join("").length < MAX_NODE_HEADER_BYTES) return;
+    body.cancel();
+    throw this.#convertError(createNodeError("UND_ERR_HEADERS_OVERFLOW", "Headers Overflow Error"));
   }
 
   #sendRequest(exchange: HttpRequest): Promise<HttpResponse> {

@@ -13,6 +13,7 @@ import { readAsset } from "../assets.js";
 import { enableAsyncContexts } from "../async-context.js";
 import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
+import { ignoreComparedRealms } from "../shared-classes.js";
 import { adoptResults } from "../web/language.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
@@ -69,7 +70,14 @@ const DATA_FUNCTIONS: Partial<Record<string, string[]>> = {
   "stream/consumers": ["json"],
   util: ["parseArgs"],
 };
-/** The modules whose data functions are wrapped already. All realms share some. */
+const STRICT_ASSERTIONS = ["deepStrictEqual", "notDeepStrictEqual"];
+/** By module, the functions that compare prototypes. */
+const COMPARISONS: Partial<Record<string, string[]>> = {
+  assert: STRICT_ASSERTIONS,
+  "assert/strict": [...STRICT_ASSERTIONS, "deepEqual", "notDeepEqual"],
+  util: ["isDeepStrictEqual"],
+};
+/** The modules whose functions are wrapped already. All realms share some. */
 const adoptingModules = new WeakSet<object>();
 
 const MEMORY_BYTES = 4 * 2 ** 30;
@@ -163,8 +171,12 @@ function createModule(realm: RealmServices, name: string): object {
 export function loadModule(realm: RealmServices, name: string): object {
   const modules = loadedModules.get(realm) ?? new Map<string, object>();
   const exports = modules.get(name) ?? createModule(realm, name);
-  if (!adoptingModules.has(exports))
+  if (!adoptingModules.has(exports)) {
     for (const key of DATA_FUNCTIONS[name] ?? []) adoptResults(exports, key);
+    for (const key of COMPARISONS[name] ?? []) ignoreComparedRealms(exports, key);
+    // That module is also `assert.strict`.
+    if (name === "assert") loadModule(realm, "assert/strict");
+  }
   adoptingModules.add(exports);
   loadedModules.set(realm, modules.set(name, exports));
   return exports;

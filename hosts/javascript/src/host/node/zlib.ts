@@ -22,7 +22,8 @@ interface Options extends zlib.ZlibOptions {
 type Codec = (input: Buffer, flushMode: number) => Uint8Array[];
 type SyncFunction = (data: unknown, options?: Options) => Buffer;
 
-const { Z_BUF_ERROR, Z_FINISH, Z_FULL_FLUSH, Z_NO_FLUSH, Z_SYNC_FLUSH } = zlib.constants;
+const { Z_BUF_ERROR, Z_DEFAULT_CHUNK, Z_FINISH, Z_FULL_FLUSH, Z_NO_FLUSH, Z_SYNC_FLUSH } =
+  zlib.constants;
 const DEFLATE_OPTIONS = ["level", "windowBits", "memLevel", "strategy", "dictionary"];
 const COMPRESSORS: Partial<Record<string, object>> = {
   Deflate: {},
@@ -177,7 +178,10 @@ function createFormatExports(format: string): object {
     const name = (["info", "maxOutputLength"] as const).find((name) => options[name]);
     if (name)
       getActiveRuntime().rejectUnsupported(`the option \`${name}\` of ${format}`, "omit it");
-    return Buffer.concat(codec(toBuffer(data), options.finishFlush ?? Z_FINISH));
+    const output = Buffer.concat(codec(toBuffer(data), options.finishFlush ?? Z_FINISH));
+    if (output.length >= Z_DEFAULT_CHUNK) return output;
+    // As in Node, a short result is a slice of a chunk, which code that uses its `buffer` gets wrong.
+    return Buffer.concat([output], Z_DEFAULT_CHUNK).subarray(0, output.length);
   };
   function convertWithCallback(data: unknown, ...rest: unknown[]): void {
     const callback = rest.pop() as (error: unknown, output?: Buffer) => void;

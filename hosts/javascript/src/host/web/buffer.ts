@@ -38,7 +38,7 @@ function copyToPool(bytes: Uint8Array): Buffer {
   return pooled;
 }
 
-function moveToPool(buffer: Buffer): Buffer {
+export function moveToPool(buffer: Buffer): Buffer {
   return isPooled(buffer.length) ? copyToPool(buffer) : buffer;
 }
 

@@ -10,13 +10,13 @@ import { constants } from "node:os";
 
 import type { RealmServices } from "../../active-realm.js";
 import type { LockMode } from "../../messages.js";
-import type { Call, Metadata, OpenMode } from "../../protocol.js";
+import type { Call, FileTimes, Metadata, OpenMode } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import { scheduleJournalCommit } from "../journal-commit.js";
 import { shuffleNames } from "../listing-order.js";
 import { getLockClient } from "../lock-table.js";
 import { createDomException } from "../../web/dom-exception.js";
-import { recordModification } from "./modification-counts.js";
+import { getContentVersion, recordModification } from "./content-versions.js";
 
 export const ROOT_PATH = `/${RESERVED_PREFIX}opfs`;
 const CONTENT_DIRECTORY = `${ROOT_PATH}-content`;
@@ -41,6 +41,11 @@ function createException(errno: number): DOMException {
 interface Entry {
   contentPath: string;
   metadata: Metadata;
+}
+
+interface FileVersion {
+  content: symbol;
+  times: FileTimes;
 }
 
 export class PrivateDisk {
@@ -117,8 +122,17 @@ export class PrivateDisk {
     }
   }
 
-  /** Gives `path` a new file with `content`. A crash of the browser leaves the old or the new one. */
-  replaceFile(path: string, content: Buffer): void {
+  getFileVersion(path: string): FileVersion {
+    const { inode } = this.getMetadata(path);
+    const times = this.makeCall({ type: "get_file_times", inode }) as FileTimes;
+    return { content: getContentVersion(this.realm, inode), times };
+  }
+
+  /**
+   * Gives `path` a new file with `content`. A crash of the browser leaves the old or the new one. An unchanged copy
+   * keeps the `version` of its source.
+   */
+  replaceFile(path: string, content: Buffer, version?: FileVersion): void {
     this.getMetadata(path.slice(0, path.lastIndexOf("/")));
     if (!this.#findMetadata(CONTENT_DIRECTORY))
       this.makeCall({ type: "create_directory", path: CONTENT_DIRECTORY });
@@ -129,11 +143,15 @@ export class PrivateDisk {
     try {
       if (content.length > 0)
         this.makeCall({ type: "write_handle", handle, offset: 0, data: content });
+      if (version) {
+        const { access_micros, modification_micros } = version.times;
+        this.makeCall({ type: "set_file_times", handle, access_micros, modification_micros });
+      }
     } finally {
       this.closeFile(handle);
     }
     this.moveFile(SWAP_PATH, path);
-    recordModification(this.realm, this.getMetadata(path).inode);
+    recordModification(this.realm, this.getMetadata(path).inode, version?.content);
   }
 
   moveFile(from: string, to: string): void {

@@ -3,7 +3,7 @@
 import { toBuffer } from "../../bytes.js";
 import type { Metadata } from "../../protocol.js";
 import type { PrivateDisk } from "./disk.js";
-import { recordModification } from "./modification-counts.js";
+import { recordModification } from "./content-versions.js";
 
 function checkOffset(name: string, value: unknown): number {
   const offset = Math.trunc(Number(value));
@@ -107,6 +107,8 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
   disk.checkUnlocked(path, "shared");
   disk.getMetadata(path);
   let content = keepsData ? disk.readFile(path) : Buffer.alloc(0);
+  /** It is set while `content` is an unchanged copy. */
+  let version = keepsData ? disk.getFileVersion(path) : undefined;
   let position = 0;
   let isClosing = false;
   const unlockFile = disk.lockFile(path, "shared");
@@ -117,6 +119,7 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
       !(chunk instanceof Blob) && (Object(chunk) as WriteCommand).type !== undefined;
     const command = isCommand ? (chunk as WriteCommand) : { type: "write", data: chunk };
     checkCommand(command);
+    if (command.type !== "seek") version = undefined;
     if (command.type === "truncate") {
       position = Math.min(position, resize(checkOffset("size", command.size)).length);
       return;
@@ -137,7 +140,7 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
       }),
     close() {
       isClosing = true;
-      return disk.runAsync(() => disk.replaceFile(path, content)).finally(unlockFile);
+      return disk.runAsync(() => disk.replaceFile(path, content, version)).finally(unlockFile);
     },
     abort: unlockFile,
   });

@@ -7,6 +7,7 @@ import * as nodeFs from "node:fs";
 import { promisify } from "node:util";
 
 import type { RealmServices } from "../../active-realm.js";
+import { moveToPool } from "../../web/buffer.js";
 import { adoptClone } from "../../web/language.js";
 import { createNodeError } from "../system-error.js";
 import { Descriptors } from "./descriptors.js";
@@ -152,6 +153,12 @@ export function createFileSystemExports(realm: RealmServices): { promises: objec
     fs[`${name}Sync`] = operation;
     fs[name] = createCallbackFunction(realm, descriptors, name, operation);
   }
+  const readFileSync = fs.readFileSync as FileFunction;
+  // Only the synchronous form uses the pool.
+  fs.readFileSync = (...parameters) => {
+    const content = readFileSync(...parameters);
+    return Buffer.isBuffer(content) ? moveToPool(content) : content;
+  };
   fs.readFile = createReader(fs.readFile as FileFunction);
   fs.writeFile = createWriter(fs, "writeFile", "w");
   fs.appendFile = createWriter(fs, "appendFile", "a");
