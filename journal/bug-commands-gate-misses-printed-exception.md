@@ -13,3 +13,5 @@ The words that group failures are unchanged, so committed files keep their ident
 **Test.** `failure::error_lines::tests` in the runner. They were not run without the fix; the finder's scripts were.
 
 **Other options and limits.** Comparing all output would make every added log line a regression. A host keeps only the end of the output, so the start of a longer error is not compared.
+
+The first version included Go's `[signal … pc=…]` line, which every rebuild changes, and the note that the gate appends to a saved failure. An independent test found the former.

@@ -12,3 +12,6 @@ With a kind over 1 KiB, `replay` reported `nondeterminism` for an unedited file.
 **Test.** `commands::crash_with_a_truncated_kind_and_message_replays_and_is_known_only_with_the_same_end` in the conformance suite. It was not run without the fix; the finders' scripts were.
 
 **Other options and limits.** Truncating every execution's texts alike would accept a new crash whose message differs only at its end.
+
+An independent test of [the longer messages](bug-commands-gate-misses-printed-exception.md) found that details beyond 64 KiB were dropped without a marker, so such a crash
+regressed against its own build. They now end with the marker, which `outbox::tests` checks.

@@ -273,6 +273,9 @@ fn truncate_violation(violation: &mut Violation) -> usize {
         detail_bytes += truncate_text(line, MAX_TEXT_BYTES) + 3;
         detail_bytes <= MAX_DETAIL_BYTES
     });
+    if detail_bytes > MAX_DETAIL_BYTES {
+        violation.details.push(TRUNCATION_MARKER.to_owned());
+    }
     detail_bytes.min(MAX_DETAIL_BYTES)
         + violation.witness.clients.len() * 5
         + truncate_text(&mut violation.kind, MAX_KIND_BYTES)
@@ -286,4 +289,22 @@ pub(super) fn truncate_text(text: &mut String, max_bytes: usize) -> usize {
         text.push_str(TRUNCATION_MARKER);
     }
     text.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::result::Oracle;
+
+    use super::*;
+
+    #[test]
+    fn details_end_with_the_marker_only_if_lines_are_dropped() {
+        for (line_count, is_truncated) in [(100, false), (10_000, true)] {
+            let mut violation = Violation::new(Oracle::EngineError, "Error", "the states differ");
+            violation.details = vec!["a short line".into(); line_count];
+            truncate_violation(&mut violation);
+            let last_line = violation.details.last().unwrap();
+            assert_eq!(last_line.ends_with(TRUNCATION_MARKER), is_truncated);
+        }
+    }
 }
