@@ -42,4 +42,8 @@ The next edit of a document tells the two apart. After the restart, the new item
 
 In the last case no fix exists: if an engine can only create, a connection for each creation is a connection for each document. The tests that expected a
 failure there are replaced by `creation_leaks` in the simulator tests of the core, whose engine has updates. They cover connections and timers, and built-in and custom
-kinds. The cost is 16 edits and a restart for each edit kind, in 1 seed of 8 whose suspect has gained something in a round of creations.
+kinds. The cost is 32 edits, a restart and up to 150 minutes for each edit kind, in 1 seed of 8 whose suspect has gained something in a round of creations.
+
+**A regression of that fix.** An independent test of the oracles added a harmless timeout of 5 minutes to each edit, and its leak for each creation passed: the
+pending timeouts counted as what the items need. Growth now counts only if it lasts for 75 minutes, and 16 updates of one item first fill the pools that all
+items share. `creation_leaks` has both cases. A pool that takes one connection for each of 4 or more recent documents still hides a leak for each creation.

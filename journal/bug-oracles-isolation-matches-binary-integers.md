@@ -18,4 +18,7 @@ leak whose tag byte equals that length. Requiring two leaked values passes a rar
 **Cost.** A seed with such a match is executed three times, also while it is shrunk. Other seeds are not affected.
 
 **Tests.** `isolation::binary_data_that_spells_a_value_by_chance_passes` and `isolation::leak_that_resembles_a_match_by_chance_fails_in_the_same_seeds_as_one_in_json`
-in tests/verdicts, and the seed's plan in tests/correct-engines/row_regressions, which failed before the fix.
+in tests/verdicts, and the seed's plan in tests/correct-engines/row_regressions, which failed before the fix, as did the first test.
+
+**A regression of the fix.** An independent test of the oracles leaked lowercased values of the field `memo`, and passed. The mapping of letters had fixed points, so
+`memo-12` became `memO-12`, and its lowercased leak looked like a match by chance. The mapping has none now; the test is `renamed_value_differs_in_any_case_and_is_restored`.

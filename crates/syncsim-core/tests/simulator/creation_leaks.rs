@@ -49,6 +49,8 @@ enum Trigger {
     /// In each creation, up to 200 times.
     PooledCreation,
     EachCreation,
+    /// The same, and in each of the first 8 updates since the start.
+    EachCreationBesidePool,
     EachEdit,
 }
 
@@ -56,6 +58,8 @@ enum Trigger {
 struct DocumentEngine {
     trigger: Trigger,
     uses_timers: bool,
+    /// Whether each edit also starts a timer that fires once.
+    has_timeouts: bool,
     edit_kinds: Vec<EditKind>,
 }
 
@@ -63,6 +67,7 @@ struct DocumentNode {
     engine: DocumentEngine,
     documents: BTreeMap<ItemId, EditId>,
     open_documents: BTreeSet<ItemId>,
+    update_count: u32,
 }
 
 impl DocumentNode {
@@ -82,6 +87,7 @@ impl DocumentEngine {
             engine: self.clone(),
             documents: documents.transpose()?.unwrap_or_default(),
             open_documents: BTreeSet::new(),
+            update_count: 0,
         };
         if self.trigger == Trigger::Start {
             for document in node.documents.clone().into_keys() {
@@ -129,8 +135,8 @@ impl Engine for DocumentEngine {
 
 impl Node for DocumentNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
-        if let Event::Timer { name, .. } = event {
-            context.set_timer(name, 0, TIMER_PERIOD);
+        if let Event::Timer { name: "watch", .. } = event {
+            context.set_timer("watch", 0, TIMER_PERIOD);
         }
         Ok(())
     }
@@ -145,12 +151,17 @@ impl Client<ConvergenceModel<Documents>> for DocumentNode {
         (kind, document): &(String, ItemId),
     ) -> EngineResult<()> {
         let is_new = self.documents.insert(*document, id).is_none();
+        self.update_count += u32::from(!is_new);
+        if self.engine.has_timeouts {
+            context.set_timer("timeout", 0, Duration::from_secs(300));
+        }
         let is_closed = !self.open_documents.contains(document);
         let is_triggered = match self.engine.trigger {
             Trigger::Start | Trigger::FirstEdit => is_closed,
             Trigger::FirstContentEdit => is_closed && kind != "rename",
             Trigger::PooledCreation => is_new && self.open_documents.len() < 200,
             Trigger::EachCreation => is_new,
+            Trigger::EachCreationBesidePool => is_new || self.update_count <= 8,
             Trigger::EachEdit => true,
         };
         if is_triggered {
@@ -195,10 +206,15 @@ fn assert_outcome(
     }
     let mut plan = create_plan((1..=20).map(|index| (index * 1_000, edit.clone())));
     plan.clients.truncate(1);
-    for (uses_timers, leak_kind) in [(false, "connection_leak"), (true, "timer_leak")] {
+    for (uses_timers, has_timeouts, leak_kind) in [
+        (false, false, "connection_leak"),
+        (true, false, "timer_leak"),
+        (true, true, "timer_leak"),
+    ] {
         let engine = DocumentEngine {
             trigger,
             uses_timers,
+            has_timeouts,
             edit_kinds: edit_kinds.to_vec(),
         };
         let outcomes = BTreeSet::from_iter((0..32).map(|seed| {
@@ -213,7 +229,7 @@ fn assert_outcome(
                 outcome => panic!("seed {seed}: {outcome:?}"),
             }
         }));
-        let description = format!("{trigger:?}, {edit_kinds:?}, {leak_kind}");
+        let description = format!("{trigger:?}, {edit_kinds:?}, {leak_kind}, {has_timeouts}");
         assert_eq!(outcomes, ["pass", expected].into(), "{description}");
     }
 }
@@ -230,6 +246,7 @@ fn resource_for_each_creation_fails_unless_its_document_needs_it() {
             (Trigger::FirstContentEdit, "pass"),
             (Trigger::PooledCreation, "pass"),
             (Trigger::EachCreation, "leak"),
+            (Trigger::EachCreationBesidePool, "leak"),
         ] {
             assert_outcome(trigger, &edit_kinds, None, expected);
         }

@@ -5,7 +5,9 @@
 
 use serde_json::Value;
 
-use super::fault_leak::{Fault, RECONNECTION_TIME, RESET_COUNT, Resource, find_growth};
+use super::fault_leak::{
+    Fault, RECONNECTION_TIME, RESET_COUNT, Resource, TIMER_EXPIRY, find_growth,
+};
 use super::fresh_start::EmptyDisks;
 use crate::contract::ItemEffect;
 use crate::engine::Engine;
@@ -21,6 +23,15 @@ const MIN_ITEM_COUNT: usize = RESET_COUNT as usize / 2;
 /// An engine that gains this many connections or timers in a round of updates needs them for its items.
 const MIN_REGAINED_COUNT: usize = MIN_ITEM_COUNT / 2;
 
+/// A process that has gained some of `resource` in a round of creations.
+#[derive(Clone, Copy)]
+struct Suspect {
+    resource: Resource,
+    process: ProcessIndex,
+    /// A smaller growth in a round of updates does not explain that of the creations.
+    min_growth: usize,
+}
+
 impl<E: Engine> Simulation<'_, E> {
     /// Runs a round of `intent`, which may create items. If a process gains some of `resource` by that, returns
     /// an edit whose repetition adds only what no item needs.
@@ -34,7 +45,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.repeated_edit = Some(intent.clone());
         self.run_fault_round(self.find_author(intent), Fault::Edits)?;
         let counts = self.count_resources(resource);
-        let Some((process, _)) = find_growth(&initial_counts, &counts) else {
+        let Some((process, growth)) = find_growth(&initial_counts, &counts) else {
             return Ok(None);
         };
         let state = self.read_author(intent)?;
@@ -51,15 +62,19 @@ impl<E: Engine> Simulation<'_, E> {
         let new_items: Vec<_> = (state.into_keys())
             .filter(|item| !initial_state.contains_key(item))
             .collect();
-        self.update_new_items(resource, process, intent, &new_items)
+        let suspect = Suspect {
+            resource,
+            process,
+            min_growth: (growth / 2).clamp(1, MIN_REGAINED_COUNT),
+        };
+        self.update_new_items(suspect, intent, &new_items)
     }
 
     /// Updates `items`, which `creation` has made, with each edit kind of the contract. Returns `creation` if
-    /// `process` gains none of `resource` by that, and otherwise the last update, unless that may create too.
+    /// `suspect` does not grow by that, and otherwise the last update, unless that may create too.
     fn update_new_items(
         &mut self,
-        resource: Resource,
-        process: ProcessIndex,
+        suspect: Suspect,
         creation: &EditIntent,
         items: &[ItemId],
     ) -> Result<Option<EditIntent>, Abort> {
@@ -69,31 +84,32 @@ impl<E: Engine> Simulation<'_, E> {
         });
         let mut is_unneeded = false;
         for kind in update_kinds.filter(|_| items.len() >= MIN_ITEM_COUNT) {
-            let initial_state = self.read_author(creation)?;
-            let initial_count = self.count_resources(resource)[process];
             // A custom model may select its item by either field.
-            for (selector, &item) in (0..).zip(items) {
-                self.repeated_edit = Some(EditIntent {
-                    kind: kind.clone(),
-                    target: Some(item),
-                    selector,
-                    size_bytes: 1,
-                    ..creation.clone()
-                });
-                self.repeat_edit()?;
-            }
-            self.run_until(self.world.now + RECONNECTION_TIME)?;
-            let growth = self.count_resources(resource)[process].saturating_sub(initial_count);
-            let state = self.read_author(creation)?;
-            let is_updated = |item: &&ItemId| {
-                (state.get(item)).is_some_and(|value| initial_state.get(item) != Some(value))
+            let create_update = |index: usize| EditIntent {
+                kind: kind.clone(),
+                target: Some(items[index]),
+                selector: index as u32,
+                size_bytes: 1,
+                ..creation.clone()
             };
-            if growth < MIN_REGAINED_COUNT {
-                is_unneeded |= items.iter().filter(is_updated).count() >= MIN_ITEM_COUNT;
-            } else if !may_have_created::<E::Model>(&initial_state, &state) {
+            let initial_state = self.read_author(creation)?;
+            // The updates of one item fill the pools that all items share.
+            self.has_lasting_growth(suspect, items.iter().map(|_| create_update(0)))?;
+            let first_state = self.read_author(creation)?;
+            let has_grown =
+                self.has_lasting_growth(suspect, (0..items.len()).map(create_update))?;
+            let state = self.read_author(creation)?;
+            let is_newly_updated = |item: &&ItemId| {
+                let value = initial_state.get(item);
+                first_state.get(item) == value
+                    && state.get(item).is_some_and(|new| Some(new) != value)
+            };
+            if !has_grown {
+                is_unneeded |= items.iter().filter(is_newly_updated).count() >= MIN_ITEM_COUNT;
+            } else if !may_have_created::<E::Model>(&first_state, &state) {
                 // The last item has its connection or timer now, so a further update needs none.
                 return Ok(self.repeated_edit.clone());
-            } else if state.len() < initial_state.len() + MIN_REGAINED_COUNT {
+            } else if state.len() < first_state.len() + MIN_REGAINED_COUNT {
                 // Unlike the growth of a kind that creates items, this one is for existing items.
                 return Ok(None);
             }
@@ -104,6 +120,31 @@ impl<E: Engine> Simulation<'_, E> {
             *(check_counts.entry(UNJUDGED_CREATIONS_COUNTER.into())).or_default() += 1;
         }
         Ok(is_unneeded.then(|| creation.clone()))
+    }
+
+    /// Makes the edits `intents`. Returns true if `suspect` has grown by that until every timeout has
+    /// expired, or for as long as the spare events last.
+    fn has_lasting_growth(
+        &mut self,
+        suspect: Suspect,
+        intents: impl Iterator<Item = EditIntent>,
+    ) -> Result<bool, Abort> {
+        let get_count =
+            |simulation: &Self| simulation.count_resources(suspect.resource)[suspect.process];
+        let min_count = get_count(self) + suspect.min_growth;
+        for intent in intents {
+            self.repeated_edit = Some(intent);
+            self.repeat_edit()?;
+        }
+        let expiry_time = self.world.now + TIMER_EXPIRY;
+        let max_event_count = self.world.event_count + self.count_spare_events() / 4;
+        while self.world.now < expiry_time && self.world.event_count <= max_event_count {
+            self.run_until(self.world.now + RECONNECTION_TIME)?;
+            if get_count(self) < min_count {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn read_author(&mut self, intent: &EditIntent) -> Result<NotebookState<E::Model>, Abort> {

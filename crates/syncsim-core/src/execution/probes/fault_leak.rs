@@ -35,7 +35,7 @@ const MIN_SUSPECT_TIMER_COUNT: usize = 8;
 /// Only timers with a delay below about 72 minutes are counted. Those that are still pending after
 /// `TIMER_EXPIRY` have been set again.
 const MAX_TIMER_MAGNITUDE: u8 = 32;
-const TIMER_EXPIRY: VirtualDuration = VirtualDuration::from_secs(75 * 60);
+pub(super) const TIMER_EXPIRY: VirtualDuration = VirtualDuration::from_secs(75 * 60);
 /// What is left after this many times `TIMER_EXPIRY` has outlived a daily cleanup.
 const CLEANUP_PERIOD_COUNT: u32 = 20;
 /// After this many events, or a third of the spare ones, a search for leaked timers omits its pauses

@@ -1,7 +1,7 @@
 //! Gives the engine other values than the model, for the control run of the `isolation` oracle.
 //!
 //! A binary message can spell a value by chance: the column name `comment` and the integers 45 and 54 are
-//! `comment-6`. If the engine gets `commenI-6` instead, a leak has that spelling, and such a match does not.
+//! `comment-6`. If the engine gets `commenK-6` instead, a leak has that spelling, and such a match does not.
 
 use std::collections::BTreeMap;
 
@@ -74,11 +74,32 @@ fn swap_last_letter(bytes: &mut [u8], suffix: &Suffix) {
     };
     let index = usize::from(letter.to_ascii_lowercase() - b'a');
     let digit_count = suffix.end - suffix.start - 1;
-    let new_index = (LETTER_COUNT + digit_count - index) % LETTER_COUNT;
+    // The sum of both indexes is odd, so a change of case does not restore the letter.
+    let new_index = (LETTER_COUNT + 2 * digit_count + 1 - index) % LETTER_COUNT;
     let first_letter = if letter.is_ascii_lowercase() {
         b'A'
     } else {
         b'a'
     };
     *letter = first_letter + new_index as u8;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn renamed_value_differs_in_any_case_and_is_restored() {
+        for letter in ('a'..='z').chain('A'..='Z') {
+            for id in [1, 12, 123, 1_234, 12_345] {
+                let value = format!("field{letter}-{id}");
+                let mut renamer = ValueRenamer::default();
+                let json = renamer.rename_values(EditId(id), format!("{value:?}").as_bytes());
+                let mut renamed: String = serde_json::from_slice(&json).unwrap();
+                assert!(!renamed.eq_ignore_ascii_case(&value), "{value}");
+                renamer.restore_values(&mut renamed);
+                assert_eq!((renamed, renamer.has_failed), (value, false));
+            }
+        }
+    }
 }
