@@ -16,3 +16,14 @@ A `ws` server that rewrites 1 MiB for each of 2,000 messages exceeded 256 MiB at
 [javascript_undo_records_exceed_memory_limit](../tests/known-issues/bugs/javascript_undo_records_exceed_memory_limit), with 400 rewrites in one callback. The host cannot suspend a callback, so it ends before the virtual time
 of its syncs has passed. A fault can fall between any two of them, so each version of the file is needed until then. Merging the versions would remove crash points that the real platform has, and leaving them out of
 the limit would leave a worker's memory unbounded.
+
+**Failed attempt.** In a copy of the disk's file type, a record kept only the bytes between the first and the last changed one. For 400 rewrites of 1 MiB, each of which it could undo, it kept:
+
+| Rewrite | Whole range | Changed bytes |
+| --- | --- | --- |
+| In place, with another counter | 400 MiB | Less than 1 KiB |
+| In place, with other content | 400 MiB | 400 MiB |
+| In place, with one inserted byte | 400 MiB | 400 MiB |
+| After a truncation, as by `writeFileSync`, with another counter | 400 MiB | 400 MiB |
+
+It helps only the first, and adds a comparison to every write of every engine, so it was not kept. No encoding bounds versions with unrelated content.

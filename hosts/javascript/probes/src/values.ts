@@ -139,6 +139,7 @@ export const VALUE_PROBES: Probes = {
       captureOutcome(() => crypto.getRandomValues(new Uint16Array(2 ** 15 + 1)).length),
       captureOutcome(() => crypto.getRandomValues(new Float32Array(1) as never)),
       captureOutcome(() => randomInt(5, 5)),
+      ...[2 ** 48 - 1, 2 ** 48, 1.5].map((max) => captureOutcome(() => randomInt(max) >= 0)),
       new Promise((resolve) => randomInt(4, 5, (_, value) => resolve(value))),
       captureOutcome(() => randomFillSync(new Uint32Array(3), 2).subarray(0, 2).join()),
     ]),

@@ -20,6 +20,25 @@ async function recordUntilClose(socket: WebSocket, action?: (socket: WebSocket) 
 }
 
 export const WEBSOCKET_PROBES: Probes = {
+  websocket_headers(host) {
+    const options = { headers: { authorization: "secret" } };
+    async function readAuthorization(...parameters: unknown[]): Promise<unknown> {
+      const socket = Reflect.construct(WebSocket, [
+        `ws://${host}/echo`,
+        ...parameters,
+      ]) as WebSocket;
+      await waitForEvent(socket, "open");
+      socket.send("whoami");
+      const { data } = await waitForEvent<MessageEvent<string>>(socket, "message");
+      socket.close();
+      return data;
+    }
+    // React Native takes the options as the third argument, and the platform `node` stands for it too.
+    const cases = "document" in globalThis ? [[options], [[], options]] : [[options]];
+    return Promise.all(
+      cases.map((parameters) => captureOutcome(() => readAuthorization(...parameters))),
+    );
+  },
   async socket_arguments(host) {
     const socket = await openSocket(host);
     return Promise.all([

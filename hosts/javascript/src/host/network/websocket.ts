@@ -17,7 +17,7 @@ const NORMAL_CLOSURE_CODE = 1000;
 const ABNORMAL_CLOSURE = { code: 1006, reason: "" };
 const MAX_REASON_BYTES = 123;
 
-/** Node accepts this as the second argument, and React Native as the third. */
+/** Node accepts this as the second argument, and React Native as the third. A browser has neither. */
 interface Options {
   protocols?: string | string[];
   headers?: Record<string, string>;
@@ -70,7 +70,17 @@ export function createWebSocketClass(realm: RealmServices): object {
       super();
       ({ url: this.#url, origin: this.#origin } = parseAddress(address));
       const isList = typeof protocols === "string" || Array.isArray(protocols);
-      const settings: Options = { ...(isList ? { protocols } : protocols), ...options };
+      if (
+        realm.isBrowser &&
+        protocols &&
+        !isList &&
+        !(Symbol.iterator in (Object(protocols) as object))
+      )
+        throw new DOMException("the subprotocols are neither a string nor a list", "SyntaxError");
+      const settings: Options = {
+        ...(isList ? { protocols } : protocols),
+        ...(!realm.isBrowser && options),
+      };
       if (settings.dispatcher) {
         runtime.rejectUnsupported("the option `dispatcher` of `WebSocket`", "omit it");
       }

@@ -10,7 +10,12 @@ export function createCryptoExports({
   webCrypto,
   completionDelays,
 }: RealmServices): object {
-  const { hkdfSync, pbkdf2Sync, scryptSync } = process.getBuiltinModule("node:crypto");
+  const {
+    hkdfSync,
+    pbkdf2Sync,
+    randomInt: checkRange,
+    scryptSync,
+  } = process.getBuiltinModule("node:crypto");
   /** Passes the result of `generate` to a callback if the last argument is one, as Node does. */
   const acceptCallback =
     (generate: SyncFunction) =>
@@ -31,7 +36,8 @@ export function createCryptoExports({
   }
   function randomInt(first: number, second?: number): number {
     const [minimum, maximum] = second === undefined ? [0, first] : [first, second];
-    if (!(minimum < maximum)) throw new RangeError(`max ${maximum} must exceed min ${minimum}`);
+    // Node's function throws for an invalid range. Its result is not seeded.
+    checkRange(minimum, maximum);
     return minimum + Math.floor(runtime.random.generateFloat() * (maximum - minimum));
   }
   const randomBytes = acceptCallback((size: number) =>
