@@ -18,5 +18,6 @@ the seed alone. With two faulty boots, each kept the other's results for good. S
 `the_discard_of_a_host_covers_a_seed_with_more_distinct_results_than_are_stored`.
 
 **Two discards in one order** still left it, as an independent test of the store found. The first had to leave a seed with five distinct results, and the second removed only its own machine's.
-A discard now also removes the records of a nondeterministic seed that earlier discards cover. That reads the list of discards for each such seed.
+A discard now also removes the records that earlier discards cover, from a seed with a result beyond the stored ones. The first version did so for any nondeterministic seed, and an independent test showed that
+it removed a repaired machine's new result (`a_discard_keeps_the_new_result_of_a_machine_that_was_discarded_earlier`).
 Test: `a_discard_removes_the_results_that_an_earlier_one_had_to_leave`. It was not run without the fix; the finder's script failed before and passes now.

@@ -1,12 +1,10 @@
 //! Adopts what another copy of the authority's directory has decided.
 
-use std::collections::BTreeSet;
-
 use super::Authority;
 use super::error::AuthorityError;
 use crate::config::ConfigError;
 use crate::identity::Identity;
-use crate::registry::{HolderRecord, HolderRecords, RevocationId, SignedRegistry};
+use crate::registry::{HolderRecord, HolderRecords, SignedRegistry};
 
 impl Authority {
     /// Adopts the keys and revocations of `other`, if this authority has signed it.
@@ -48,30 +46,6 @@ impl Authority {
         }
         let generation = record.generation.saturating_add(1);
         self.keep_only_keys(identity, certificates, generation)
-    }
-
-    /// A revocation of `own_records` that is not among `reported_ids` was unknown to the issuers of
-    /// the store nodes' keys. Makes it cover those from an earlier release, which state no IDs.
-    pub(super) fn extend_unreported_revocations(
-        &mut self,
-        own_records: &HolderRecords,
-        reported_ids: &BTreeSet<RevocationId>,
-    ) -> Result<(), ConfigError> {
-        for (identity, own_record) in own_records {
-            if matches!(identity, Identity::Store(_))
-                || own_record.revocation_ids.is_subset(reported_ids)
-            {
-                continue;
-            }
-            let missed_generation = (self.registry.holders[identity].certificates.iter())
-                .filter(|key| key.known_revocation_ids.is_none())
-                .rfind(|key| own_record.find_certificate(key).is_none())
-                .map(|key| key.issuance.generation);
-            if let Some(generation) = missed_generation {
-                (self.edit_record(identity)?).revoke_below(generation.saturating_add(1));
-            }
-        }
-        Ok(())
     }
 
     /// Adopts the revocations of `records`, whose authority may no longer certify a key.

@@ -15,7 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{KeyPair, PublicKeyData};
 
@@ -32,13 +32,19 @@ use crate::registry::{
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
-/// A revocation of a team or the workers skips this many generations, to cover unreported keys
-/// where [`HolderRecord::revocation_ids`] cannot: earlier releases neither state nor check those.
-/// Their commands issue no key beyond [`MAX_GENERATION`], which about 240 revocations reach.
-const SKIPPED_GENERATION_COUNT: u64 = 64;
+/// The upper bits of a team's or the workers' generation are the Unix time of the last revocation,
+/// and these lower ones that of the key. So no key's clock reaches the next revocation. That order
+/// serves nodes of earlier releases, which ignore [`HolderRecord::revocation_ids`].
+const KEY_BIT_COUNT: u32 = 28;
+const MAX_CLOCK_MILLIS: u64 = (1 << 42) - 1;
+/// In these units, [`MAX_CLOCK_MILLIS`] just fits the upper and the lower bits.
+const REVOCATION_UNIT_MILLIS: u64 = 1 << 6;
+const KEY_UNIT_MILLIS: u64 = 1 << 14;
 
 /// The authority of a farm directory. Changes stay in memory until [`Self::save`].
 pub struct Authority {
+    /// The clock of new generations.
+    pub wall_clock: fn() -> SystemTime,
     directory: FarmDirectory,
     /// The farm with the addresses of its configuration files.
     farm: FarmAccess,
@@ -52,8 +58,6 @@ pub struct Authority {
     new_keys: BTreeMap<Identity, KeyPair>,
     /// The store nodes that have sent their registries, with whether each can serve views.
     queried_stores: BTreeMap<StoreId, bool>,
-    /// Whether a store node has reported that all of them know protocol version 4.
-    is_upgrade_complete: bool,
     /// Where the store nodes that this command has revoked were running.
     revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.
@@ -143,12 +147,9 @@ impl Authority {
     }
 
     /// Revokes the certificates of `identity` but those of its newest generation. For a team or the
-    /// workers, those move to a generation above those of unreported keys.
+    /// workers, those move to a generation above that of every unreported key.
     pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
         let record = self.edit_record(identity)?;
-        if !matches!(identity, Identity::Store(_)) && record.has_concurrent_keys() {
-            return Err(AuthorityError::ConcurrentKeys(identity.clone()).into());
-        }
         let newest = record.certificates.last();
         record.revoke_below(newest.map_or(record.generation, |key| key.issuance.generation));
         let certificates = record.certificates.clone();
@@ -268,21 +269,34 @@ impl Authority {
         self.queried_stores.len() > self.farm.store_addresses.len() / 2
     }
 
-    /// Returns the generation below which a revocation ends the keys of `identity`.
+    fn read_clock_millis(&self) -> u64 {
+        let elapsed = (self.wall_clock)().duration_since(UNIX_EPOCH);
+        (elapsed.unwrap_or_default().as_millis() as u64).min(MAX_CLOCK_MILLIS)
+    }
+
+    /// Returns the generation below which a revocation ends the keys of `identity`. For a team or the
+    /// workers it is also above the keys that another copy of the authority's directory has issued
+    /// unreported, whatever its clock.
     fn choose_min_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
         let generation = self.choose_next_generation(identity)?;
+        let time = self.read_clock_millis() / REVOCATION_UNIT_MILLIS;
+        let upper_bits = ((generation >> KEY_BIT_COUNT) + 1).max(time);
         Ok(match identity {
             Identity::Store(_) => generation,
-            _ => generation.saturating_add(SKIPPED_GENERATION_COUNT),
+            _ => upper_bits.saturating_mul(1 << KEY_BIT_COUNT),
         })
     }
 
     /// Returns a generation above that of every known key of `identity`.
     fn choose_next_generation(&mut self, identity: &Identity) -> Result<u64, AuthorityError> {
-        let record = self.edit_record(identity)?;
         // A farm that began without a registry may have unlisted keys of the first generation.
-        let known_generation = record.generation.max(FIRST_GENERATION);
-        Ok(known_generation.saturating_add(1 + u64::from(record.has_concurrent_keys())))
+        let known_generation = self.edit_record(identity)?.generation.max(FIRST_GENERATION);
+        let generation = known_generation.saturating_add(1);
+        let upper_part = generation >> KEY_BIT_COUNT << KEY_BIT_COUNT;
+        Ok(match identity {
+            Identity::Store(_) => generation,
+            _ => generation.max(upper_part | (self.read_clock_millis() / KEY_UNIT_MILLIS)),
+        })
     }
 
     fn create_issuance(&self, generation: u64) -> Issuance {

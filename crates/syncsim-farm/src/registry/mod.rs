@@ -110,17 +110,6 @@ impl HolderRecord {
             && self.find_certificate(certificate).is_none()
     }
 
-    /// Returns whether no key was issued with knowledge of all others. Two copies of the authority's
-    /// directory that continue from one record give the same generation to two keys. A key that
-    /// follows both skips a generation, so only the consecutive ones at the end matter.
-    pub(crate) fn has_concurrent_keys(&self) -> bool {
-        let pairs = self.certificates.windows(2).rev();
-        pairs
-            .map(|pair| (pair[1].issuance.generation).abs_diff(pair[0].issuance.generation))
-            .find(|&difference| difference != 1)
-            == Some(0)
-    }
-
     /// Returns whether a revocation that `other` lacks was made without knowing one of its keys.
     pub(crate) fn has_missed_key_of(&self, other: &Self) -> bool {
         !self.revocation_ids.is_subset(&other.revocation_ids)

@@ -198,7 +198,3 @@ pub async fn wait_for_outcome(access: &FarmAccess, expected: &str) {
     }
     panic!("{expected:?} is not in {outcome:?}");
 }
-
-/// How many revocations or keys another copy of the operator's directory is ahead by. The larger
-/// count exceeds the generations that one revocation skips.
-pub const UNREPORTED_COUNTS: [usize; 2] = [1, 70];

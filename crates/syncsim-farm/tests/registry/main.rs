@@ -5,7 +5,7 @@ mod merges;
 mod views;
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use syncsim_farm::authority::{Authority, Delivery};
 use syncsim_farm::config::*;
@@ -248,15 +248,13 @@ async fn damaged_registry_is_never_taken_for_one_without_revocations() {
 }
 
 #[tokio::test]
-async fn revocation_covers_an_unreported_key_of_a_higher_generation() {
+async fn revocation_covers_an_unreported_key_from_a_clock_that_was_ahead() {
     for keeps_newest_key in [false, true] {
         let (farm, listener) = TestFarm::create().await;
         farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
         let copy = farm.copy_directory();
         let mut authority = Authority::open(&copy.directory).unwrap();
-        for _ in 0..UNREPORTED_COUNTS[1] {
-            authority.issue_key(&get_team(), None).unwrap();
-        }
+        authority.wall_clock = || SystemTime::now() + Duration::from_secs(365 * 86_400);
         authority.add_team(&TeamName::default()).unwrap();
         farm.run_command(|authority| authority.issue_key(&get_team(), None))
             .await;

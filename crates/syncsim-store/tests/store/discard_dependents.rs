@@ -154,6 +154,21 @@ async fn a_discard_removes_the_results_that_an_earlier_one_had_to_leave() {
 }
 
 #[tokio::test]
+async fn a_discard_keeps_the_new_result_of_a_machine_that_was_discarded_earlier() {
+    let farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 2).await;
+    for (id, seed, machine) in [(1, 0, "b"), (2, 0, "c"), (3, 1, "a")] {
+        save_result(&farm, campaign, machine, create_pass(seed, id)).await;
+    }
+    discard_machine(&farm, "a").await;
+    let later = farm.submit_campaign("later", 0, 1).await;
+    save_result(&farm, later, "a", create_failure(0, 1)).await;
+    farm.client.delete_campaign(later).await.unwrap();
+    discard_machine(&farm, "b").await;
+    assert_eq!(list_verdicts(&farm, campaign).await[0], MISMATCH);
+}
+
+#[tokio::test]
 async fn a_failure_does_not_keep_the_plan_of_a_discarded_hang() {
     let farm = TestFarm::start(1);
     let campaign = farm.submit_campaign("key", 0, 1).await;

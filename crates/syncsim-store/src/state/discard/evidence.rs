@@ -16,6 +16,12 @@ impl SeedState {
             || self.detail.shrink_machine == Some(machine)
     }
 
+    /// Returns whether the campaign has a result that differs from all those that the seed stores.
+    pub(super) fn has_unstored_result(&self) -> bool {
+        let stored_count = self.detail.results.len().max(1);
+        (self.slot.origins.iter()).any(|origin| usize::from(origin.record_index) >= stored_count)
+    }
+
     /// Makes the evidence what it would be had `machines` reported nothing, and returns what that
     /// removes. The caller decides the verdict.
     pub(super) fn remove_records(&mut self, machines: &[MachineId]) -> Option<DiscardedRecords> {

@@ -305,7 +305,7 @@ impl Transaction<'_> {
         state: &mut SeedState,
     ) -> Result<Option<DiscardedRecords>, StoreError> {
         let mut others = Vec::new();
-        if self.rows.has_version_4() && state.slot.verdict == Some(Verdict::NONDETERMINISM) {
+        if self.rows.has_version_4() && state.has_unstored_result() {
             others = self.rows.list::<Discard>(key::DISCARDS)?;
             others.retain(|other| {
                 other.machine != discard.machine
