@@ -30,22 +30,20 @@ Two runs of 70 random commands, outages and restores, with clients of three rele
 **Cost:** A revocation also ends a key that was issued later in real time, by a directory that lacked it and reached no node; the next command warns. A certificate grows by
 9 bytes for each revocation of its holder, so the 64 KiB of a handshake message allow about 7,000.
 
-## Generations without clocks
+**Clocks choose among two keys.** Of two reported keys from copies that do not know of each other, `--old-keys` takes the one with the later clock for the newest. That is no bug: only real time
+orders them, and docs/guarantees.md lists it. But two keys of one unit of 16 s both stayed valid. The command now refuses that. Test, not run without the fix: `revocation_of_old_keys_refuses_to_keep_two_keys_of_one_generation`.
 
-An independent test with mixed releases showed that `add-team` and `renew --new-key` of released programs then exited with 2: "has had 16000 keys". They take a generation for a count. A review
-added that clocks chose among two keys for `--old-keys`.
+## Not fixed for released programs
 
-**Fix:** With the IDs, the time in a generation served only earlier releases, so generations count again, and the authority reads no clock for them.
+They take a generation that holds a time for a count of keys, and exit with 2: "has had 16000 keys". An independent test with mixed releases showed that for `renew --new-key` of 823fabe and `add-team` of 0.2.0.
+[store_released_command_exceeds_key_limit](../tests/known-issues/bugs/store_released_command_exceeds_key_limit) is expected to fail.
 
-- A revocation skips 64 generations, for unreported keys where a released program ignores the IDs.
-- A released command states no IDs in its certificates. If no node has heard of a revocation, the next command therefore extends it by generation to each such key that only the nodes list.
-- Two copies that continue from one record give two keys the same generation. `--old-keys` refuses then, because any choice may revoke the key that is in use. A key that follows both skips a generation, which ends that state.
+**Failed attempt: generations without clocks.** With the IDs, the time serves only earlier releases, so generations counted again, and a revocation skipped 64 of them. Released commands state no IDs, so a
+command extended each revocation that no node had heard of to their keys. That test and all others passed, but an independent test found three new bugs within 15 minutes, all with mixed releases:
 
-**Rejected,** by reasoning: a coarse time in the generation, because 16,000 values leave no room for keys; the time in the registry's version, which released nodes do not compare with a certificate.
+- `--old-keys` beside a silent node skips no generation, and left an unreported key of 0.2.0 valid. The time in the new key's generation had covered it.
+- The extension revoked the key that `--old-keys` had kept, which stopped every worker.
+- A released command drops the IDs from the registry, so a published revocation looked unreported, and the extension stopped every worker.
 
-**Cost:** Released commands reach their limit after about 240 revocations of one holder. A store node of an earlier release admits an unreported key from a copy that has made
-a revocation of its own, which right clocks had prevented. So does any node for such a key of a released command. The releases cover no unreported key at all.
-
-**Tests:** `key_of_the_released_program_works_after_a_revocation_and_ends_with_the_next`, `generations_stay_within_the_limit_of_earlier_releases` and
-`revocation_of_old_keys_needs_a_key_that_follows_those_of_both_copies`. They were not run without the fix; the former known-issue test failed before. The tests with wrong clocks now have a copy that is 1 or 70 keys
-or revocations ahead, which is what a clock had caused: `revocation_covers_an_unreported_key_of_a_higher_generation` is the former test of the clock that was ahead.
+It was reverted. A released certificate has only its generation to order it against a revocation, and 16,000 values hold neither a time nor a random ID. So either released commands issue no key, or a
+revocation misses or overshoots some of theirs. The refusal loses nothing, and CHANGELOG.md has the upgrade step.

@@ -1,7 +1,7 @@
 # The store's assumptions about its libraries
 
 The storage and transport code was compared with the API documentation of openraft 0.10.2 and redb 5.0.1, and with the parts of their source and that of hyper 1.13.1 and h2 0.4.21 that the table names.
-For rustls 0.23.49, only the farm's configuration was read. Their issue trackers were not read. One defect was found.
+For rustls 0.23.49, only the farm's configuration was read. Their issue trackers were only searched, as noted below. One defect was found.
 
 | Library's rule | The store |
 | --- | --- |
@@ -18,3 +18,8 @@ For rustls 0.23.49, only the farm's configuration was read. Their issue trackers
 | rustls: a resumed session skips the verifier | The server issues no tickets, and admits each connection after its handshake |
 | hyper: 200 streams on a connection; h2: 20 resets before they are accepted | Further requests wait, or the connection closes, and callers retry |
 | hyper: keep-alive pings exist only in HTTP/2 | **A dead peer of HTTP/1, such as Prometheus, kept a descriptor until its certificate expired.** The listener now sets `SO_KEEPALIVE`, so the kernel ends it, by default after about two hours. `kernel_probes_the_peer_of_an_accepted_connection` checks the option on an accepted socket. |
+
+**A power loss during a snapshot install or a rewrite of the state file** was another lead. Both sync a new file, rename it and sync the directory, and the next start aligns the log with the state. The farm's
+simulation reaches both with its small sizes, and its `PowerLossInWrite` ends a node at a random write and drops unsynced data and names. It has found no violation. A real disk was not tried.
+
+**Issue trackers.** One later search each for lost data in openraft and redb gave only closed issues: about changes of membership, which a farm never makes, a purge marker that this store saves, failed fsyncs, and older versions.

@@ -17,7 +17,7 @@ pub enum AuthorityError {
     )]
     TooManyKeys(Identity),
     #[error(
-        "two copies of authority/ have issued keys for {0} without knowing of each other, so none is \
+        "two copies of authority/ have issued keys of one generation for {0}, so none is \
          the newest; issue another with {command} and hand it out first", command = get_issuing_command(.0)
     )]
     ConcurrentKeys(Identity),

@@ -58,6 +58,8 @@ pub struct Authority {
     new_keys: BTreeMap<Identity, KeyPair>,
     /// The store nodes that have sent their registries, with whether each can serve views.
     queried_stores: BTreeMap<StoreId, bool>,
+    /// Whether a store node has reported that all of them know protocol version 4.
+    is_upgrade_complete: bool,
     /// Where the store nodes that this command has revoked were running.
     revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.
@@ -150,6 +152,12 @@ impl Authority {
     /// workers, those move to a generation above that of every unreported key.
     pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
         let record = self.edit_record(identity)?;
+        if let [.., previous, newest] = &record.certificates[..]
+            && previous.issuance.generation == newest.issuance.generation
+            && !matches!(identity, Identity::Store(_))
+        {
+            return Err(AuthorityError::ConcurrentKeys(identity.clone()).into());
+        }
         let newest = record.certificates.last();
         record.revoke_below(newest.map_or(record.generation, |key| key.issuance.generation));
         let certificates = record.certificates.clone();

@@ -63,14 +63,9 @@ impl Authority {
         )
         .await;
         let mut views = Vec::new();
-        let own_records = self.registry.holders.clone();
-        let mut reported_ids = BTreeSet::new();
         for (id, answer) in (1..).zip(answers) {
             let (registries, status) = answer.unwrap_or_default();
             if let Some((registry, retained_records)) = &registries {
-                let records = retained_records.iter().chain([&registry.content.holders]);
-                let records = records.flat_map(HolderRecords::values);
-                reported_ids.extend(records.flat_map(|record| &record.revocation_ids));
                 self.merge_registry(registry)?;
                 self.merge_earlier_revocations(registry)?;
                 if let Some(records) = retained_records {
@@ -85,7 +80,6 @@ impl Authority {
                 status,
             });
         }
-        self.extend_unreported_revocations(&own_records, &reported_ids)?;
         self.registry.is_rotation_provisional &= !self.has_queried_majority();
         if self.has_old_store() {
             self.registry.view_settings = None;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{KeyPair, PublicKeyData};
 
@@ -56,6 +56,7 @@ impl Authority {
             root_certificate,
             saved_registry: None,
             new_keys: BTreeMap::new(),
+            wall_clock: SystemTime::now,
             queried_stores: BTreeMap::new(),
             is_upgrade_complete: false,
             revoked_addresses: Vec::new(),
@@ -96,6 +97,7 @@ impl Authority {
             registry,
             saved_registry,
             new_keys: BTreeMap::new(),
+            wall_clock: SystemTime::now,
             queried_stores: BTreeMap::new(),
             is_upgrade_complete: false,
             revoked_addresses: Vec::new(),

@@ -186,30 +186,16 @@ fn restored_directory_without_a_node_neither_revives_nor_misses_a_key() {
             true => change_farm(&directory, |_| Ok(())),
             false => change_farm(&directory, issue_key),
         };
-        let mut merged =
-            change_farm(
-                &FarmDirectory::new(restored.path()),
-                |authority| match keeps_newest_key {
-                    true => authority.revoke_old_keys(&Identity::Worker),
-                    false => authority.revoke(&Identity::Worker),
-                },
-            );
+        let mut merged = change_farm(&FarmDirectory::new(restored.path()), |authority| {
+            authority.wall_clock = || SystemTime::now() + Duration::from_secs(1);
+            match keeps_newest_key {
+                true => authority.revoke_old_keys(&Identity::Worker),
+                false => authority.revoke(&Identity::Worker),
+            }
+        });
         merged.content.merge(&current.content);
         assert_eq!(merged.content.holders[&Identity::Worker].certificates, []);
     }
-}
-
-#[test]
-fn generations_stay_within_the_limit_of_earlier_releases() {
-    let (_root, directory) = create_farm();
-    let registry = change_farm(&directory, |authority| {
-        (0..100).try_for_each(|_| {
-            authority.revoke(&Identity::Worker)?;
-            authority.issue_key(&Identity::Worker, None)?;
-            authority.revoke_old_keys(&Identity::Worker)
-        })
-    });
-    assert!(registry.content.holders[&Identity::Worker].generation < MAX_GENERATION);
 }
 
 #[tokio::test]

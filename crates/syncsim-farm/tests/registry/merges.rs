@@ -1,7 +1,7 @@
-//! Revocations that another copy of the operator's directory lacks.
+//! Revocations that another copy of the operator's directory lacks, with wrong clocks.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use syncsim_farm::authority::{Authority, Delivery};
 use syncsim_farm::config::*;
@@ -10,6 +10,10 @@ use syncsim_farm::identity::{Identity, TeamName};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::farm::*;
+
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+const WRONG_CLOCKS: [fn() -> SystemTime; 2] =
+    [|| SystemTime::now() + YEAR, || SystemTime::now() - YEAR];
 
 /// Returns a socket whose port refuses connections.
 fn bind_closed_socket() -> TcpSocket {
@@ -75,45 +79,48 @@ impl Cluster {
 
 #[tokio::test]
 async fn node_that_missed_rotations_keeps_its_revocations_but_not_the_old_authority() {
-    let (cluster, listener) = Cluster::start().await;
-    let farm = &cluster.farm;
-    farm.start_server(&cluster.stores[0], listener);
-    let client = farm.copy_role(&get_team());
-    let old_copy = farm.copy_directory();
-    let old_team: TeamName = "unlisted".parse().unwrap();
-    let stray_copy = farm.copy_directory();
-    stray_copy.directory.add_team(&old_team).unwrap();
-    let mut authority = cluster.open_authority(&old_copy, &[1]).await;
-    authority.revoke(&get_team()).unwrap();
-    authority.publish().await.unwrap();
-    for _ in 0..2 {
-        let mut authority = cluster.open_authority(farm, &[2, 3]).await;
-        authority.rotate().unwrap();
+    for wall_clock in WRONG_CLOCKS {
+        let (cluster, listener) = Cluster::start().await;
+        let farm = &cluster.farm;
+        farm.start_server(&cluster.stores[0], listener);
+        let client = farm.copy_role(&get_team());
+        let old_copy = farm.copy_directory();
+        let old_team: TeamName = "unlisted".parse().unwrap();
+        let stray_copy = farm.copy_directory();
+        stray_copy.directory.add_team(&old_team).unwrap();
+        let mut authority = cluster.open_authority(&old_copy, &[1]).await;
+        authority.revoke(&get_team()).unwrap();
         authority.publish().await.unwrap();
-    }
+        for _ in 0..2 {
+            let mut authority = cluster.open_authority(farm, &[2, 3]).await;
+            authority.wall_clock = wall_clock;
+            authority.rotate().unwrap();
+            authority.publish().await.unwrap();
+        }
 
-    // The worker offers the rotated registry to node 1.
-    let mut worker = farm.copy_role(&Identity::Worker);
-    worker.store_addresses.clone_from(&cluster.addresses);
-    assert_eq!(probe_access(&worker).await, "ok");
-    wait_for_outcome(&client, "has been revoked").await;
-    let old_client = stray_copy.copy_role(&Identity::Client { team: old_team });
-    assert_ne!(probe_access(&old_client).await, "ok");
+        // The worker offers the rotated registry to node 1.
+        let mut worker = farm.copy_role(&Identity::Worker);
+        worker.store_addresses.clone_from(&cluster.addresses);
+        assert_eq!(probe_access(&worker).await, "ok");
+        wait_for_outcome(&client, "has been revoked").await;
+        let old_client = stray_copy.copy_role(&Identity::Client { team: old_team });
+        assert_ne!(probe_access(&old_client).await, "ok");
 
-    // A restart without the data directory.
-    let store = &cluster.stores[0];
-    fs::remove_dir_all(store.certificate_file.with_file_name("data")).unwrap();
-    let (listener, address) = bind_loopback().await;
-    farm.start_server(store, listener);
-    let connect_to = |address: &String| FarmAccess {
-        store_addresses: vec![address.clone()],
-        ..client.clone()
-    };
-    wait_for_outcome(&connect_to(&address), "has been revoked").await;
+        // A restart without the data directory.
+        let store = &cluster.stores[0];
+        fs::remove_dir_all(store.certificate_file.with_file_name("data")).unwrap();
+        let (listener, address) = bind_loopback().await;
+        farm.start_server(store, listener);
+        let connect_to = |address: &String| FarmAccess {
+            store_addresses: vec![address.clone()],
+            ..client.clone()
+        };
+        wait_for_outcome(&connect_to(&address), "has been revoked").await;
 
-    cluster.publish_to_all_nodes().await;
-    for store in &cluster.stores {
-        assert!(TlsContext::load(store).unwrap().has_revoked(&get_team()));
+        cluster.publish_to_all_nodes().await;
+        for store in &cluster.stores {
+            assert!(TlsContext::load(store).unwrap().has_revoked(&get_team()));
+        }
     }
 }
 
@@ -152,16 +159,17 @@ async fn old_authority_revokes_nothing_on_a_node_that_starts_after_the_rotation(
 
 #[tokio::test]
 async fn revocation_covers_a_key_that_another_copy_issued_after_its_own_revocation() {
-    for (revocation_count, keeps_newest_key) in UNREPORTED_COUNTS
+    for (wall_clock, keeps_newest_key) in WRONG_CLOCKS
         .into_iter()
-        .flat_map(|count| [(count, false), (count, true)])
+        .flat_map(|clock| [(clock, false), (clock, true)])
     {
         let (farm, listener) = TestFarm::create().await;
         let store = farm.copy_role(&Identity::Store(1));
         farm.start_server(&store, listener);
         let copy = farm.copy_directory();
         let mut authority = Authority::open(&copy.directory).unwrap();
-        for _ in 0..revocation_count {
+        authority.wall_clock = wall_clock;
+        for _ in 0..3 {
             authority.revoke(&get_team()).unwrap();
         }
         authority.add_team(&TeamName::default()).unwrap();
@@ -194,16 +202,14 @@ async fn revocation_covers_a_key_that_another_copy_issued_after_its_own_revocati
 
 #[tokio::test]
 async fn revocation_of_old_keys_covers_an_unreported_key_while_a_node_is_silent() {
-    for key_count in UNREPORTED_COUNTS {
+    for wall_clock in WRONG_CLOCKS {
         let (cluster, listener) = Cluster::start().await;
         let farm = &cluster.farm;
         farm.start_server(&cluster.stores[0], listener);
         let copy = farm.copy_directory();
         let stale_copy = farm.copy_directory();
         let mut authority = Authority::open(&copy.directory).unwrap();
-        for _ in 1..key_count {
-            authority.issue_key(&get_team(), None).unwrap();
-        }
+        authority.wall_clock = wall_clock;
         authority.add_team(&TeamName::default()).unwrap();
         drop(authority);
         let mut authority = cluster.open_authority(farm, &[1, 2]).await;
@@ -293,35 +299,33 @@ async fn worker_finds_a_replacement_from_a_directory_that_lacks_its_renewal() {
 }
 
 #[tokio::test]
-async fn revocation_of_old_keys_needs_a_key_that_follows_those_of_both_copies() {
-    for (own_count, other_count) in [(1, 1), (1, 3), (3, 1)] {
-        let (farm, listener) = TestFarm::create().await;
-        farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
-        let copy = farm.copy_directory();
-        for (farm, count) in [(&farm, own_count), (&copy, other_count)] {
-            for _ in 0..count {
-                farm.directory.add_team(&TeamName::default()).unwrap();
-            }
-        }
-        let clients = [&farm, &copy].map(|farm| farm.copy_role(&get_team()));
-        copy.run_command(|_| Ok(())).await;
-        farm.run_command(|authority| {
-            let error = authority.revoke_old_keys(&get_team()).unwrap_err();
-            assert!(error.to_string().contains("none is the newest"), "{error}");
-            Ok(())
-        })
+async fn revocation_of_old_keys_refuses_to_keep_two_keys_of_one_generation() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let copy = farm.copy_directory();
+    for farm in [&farm, &copy] {
+        let mut authority = Authority::open(&farm.directory).unwrap();
+        authority.wall_clock = || SystemTime::UNIX_EPOCH + YEAR;
+        authority.add_team(&TeamName::default()).unwrap();
+    }
+    let clients = [&farm, &copy].map(|farm| farm.copy_role(&get_team()));
+    copy.run_command(|_| Ok(())).await;
+    farm.run_command(|authority| {
+        let error = authority.revoke_old_keys(&get_team()).unwrap_err();
+        assert!(error.to_string().contains("none is the newest"), "{error}");
+        Ok(())
+    })
+    .await;
+    for client in &clients {
+        assert_eq!(probe_access(client).await, "ok");
+    }
+    farm.run_command(|authority| authority.issue_key(&get_team(), None))
         .await;
-        for client in &clients {
-            assert_eq!(probe_access(client).await, "ok");
-        }
-        farm.run_command(|authority| authority.issue_key(&get_team(), None))
-            .await;
-        copy.run_command(|authority| authority.revoke_old_keys(&get_team()))
-            .await;
-        assert_eq!(probe_access(&farm.copy_role(&get_team())).await, "ok");
-        for client in &clients {
-            wait_for_outcome(client, "has been revoked").await;
-        }
+    copy.run_command(|authority| authority.revoke_old_keys(&get_team()))
+        .await;
+    assert_eq!(probe_access(&farm.copy_role(&get_team())).await, "ok");
+    for client in &clients {
+        wait_for_outcome(client, "has been revoked").await;
     }
 }
 
