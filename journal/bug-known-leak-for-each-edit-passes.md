@@ -47,3 +47,6 @@ kinds. The cost is 32 edits, a restart and up to 150 minutes for each edit kind,
 **A regression of that fix.** An independent test of the oracles added a harmless timeout of 5 minutes to each edit, and its leak for each creation passed: the
 pending timeouts counted as what the items need. Growth now counts only if it lasts for 75 minutes, and 16 updates of one item first fill the pools that all
 items share. `creation_leaks` has both cases. A pool that takes one connection for each of 4 or more recent documents still hides a leak for each creation.
+
+The same test found that a model with `readState`, whose state is one item, got no verdict although it had updates. The probe now takes the elements of the
+array or object that the creations have extended for its documents. `creation_leaks` runs its custom kinds on such a state too.

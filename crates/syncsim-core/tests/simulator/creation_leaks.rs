@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use syncsim_core::contract::{AcknowledgementLevel, Contract, EditKind, FaultKind};
 use syncsim_core::engine::*;
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId, Seed};
@@ -18,13 +19,13 @@ use crate::plans::*;
 
 const TIMER_PERIOD: Duration = Duration::from_secs(3_600);
 
-/// An edit names its kind and its document, whose content is the ID of its last edit.
+/// An edit has its kind, its selector and its document, whose content is the ID of its last edit.
 #[derive(Default)]
 struct Documents;
 
 impl Workload for Documents {
-    type Edit = (String, ItemId);
-    type Item = EditId;
+    type Edit = (String, u32, ItemId);
+    type Item = Value;
 
     fn prepare_edit(
         &mut self,
@@ -33,7 +34,7 @@ impl Workload for Documents {
         _: &mut dyn StateReader<ConvergenceModel<Self>>,
     ) -> EngineResult<Option<Self::Edit>> {
         let document = intent.target.unwrap_or(ItemId(edit.0));
-        Ok(Some((intent.kind.to_string(), document)))
+        Ok(Some((intent.kind.to_string(), intent.selector, document)))
     }
 }
 
@@ -57,6 +58,8 @@ enum Trigger {
 #[derive(Clone)]
 struct DocumentEngine {
     trigger: Trigger,
+    /// Whether one item has all documents in an array, so that an update selects its document itself.
+    has_single_item: bool,
     uses_timers: bool,
     /// Whether each edit also starts a timer that fires once.
     has_timeouts: bool,
@@ -148,8 +151,16 @@ impl Client<ConvergenceModel<Documents>> for DocumentNode {
         context: &mut Context<'_>,
         _: NotebookId,
         id: EditId,
-        (kind, document): &(String, ItemId),
+        (kind, selector, document): &(String, u32, ItemId),
     ) -> EngineResult<()> {
+        let selected = self
+            .documents
+            .keys()
+            .cycle()
+            .nth(*selector as usize)
+            .copied();
+        let is_selected = self.engine.has_single_item && kind != "create";
+        let document = &selected.filter(|_| is_selected).unwrap_or(*document);
         let is_new = self.documents.insert(*document, id).is_none();
         self.update_count += u32::from(!is_new);
         if self.engine.has_timeouts {
@@ -174,7 +185,10 @@ impl Client<ConvergenceModel<Documents>> for DocumentNode {
     }
 
     fn list_items(&mut self, _: &mut Context<'_>, _: NotebookId) -> EngineResult<Vec<ItemId>> {
-        Ok(self.documents.keys().copied().collect())
+        Ok(match self.engine.has_single_item {
+            true => vec![ItemId(0)],
+            false => self.documents.keys().copied().collect(),
+        })
     }
 
     fn read_item(
@@ -182,8 +196,13 @@ impl Client<ConvergenceModel<Documents>> for DocumentNode {
         _: &mut Context<'_>,
         _: NotebookId,
         item: ItemId,
-    ) -> EngineResult<Option<EditId>> {
-        Ok(self.documents.get(&item).copied())
+    ) -> EngineResult<Option<Value>> {
+        Ok(match self.engine.has_single_item {
+            true => {
+                (item == ItemId(0)).then(|| json!({"documents": Vec::from_iter(&self.documents)}))
+            }
+            false => self.documents.get(&item).map(|edit| json!(edit)),
+        })
     }
 }
 
@@ -206,13 +225,16 @@ fn assert_outcome(
     }
     let mut plan = create_plan((1..=20).map(|index| (index * 1_000, edit.clone())));
     plan.clients.truncate(1);
-    for (uses_timers, has_timeouts, leak_kind) in [
-        (false, false, "connection_leak"),
-        (true, false, "timer_leak"),
-        (true, true, "timer_leak"),
+    let is_custom = matches!(edit_kinds[0], EditKind::Custom(_));
+    for (has_single_item, uses_timers, has_timeouts, leak_kind) in [
+        (false, false, false, "connection_leak"),
+        (is_custom, false, false, "connection_leak"),
+        (false, true, false, "timer_leak"),
+        (is_custom, true, true, "timer_leak"),
     ] {
         let engine = DocumentEngine {
             trigger,
+            has_single_item,
             uses_timers,
             has_timeouts,
             edit_kinds: edit_kinds.to_vec(),
@@ -229,7 +251,8 @@ fn assert_outcome(
                 outcome => panic!("seed {seed}: {outcome:?}"),
             }
         }));
-        let description = format!("{trigger:?}, {edit_kinds:?}, {leak_kind}, {has_timeouts}");
+        let description =
+            format!("{trigger:?}, {edit_kinds:?}, {leak_kind}, {has_single_item}, {has_timeouts}");
         assert_eq!(outcomes, ["pass", expected].into(), "{description}");
     }
 }

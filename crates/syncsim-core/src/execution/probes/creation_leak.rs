@@ -5,6 +5,7 @@
 
 use serde_json::Value;
 
+use super::documents::{DocumentCollection, count_values};
 use super::fault_leak::{
     Fault, RECONNECTION_TIME, RESET_COUNT, Resource, TIMER_EXPIRY, find_growth,
 };
@@ -59,6 +60,12 @@ impl<E: Engine> Simulation<'_, E> {
         {
             return Ok(Some(intent.clone()));
         }
+        let [before, after] = [&initial_state, &state].map(encode_state::<E::Model>);
+        let Some(collection) = DocumentCollection::find_grown(&before, &after, MIN_ITEM_COUNT)
+        else {
+            self.count_unjudged_creation();
+            return Ok(None);
+        };
         let new_items: Vec<_> = (state.into_keys())
             .filter(|item| !initial_state.contains_key(item))
             .collect();
@@ -67,57 +74,57 @@ impl<E: Engine> Simulation<'_, E> {
             process,
             min_growth: (growth / 2).clamp(1, MIN_REGAINED_COUNT),
         };
-        self.update_new_items(suspect, intent, &new_items)
+        self.update_new_items(suspect, intent, &collection, &new_items)
     }
 
-    /// Updates `items`, which `creation` has made, with each edit kind of the contract. Returns `creation` if
-    /// `suspect` does not grow by that, and otherwise the last update, unless that may create too.
+    /// Updates documents of `collection` with each edit kind of the contract. `creation` has made `items`.
+    /// Returns `creation` if `suspect` does not grow by that, and otherwise the last update, unless that may create too.
     fn update_new_items(
         &mut self,
         suspect: Suspect,
         creation: &EditIntent,
+        collection: &DocumentCollection,
         items: &[ItemId],
     ) -> Result<Option<EditIntent>, Abort> {
         let contract = self.contract.clone();
         let update_kinds = (contract.edit_kinds.iter()).filter(|&kind| {
             *kind != creation.kind && kind.get_properties().effect == ItemEffect::Update
         });
+        let indexes = 0..RESET_COUNT as usize;
         let mut is_unneeded = false;
-        for kind in update_kinds.filter(|_| items.len() >= MIN_ITEM_COUNT) {
+        for kind in update_kinds {
             // A custom model may select its item by either field.
             let create_update = |index: usize| EditIntent {
                 kind: kind.clone(),
-                target: Some(items[index]),
+                target: items.get(index).copied(),
                 selector: index as u32,
                 size_bytes: 1,
                 ..creation.clone()
             };
             let initial_state = self.read_author(creation)?;
             // The updates of one item fill the pools that all items share.
-            self.has_lasting_growth(suspect, items.iter().map(|_| create_update(0)))?;
+            self.has_lasting_growth(suspect, indexes.clone().map(|_| create_update(0)))?;
             let first_state = self.read_author(creation)?;
-            let has_grown =
-                self.has_lasting_growth(suspect, (0..items.len()).map(create_update))?;
+            let has_grown = self.has_lasting_growth(suspect, indexes.clone().map(create_update))?;
             let state = self.read_author(creation)?;
-            let is_newly_updated = |item: &&ItemId| {
-                let value = initial_state.get(item);
-                first_state.get(item) == value
-                    && state.get(item).is_some_and(|new| Some(new) != value)
-            };
+            let [initial, before, after] =
+                [&initial_state, &first_state, &state].map(encode_state::<E::Model>);
             if !has_grown {
-                is_unneeded |= items.iter().filter(is_newly_updated).count() >= MIN_ITEM_COUNT;
+                is_unneeded |= collection.count_updated_documents([&initial, &before, &after])
+                    >= MIN_ITEM_COUNT;
             } else if !may_have_created::<E::Model>(&first_state, &state) {
                 // The last item has its connection or timer now, so a further update needs none.
                 return Ok(self.repeated_edit.clone());
-            } else if state.len() < first_state.len() + MIN_REGAINED_COUNT {
+            } else if collection.count_documents(&after)
+                < collection.count_documents(&before) + MIN_REGAINED_COUNT
+            {
                 // Unlike the growth of a kind that creates items, this one is for existing items.
                 return Ok(None);
             }
             self.restart_and_read()?;
         }
         if !is_unneeded {
-            let check_counts = &mut self.checkers.coverage.check_counts;
-            *(check_counts.entry(UNJUDGED_CREATIONS_COUNTER.into())).or_default() += 1;
+            self.count_unjudged_creation();
         }
         Ok(is_unneeded.then(|| creation.clone()))
     }
@@ -147,6 +154,11 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(true)
     }
 
+    fn count_unjudged_creation(&mut self) {
+        let check_counts = &mut self.checkers.coverage.check_counts;
+        *(check_counts.entry(UNJUDGED_CREATIONS_COUNTER.into())).or_default() += 1;
+    }
+
     fn read_author(&mut self, intent: &EditIntent) -> Result<NotebookState<E::Model>, Abort> {
         self.read_notebook(self.find_author(intent), intent.notebook)
     }
@@ -161,19 +173,14 @@ impl<E: Engine> Simulation<'_, E> {
     }
 }
 
+fn encode_state<M: Model>(state: &NotebookState<M>) -> Value {
+    serde_json::to_value(state).unwrap_or_default()
+}
+
 /// Returns true if `after` has new items, or has many more JSON values: a custom model may keep its
 /// documents inside of one item.
 fn may_have_created<M: Model>(before: &NotebookState<M>, after: &NotebookState<M>) -> bool {
-    let count_state_values =
-        |state| serde_json::to_value(state).map_or(0, |json| count_values(&json));
+    let count_state_values = |state| count_values(&encode_state::<M>(state));
     after.keys().any(|item| !before.contains_key(item))
         || count_state_values(after) >= count_state_values(before) + MIN_ITEM_COUNT
-}
-
-fn count_values(json: &Value) -> usize {
-    1 + match json {
-        Value::Array(elements) => elements.iter().map(count_values).sum(),
-        Value::Object(members) => members.values().map(count_values).sum(),
-        _ => 0,
-    }
 }

@@ -11,6 +11,7 @@ mod connection_leak;
 mod control;
 mod control_edits;
 mod creation_leak;
+mod documents;
 mod fault_leak;
 mod flood;
 mod fresh_start;
