@@ -46,6 +46,9 @@ if another has enabled protocol version 4, which takes a report from every node.
 
 **Test.** `team_that_is_added_to_an_upgraded_farm_learns_no_other_name`, for each release, with none, one and all of three nodes stopped. The former known-issue test failed before.
 
+**A directory from before the views,** restored and changed twice without a node, started them again and gave later teams all names, as an independent test of the farm found. A merge took the settings
+only from a higher version, and now also if it has none. Test: `directory_from_before_views_with_a_higher_version_keeps_them`. It was not run without the fix; the finder's script failed before.
+
 **Not fixed while a store node runs an earlier release, or on separate machines while none answers.** No fix exists but to refuse the team. Either node has a registry without views, and gives it to any valid
 certificate. A node cannot sign a view, and the team's view cannot bring it one, because the key to the whole registry inside is only in the whole. The releases promise that
 `add-team` needs no node, and themselves hand out every name, so refusing would break a documented procedure for less than it costs. The command warns instead.

@@ -249,7 +249,8 @@ impl Registry {
             let record = self.holders.entry(identity.clone()).or_default();
             record.merge(other_record);
         }
-        if other.version > self.version && !other.is_view {
+        // Starting the views again would count every present team as informed.
+        if (other.version > self.version || self.view_settings.is_none()) && !other.is_view {
             self.view_settings.clone_from(&other.view_settings);
         }
         self.version = self.version.max(other.version);

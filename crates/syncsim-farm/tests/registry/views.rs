@@ -126,3 +126,22 @@ async fn only_a_team_takes_a_view_as_its_registry() {
     let error = Authority::open(&farm.directory).err().unwrap();
     assert!(error.to_string().contains("a team's view"), "{error}");
 }
+
+#[tokio::test]
+async fn directory_from_before_views_with_a_higher_version_keeps_them() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.remove_registry();
+    add_team(&farm, "early-team");
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let restored = farm.copy_directory();
+    farm.run_command(|_| Ok(())).await;
+    let late_client = farm.copy_role(&add_team(&farm, "late-team"));
+    farm.run_command(|_| Ok(())).await;
+    for _ in 0..5 {
+        add_team(&restored, "early-team");
+    }
+    restored.run_command(|_| Ok(())).await;
+    for text in read_registries(&late_client).await {
+        assert!(!text.contains("early-team"), "{text}");
+    }
+}
