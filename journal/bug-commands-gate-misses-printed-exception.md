@@ -15,3 +15,6 @@ The words that group failures are unchanged, so committed files keep their ident
 **Other options and limits.** Comparing all output would make every added log line a regression. A host keeps only the end of the output, so the start of a longer error is not compared.
 
 The first version included Go's `[signal … pc=…]` line, which every rebuild changes, and the note that the gate appends to a saved failure. An independent test found the former.
+That test found two more faults of it. An ID on a later line kept the whole message from recurring, so a new error code on the first counted as a value: the rule now applies to each line
+(`further_code_is_a_regression_although_the_next_line_has_a_value`). And a log line with the real time after a traceback failed the gate of the same build: dates and times of day are now left out,
+and a file of the current build needs only the same words.

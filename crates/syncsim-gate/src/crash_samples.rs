@@ -20,7 +20,7 @@ use crate::variants::VariantSearch;
 
 /// How many variants of one plan are executed for their messages in each round. Most values vary in the first.
 const SAMPLED_VARIANT_COUNTS: [usize; 2] = [12, 32];
-/// A message that recurs with this many seeds of a plan has no random value, so it must be found exactly. One line may
+/// A message or line that recurs with this many seeds of a plan has no random value, so it must be found exactly. One line may
 /// throw several codes, and a new one.
 const CONSTANT_MESSAGE_SEED_COUNT: usize = 3;
 /// A plain word is a value, such as a random ID, only if this many messages differ in it. One line may throw a few
@@ -44,12 +44,14 @@ impl SiteSamples {
             false => has_similar_words(it, own),
         }));
         let word_lists = BTreeSet::from_iter(relatives.iter().map(|it| &it.words));
-        let is_constant = |token: &&String| relatives.iter().all(|it| it.tokens.contains(token));
-        let mut other_tokens = other.tokens.iter();
+        let is_constant = |token: &&String| {
+            (relatives.iter()).all(|message| message.list_tokens().any(|it| it == *token))
+        };
+        let mut other_tokens = other.list_tokens();
         let has_variable_words =
             || has_similar_words(own, other) && word_lists.len() >= MIN_DISTINCT_WORD_COUNT;
         (has_equal_words || has_variable_words())
-            && (own.tokens.iter().filter(is_constant))
+            && (own.list_tokens().filter(is_constant))
                 .all(|token| other_tokens.any(|it| it == token))
     }
 }
@@ -151,7 +153,18 @@ impl<'a> CrashRecorder<'a> {
     ) -> bool {
         (self.samples[BuildRole::Current as usize].get(&violation.into())).is_some_and(|site| {
             let seed_count = site.messages.get(message).map_or(0, BTreeSet::len);
-            seed_count < CONSTANT_MESSAGE_SEED_COUNT && site.can_produce_message(message, other)
+            let is_constant = |line: &Vec<String>| {
+                let samples = site
+                    .messages
+                    .iter()
+                    .filter(|(it, _)| it.lines.contains(line));
+                BTreeSet::from_iter(samples.flat_map(|(_, seeds)| seeds)).len()
+                    >= CONSTANT_MESSAGE_SEED_COUNT
+            };
+            seed_count < CONSTANT_MESSAGE_SEED_COUNT
+                && (message.lines.iter())
+                    .all(|line| other.lines.contains(line) || !is_constant(line))
+                && site.can_produce_message(message, other)
         })
     }
 

@@ -147,8 +147,9 @@ pub fn check_saved_failure(
             false => (SavedPlanStatus::Changed, None),
         });
     };
-    // With a baseline, each crash needs its own evidence. Otherwise the file is that evidence.
-    let is_covered = executor.has_baseline() && is_same_failure(&violation, &saved.violation);
+    // With a baseline, each crash needs its own evidence. Otherwise the file of another build is that evidence.
+    let is_covered = (executor.has_baseline() || file.is_from_current_build)
+        && is_same_failure(&violation, &saved.violation);
     if !is_covered && !executor.find_saved_message(&plan, &violation, &saved.violation)? {
         return Ok((SavedPlanStatus::Changed, None));
     }

@@ -145,3 +145,24 @@ fn further_code_of_a_line_that_throws_several_is_a_regression() {
     };
     assert!(failure.violation.message.ends_with("HTTP 500"));
 }
+
+#[test]
+fn further_code_is_a_regression_although_the_next_line_has_a_value() {
+    fn throw_known_code(plan: &Plan) -> Option<&'static str> {
+        let messages = ["7|HTTP 400\nrequest NUMBER", "7|HTTP 404\nrequest NUMBER"];
+        has_action(plan, &RESET).then_some(messages[plan.seed.0 as usize % 2])
+    }
+    let current: Engine = |plan| match has_action(plan, &SUSPEND) {
+        true => throw_known_code(plan).and(Some("7|HTTP 500\nrequest NUMBER")),
+        false => throw_known_code(plan),
+    };
+    let conclusion = ScriptedExecutor::with_known_crash(current, throw_known_code, false)
+        .judge_shrunk_plan(
+            &create_plan(&[EDIT, SUSPEND, RESET]),
+            create_plan(&[EDIT, RESET]),
+        );
+    assert!(
+        matches!(conclusion, Conclusion::Regression(_)),
+        "{conclusion:?}"
+    );
+}
