@@ -9,8 +9,13 @@ a stale revocation in a frozen tab then failed only 1 of 1,000 seeds, below the 
 
 **Test.** `outbox::connected_tab_that_does_not_push_the_outbox_of_a_closed_one_fails`, in which 9 of 100 seeds fail. It was not run without the chain.
 
-**Not fixed.** All 7 mutants still pass 1,000 `quick` and 20 `release` seeds. In all four traces of the reference engine that were read, another tab connected or started soon after the
-close. Dropping the closed tab's message instead of reloading it was not tried.
-tests/mutation/survivors/reference.toml lists them; see [Testing the oracles by mutation](mutation.md).
+**The chain did not catch the 7.** They still passed 1,000 `quick` and 20 `release` seeds. In the traces that were read, the edit went to another tab, the close preceded it, or a fault made another tab reconnect soon after.
+
+**Fix.** A probe on the idle system, in 1 seed of 8 with tabs: a tab reloads, makes an edit, and closes at its first acknowledgement. `convergence` and `durability` then judge the result. Six of the mutants fail it.
+The seventh omits the notification of a new epoch, and is equivalent: every tab reconnects after a restore, and pushes the shared outbox after the response with that epoch.
+
+**Cost.** Two more settlement timeouts and a read in those seeds, which have another trace hash on a new build.
+
+**Test.** `outbox::outbox_of_a_closed_tab_is_checked_although_the_faults_of_the_plan_repair_it`, and one of the mutants in CI's sample. The survivors' list had it before the probe.
 
 The other 7 need an interleaving that the presets rarely reach. That is the documented limit of sampling, which docs/bug-detection.md lists, and no oracle is known to accept their wrong states.
