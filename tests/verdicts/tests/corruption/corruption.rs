@@ -1,7 +1,7 @@
 //! The corruptions of one edit, as functions of an item that a correct engine returns.
 
 use syncsim::ItemId;
-use syncsim::model::schema::{Change, Element, Item, Value};
+use syncsim::model::schema::{Change, Edit, Element, Item, Value};
 
 use crate::history::ObservedEdit;
 
@@ -54,6 +54,29 @@ pub fn find_element(change: &Change) -> Option<u32> {
         | Change::IncrementElement { element, .. } => Some(element),
         _ => None,
     }
+}
+
+/// Returns the elements between which `edit` inserts or moves its element in `seen_item`.
+pub fn list_neighbors<'a>(edit: &Edit, seen_item: Option<&'a Item>) -> Vec<&'a Element> {
+    let (
+        Change::MoveElement {
+            element, new_index, ..
+        }
+        | Change::InsertElement {
+            element,
+            index: new_index,
+            ..
+        },
+        Some(item),
+    ) = (&edit.change, seen_item)
+    else {
+        return Vec::new();
+    };
+    let others = (item.get_list(&edit.field).iter()).filter(|other| other.id != *element);
+    others
+        .take(new_index + 1)
+        .skip(new_index.saturating_sub(1))
+        .collect()
 }
 
 /// Returns true if the base-4 digit of `amount` in `sum` is not 0.

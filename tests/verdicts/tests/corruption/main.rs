@@ -227,8 +227,9 @@ fn forbidden_corruptions_of_notes_are_reported() {
         ReferenceEngine::default(),
         // The first hides a tag in an offline tab, which a deletion cannot have reached. The second hides
         // the removal of a tag that was added twice. The third hides text in a re-created item whose
-        // first version its author never had.
-        get_seeds(300).chain([81_004_411, 81_005_742, 81_000_822]),
+        // first version its author never had. The fourth restores a tag that was added once, although only
+        // one of its removals may be lost.
+        get_seeds(300).chain([81_004_411, 81_005_742, 81_000_822, 97_002_035]),
         &saved_plans,
         |_| false,
     );
@@ -239,7 +240,8 @@ fn forbidden_corruptions_of_rows_are_reported() {
     let options = EngineOptions::from([("design".into(), "state_reupload".into())]);
     assert_no_holes(
         CorrectEngine::<RowModel>::configure(&options).unwrap(),
-        get_seeds(100),
+        // This hides an edit after a restart, minutes before its author is wiped and revoked.
+        get_seeds(100).chain([97_002_092]),
         &[],
         |_| false,
     );

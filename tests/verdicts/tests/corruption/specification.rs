@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use syncsim::model::schema::{Change, Edit, Element, Item};
+use syncsim::model::schema::{Change, Edit, Item};
 use syncsim::{ItemId, NodeId};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use crate::corruption::{Corruption, CorruptionKind, find_element, has_position};
+use crate::corruption::{Corruption, CorruptionKind, find_element, has_position, list_neighbors};
 use crate::history::{History, NodeEvent, ObservedEdit};
 
 /// The `persistence_delay` of the engines, and a margin for running syncs.
@@ -86,29 +86,6 @@ fn reflects_write(item: Option<&Item>, write: &Edit, unit: &Edit) -> bool {
         ) => write.apply_to(Some(item.clone())).as_ref() == Some(item),
         _ => false,
     }
-}
-
-/// Returns the elements between which `edit` inserts or moves its element in `seen_item`.
-fn list_neighbors<'a>(edit: &Edit, seen_item: Option<&'a Item>) -> Vec<&'a Element> {
-    let (
-        Change::MoveElement {
-            element, new_index, ..
-        }
-        | Change::InsertElement {
-            element,
-            index: new_index,
-            ..
-        },
-        Some(item),
-    ) = (&edit.change, seen_item)
-    else {
-        return Vec::new();
-    };
-    let others = (item.get_list(&edit.field).iter()).filter(|other| other.id != *element);
-    others
-        .take(new_index + 1)
-        .skip(new_index.saturating_sub(1))
-        .collect()
 }
 
 /// Returns true if `other` writes what `unit` changes.
@@ -306,7 +283,14 @@ impl Specification<'_> {
         } else if self.has_revocation(edit, time) || self.is_recovering_from_revocation(edit) {
             Some(Allowance::Revocation)
         } else {
-            let created_at = self.list_edits(edit.edit.item).next()?.1.time;
+            let mut created_at = self.list_edits(edit.edit.item).next()?.1.time;
+            // A client that has discarded the parent may ignore the move.
+            if let Change::SetParent {
+                parent: Some(parent),
+            } = edit.edit.change
+            {
+                created_at = created_at.min(self.list_edits(parent).next()?.1.time);
+            }
             let mut events = history.list_events(NodeId::Backend, created_at, time);
             events
                 .any(|event| event == NodeEvent::DiskLoss)
@@ -500,7 +484,8 @@ impl Specification<'_> {
             if is_increment {
                 return !is_creation(&write.edit) && !is_required(write);
             }
-            reflects_write(item, &write.edit, unit)
+            (reflects_write(item, &write.edit, unit)
+                || is_removal && self.may_be_ineffective(&write.edit))
                 && !self.list_writes(unit).any(|(other_index, other)| {
                     let changes_item =
                         other.edit.apply_to(other.seen_item.clone()) != other.seen_item;
@@ -518,11 +503,6 @@ impl Specification<'_> {
             Some(Allowance::ConcurrentWinner)
         } else if is_removal && self.list_writes(unit).any(|write| !is_required(write.1)) {
             Some(Allowance::OptionalDependency)
-        } else if is_removal
-            && (self.list_writes(unit).last())
-                .is_some_and(|(_, write)| self.may_be_ineffective(&write.edit))
-        {
-            Some(Allowance::IneffectiveMove)
         } else {
             creations.nth(1).map(|_| Allowance::Recreation)
         }

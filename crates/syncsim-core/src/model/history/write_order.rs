@@ -280,9 +280,11 @@ fn must_take_effect<V>(write: &Write<V>, report: &Report<'_>) -> bool {
 
 impl Register<bool> {
     /// Returns true if a restore of the backend may have lost a removal. In an observed-remove set that
-    /// uncovers an addition, which later removals do not cancel.
+    /// uncovers an addition, which the removals of other additions do not cancel.
     pub fn may_lack_removal(&self, report: &Report<'_>) -> bool {
-        (self.writes[1..].iter()).any(|write| !write.value && report.may_be_retracted(write.edit))
+        let mut writes = self.writes[1..].iter();
+        writes.clone().filter(|write| write.value).count() > 1
+            && writes.any(|write| !write.value && report.may_be_retracted(write.edit))
     }
 }
 

@@ -184,12 +184,17 @@ impl Evidence<'_> {
             return Some(ExcuseReason::Rejection);
         }
         let excuse = record.excuse?;
+        // Only a read of the restarted author makes it expect the edit, so the edit has survived.
+        let has_survived_restart = record.process == reader.process
+            && record.disk_replacement_count == reader.disk_replacement_count;
+        // An edit with several excuses has the start of the first, which may be that restart.
+        let follows_other_fault = || {
+            let revocation = self.memberships.find_excuse(origin.index, record);
+            reader.restore_count > 0 || revocation.is_some_and(|other| other.start <= reader.time)
+        };
         let has_ended = match excuse.reason {
-            // Only a read of the restarted author makes it expect the edit, so the edit has survived.
-            ExcuseReason::Crash | ExcuseReason::DiskReplacement => {
-                record.process == reader.process
-                    && record.disk_replacement_count == reader.disk_replacement_count
-            }
+            ExcuseReason::Crash | ExcuseReason::DiskReplacement => has_survived_restart,
+            _ if has_survived_restart && !follows_other_fault() => true,
             ExcuseReason::BackendRestore => replica_excuse
                 .is_some_and(|replica| origin.index < replica.edit_count && replica.end.is_some()),
             _ => false,
