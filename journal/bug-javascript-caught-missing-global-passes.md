@@ -39,3 +39,6 @@ it is not `=== undefined`, so those forms of feature detection would end as `uns
 
 **Not fixed** for a value that passes through a parameter or a property, and for members outside the list, such as `process.binding`. Following those needs the call graph and the aliases of every object, and matching by name alone
 would turn unrelated errors of the engine into `unsupported`. `tests/known-issues/bugs/javascript_caught_missing_member_passes` is expected to fail.
+
+**Regression.** An independent test found that the check broke a variable with a non-ASCII name, which esbuild prints with escapes, and a function whose text the engine evaluates again.
+The check now replaces the identifier's own range, and is skipped where the bundle's imports are not in scope. `detected_or_replaced_api_in_a_variable_changes_no_verdict` has both cases, and its server failed without this fix.

@@ -9,10 +9,12 @@
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
 
-/** @typedef {{ name: string, start: number, isWrite?: boolean, isShorthand?: boolean, members?: string[] }} GlobalUse */
+/** @typedef {{ name: string, start: number, end: number, isWrite?: boolean, isShorthand?: boolean, members?: string[] }} GlobalUse */
 
 /** The analysis recurses once for each operand of a chain such as `a + b + c`, and generated code has long ones. */
 const STACK_SIZE_MEGABYTES = 256;
+/** It is false where the engine evaluates the text of a function again. */
+const IMPORTS_TEST = 'typeof syncsimImports === "object"';
 
 /** @param {string} code */
 async function listGlobalUses(code) {
@@ -31,15 +33,17 @@ async function listGlobalUses(code) {
 export async function addGlobalChecks(code, mayBeSloppy) {
   let output = "";
   let copiedLength = 0;
-  for (const { name, start, isWrite, isShorthand, members } of await listGlobalUses(code)) {
+  for (const { name, start, end, isWrite, isShorthand, members } of await listGlobalUses(code)) {
     const lines = isWrite ? code.slice(0, start).split("\n") : [];
     if (isWrite && mayBeSloppy(lines.length - 1, lines.at(-1)?.length ?? 0)) continue;
     output += code.slice(copiedLength, start) + (isShorthand ? `${name}: ` : "");
     const check = members
       ? `checkAliasUse(${name}, ${JSON.stringify(members)})`
       : `checkGlobalRead("${name}")`;
-    output += isWrite ? "syncsimImports.checkedGlobals." : `(syncsimImports.${check}, ${name})`;
-    copiedLength = isWrite ? start : start + name.length;
+    output += isWrite
+      ? "syncsimImports.checkedGlobals."
+      : `(${IMPORTS_TEST} && syncsimImports.${check}, ${name})`;
+    copiedLength = isWrite ? start : end;
   }
   return output + code.slice(copiedLength);
 }

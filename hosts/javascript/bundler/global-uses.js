@@ -48,10 +48,16 @@ function listGlobalUses(code) {
   // A target with a default value has two references.
   const uses = new Map(
     references.map((reference) => {
-      const { name, start } = /** @type {import("acorn").Identifier} */ (reference.identifier);
+      const { name, start, end } = /** @type {import("acorn").Identifier} */ (reference.identifier);
       return [
         start,
-        { name, start, isWrite: reference.isWrite(), isShorthand: offsets.shorthands.has(start) },
+        {
+          name,
+          start,
+          end,
+          isWrite: reference.isWrite(),
+          isShorthand: offsets.shorthands.has(start),
+        },
       ];
     }),
   );

@@ -79,8 +79,8 @@ export class MemberAliases {
       const isDeclared = Boolean(this.#references.get(identifier)?.resolved);
       const origins = isDeclared ? this.#listOrigins(identifier) : [];
       const members = origins.filter((origin) => origin.includes("."));
-      const { name, start } = identifier;
-      return members.length > 0 ? [{ name, start, members }] : [];
+      const { name, start, end } = identifier;
+      return members.length > 0 ? [{ name, start, end, members }] : [];
     });
   }
 

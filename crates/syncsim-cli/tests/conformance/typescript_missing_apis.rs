@@ -80,9 +80,16 @@ fn detected_or_replaced_api_in_a_variable_changes_no_verdict() {
         const { chdir } = process, Class = globalThis.Crypto, cache = globalThis.caches;
         function readShadowedMember(process) { const { stdin } = process; return stdin.fd; }
         console.log([() => chdir('/'), () => new Class(), () => cache.open(), () => readShadowedMember({})]
-            .map((run) => { try { run(); } catch (error) { return error.name[0]; } }).join(''));";
+            .map((run) => { try { run(); } catch (error) { return error.name[0]; } }).join(''));
+        function readFeature() { const café = process.features ?? {}; return café.absent; }
+        console.log(readFeature(), new Function(`return ${readFeature}`)()());";
     let log = read_backend_log(&[("src/backend.js", entry)]);
-    assert_eq!(log, ["undefined undefined 0 undefined", "TTTT"]);
+    let expected = [
+        "undefined undefined 0 undefined",
+        "TTTT",
+        "undefined undefined",
+    ];
+    assert_eq!(log, expected);
 }
 
 #[test]
