@@ -7,4 +7,7 @@ The gate reported a masked regression. `compare` of the same two campaigns print
 
 **Fix.** If the gate of `NEW` had the build of `OLD` as its baseline, each of its regressions is new. With another baseline, the gate's evidence is asked about each masked example.
 
-**Test.** `masked_crash_with_another_code_is_new_in_compare`, written after the fix. The campaigns above gave 0 before it, and 1 after it.
+**Test.** `masked_crash_with_another_code_is_new_in_compare`, written after the fix. The campaigns above gave 0 before it and 1 after it, and those of the test give 0 on the earlier program.
+
+**Not a bug:** if only `NEW` was gated, its masked problems are new even on an equal build. `new` means that no saved plan of `OLD` shows the problem, as for one that only other seeds find.
+Ten gated campaigns with masked problems, each compared with itself, had no new problem.

@@ -56,6 +56,10 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         .map(|connection| connection.config.farm.cluster_id);
     let remote_client = connection.map(|connection| connection.client);
     protect_local_farms(arguments.output_directory.as_deref());
+    // A build has the directories of its `files`, so it would differ once this one exists. `claim` reports an error.
+    if let Some(parent) = (arguments.output_directory.as_ref()).and_then(|path| path.parent()) {
+        _ = std::fs::create_dir_all(parent);
+    }
     let consequence = "the engine was not built and started yet";
     let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence)?;
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;

@@ -196,6 +196,63 @@ fn crash_with_a_truncated_kind_and_message_replays_and_is_known_only_with_the_sa
     }
 }
 
+#[test]
+fn crash_with_another_message_is_new_in_compare_although_its_trace_is_equal() {
+    let workspace = Workspace::new();
+    for (name, message) in [
+        ("old", "the upload failed"),
+        ("new", "the database is corrupt"),
+    ] {
+        write_typescript_project(&workspace, "", &format!("throw new Error('{message}');"));
+        workspace.run_command(&format!("{RUN} --output-directory {name}"), 1);
+    }
+    workspace.run_command("compare old new", 1);
+    workspace.run_command("compare new new", 0);
+}
+
+#[test]
+fn masked_crash_with_another_code_is_new_in_compare() {
+    let workspace = Workspace::new();
+    let write_engine = |code: u32| {
+        write_typescript_project(&workspace, "", "");
+        workspace.write_file(
+            "scenario.toml",
+            SCENARIO.replace("edit_count = 2", "edit_count = 8"),
+        );
+        let body = format!(
+            "(_, edit) {{ throw new Error(`HTTP ${{edit.kind === 'add' ? 404 : {code}}}`);"
+        );
+        let engine = (ENGINE.replace(r#"["add"]"#, r#"["add", "remove"]"#))
+            .replace("() { validateEdit();", &body);
+        workspace.write_file("engine/src/engine.ts", engine);
+    };
+    // The first edit of each of these seeds is an `add`.
+    let run = RUN.replace("--seed-count 1", "--first-seed 2 --seed-count 3");
+    write_engine(404);
+    workspace.run_command(&format!("{run} --output-directory old"), 1);
+    write_engine(500);
+    let command = format!("{run} --output-directory new --known-failures old --baseline old");
+    let summary = workspace.run_json_command(&command, 1);
+    assert_eq!(summary["problems"][0]["status"], "regression");
+    let path = summary["problems"][0]["failure_file"].as_str().unwrap();
+    assert_contains(path, "masked_failures/");
+    let comparison = workspace.run_json_command("compare old new", 1);
+    assert_eq!(comparison["problems"][0]["status"], "new");
+}
+
+#[test]
+fn campaign_resumes_in_a_nested_output_directory_among_its_files() {
+    let workspace = Workspace::new();
+    write_typescript_project(&workspace, "", "throw new Error('the upload failed');");
+    workspace.write_file(
+        "engine/package.json",
+        r#"{"type": "module", "syncsim": {"files": ["."]}}"#,
+    );
+    for _ in 0..2 {
+        workspace.run_command(&format!("{RUN} --output-directory engine/nightly/quick"), 1);
+    }
+}
+
 /// The client crashes in the seconds whose remainder of a division by 3 is one of `phases`.
 fn write_periodic_defect(workspace: &Workspace, phases: &[u64]) {
     let condition = format!("{phases:?}.includes(Math.floor(performance.now() / 1000) % 3)");

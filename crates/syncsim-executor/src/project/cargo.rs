@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use serde::Deserialize;
 
 use super::BuildTarget;
+use super::command::CHECKOUTS_DIRECTORY_NAME;
 use super::source_record::ArtifactDirectories;
 use crate::Build;
 use crate::ExecutorError::{self, InvalidInput};
@@ -15,8 +16,6 @@ use crate::ExecutorError::{self, InvalidInput};
 /// The `bin` directory of the Rust toolchain for wasm builds, if it is not the one in `PATH`.
 const WASM_TOOLCHAIN_VARIABLE: &str = "SYNCSIM_WASM_TOOLCHAIN";
 const WASM_TARGET: &str = "wasm32-unknown-unknown";
-/// In Cargo's target directory, it has one subdirectory for each checkout.
-const CHECKOUTS_DIRECTORY_NAME: &str = "syncsim-checkouts";
 /// Profiles of their own leave the artifacts of the user's `cargo build` and `cargo test` valid.
 const RELEASE_PROFILE: &[&str] = &[
     "--profile=syncsim",

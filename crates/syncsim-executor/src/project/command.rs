@@ -18,6 +18,8 @@ use crate::build::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
 
 /// The prefix of files that are not committed yet. A killed process leaves them behind.
 pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
+/// In Cargo's target directory, it has one subdirectory for each checkout.
+pub(super) const CHECKOUTS_DIRECTORY_NAME: &str = "syncsim-checkouts";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -124,8 +126,8 @@ pub fn create_stdio_build(
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
 }
 
-/// Follows links. Beneath `root`, it skips `.git`, output directories, the directories of a farm, build files and
-/// temporary files of syncsim. Those hold credentials, or change with each command.
+/// Follows links. Beneath `root`, it skips `.git`, output directories, the directories of a farm, and the build files,
+/// Cargo artifacts and temporary files of syncsim. Those hold credentials, or change with each command.
 pub fn walk_project_files(
     root: &Path,
     is_included: impl Fn(&str) -> bool,
@@ -153,6 +155,7 @@ fn is_written_by_syncsim(entry: &DirEntry) -> bool {
     }
     entry.file_type().is_dir()
         && (entry.file_name() == "syncsim-output"
+            || entry.file_name() == CHECKOUTS_DIRECTORY_NAME
             || has_any(&["campaign.json"])
                 && has_any(&["builds", "failures", "farm", "verdicts.jsonl"])
             || has_any(&["authority/ca.key"]) && has_any(&["worker/worker.toml"])
@@ -206,6 +209,7 @@ mod tests {
             "out/verdicts.jsonl",
             "out/campaign.json",
             "syncsim-output/a/farm/private.key",
+            "target/syncsim-checkouts/a1.json",
         ];
         for path in expected.iter().chain(&output_paths) {
             let path = directory.path().join(path);
