@@ -24,5 +24,9 @@ The failing variants had the indexes 0, 0, 8, 19, 20 and 24, and that of the tem
 **Tests.** `committed_file_fails_until_the_fix_although_its_plan_passes` and `saved_failure_still_fails_after_a_change_of_the_protocol`, written after the fix. The second one's file passes `replay` on the earlier program,
 and the template's file now fails.
 
+**Tried again.** One of the two files has a proxy's errors that span two edits, and an initial heartbeat keeps the second edit from being sent. We added variants that begin a fault just before the last edit.
+That variant does meet the bug, but as `duplicated_value` instead of the saved `unknown_value`, so the file still passed, and we removed the code. Accepting a variant with any failure would fail a fixed file for each other bug that is near its plan.
+On 122 other files of the reference engine, all 244 replays after a change of the protocol failed without that code, 8 of them through a variant.
+
 **Not fixed** if no such variant fails, as for those 2 files. A fixed bug and one whose trigger has moved beyond all tried plans give the same results, so no finite search closes this. Campaigns find the bug again.
 [replay_committed_file_passes_on_rebuild](../tests/known-issues/bugs/replay_committed_file_passes_on_rebuild) replays one of the two.
