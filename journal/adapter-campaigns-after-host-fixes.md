@@ -39,6 +39,26 @@ None was a false alarm or a defect of the adapter. `server_clock_rollback` was n
 
 **Failed attempt.** Its first patch set the timestamp of the written row, which RxDB's wrapper of the storage overwrites.
 
+## After further changes of the oracles
+
+| Project | First seed | Seeds that fail | Cause |
+| --- | --- | --- | --- |
+| TypeScript template | 740,000, and 750,000 (*) | 0 of 200, twice | |
+| Yjs | 740,000, and 750,000 (*) | 0 of 100, twice | |
+| Hocuspocus | 0 | 0 of 100 | |
+| TinyBase | 750,000 (*) | 63 of 100 | With the options that avoid its defects, 100 seeds from 740,000 pass. |
+| automerge-repo | 740,000 | 2 of 100 | One shrinks to `clock`. The other has the endless messages of `stale`, and its shrink was not finished. |
+| PouchDB | 0 | 2 of 100 | Both fail `convergence`; they were not attributed. |
+| Evolu | 0 | 14 of 100, and one `handler_timeout` in a query | All 15, including seed 8, pass with its `defects.patch`. |
+| Evolu with that patch | 0 | 1 of 100 | `stale_journal`, below |
+| RxDB with its patch | 740,000 | 2 of 100 | One shrinks to 5 steps: [the race](web-stack-campaigns.md#attributing-the-failures) of a streamed change with a push. The shrink of the other was not finished. |
+
+The marked campaigns ran on commit d60bef05, and the others on 894f72d6, before the last fixes of the JavaScript host. All 84 failures replay in a new process.
+The adapters in Rust, TaskChampion and Y-Sweet were not repeated.
+
+**`stale_journal`.** In Evolu's seed 36, a tab closes during the flush that removes SQLite's journal, and the next tab does not repeat that flush. A backup then has two files of the pool with the journal's name.
+One is rolled back at once, and the other ten minutes later, over newer commits. Only the patch for `hot_journal` makes Evolu roll back at all. `defects.patch` now flushes each file of the pool at a start, and that seed passes.
+
 ## Web platform tests
 
 Of the tests in 374 files that pass in Chromium, 3,625 pass, 141 are `unsupported`, and the 3 of `tests/platform/web/differences.txt` differ. That was web-platform-tests 7aceb583, before the fixes of abandoned
