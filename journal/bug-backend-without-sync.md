@@ -37,8 +37,12 @@ with the probe have another trace hash on a new build.
 `oracles::unsynced_log_of_the_backend_does_not_replace_the_restart_of_a_client` covers the restart. `topology::no_probe_crashes_a_service_alone_without_service_crash` and
 `oracles::probe_repeats_the_last_edit_if_the_backend_has_lost_a_write` cover the two later faults. None was run without its fix.
 
-**Not fixed for a client that resends late.** The expected-failure test, whose client resends every 60 s, still fails none of its 100 seeds with the probe, and 1 of 1,000. With 10 s instead, 1 of 100 seeds fails
-without the probe, and 24 with it.
+**Clients that resend late.** The background writeback saves the recovered data after 35 s, so a later acknowledgement is right. If the probe sees one, it now makes up to two more edits, each just
+before the resend that the observed delays predict. A client that sends at once and reconnects at the ticks of a 2-minute timer fails 42 of 200 `quick` seeds in
+`environment::recovery_without_sync_fails_although_clients_resend_later_than_the_writeback`. Only backends that acknowledge late beside an unsynced write pay for those edits.
 
-**A wrong guess.** We took that backend for correct, because the background writeback saves the recovered data within 60 s, and deleted the test. A review found that the client's timer is
-periodic, so a resend can precede the writeback, and the backend is defective. [oracles_unsynced_recovery_rarely_fails](../tests/known-issues/bugs/oracles_unsynced_recovery_rarely_fails) is restored, and no further fix was tried.
+**Not fixed for a client that sends only at its ticks.** With that timing, the client of [oracles_unsynced_recovery_rarely_fails](../tests/known-issues/bugs/oracles_unsynced_recovery_rarely_fails) still fails none of 100
+seeds. Its trace shows why: the first send also waits for a tick, so every resend follows the write by the whole period of 60 s, whenever the edit is made. Its backend is wrong only if another fault causes an earlier resend,
+as in 1 of 1,000 seeds. Taking the author offline for a moment after the backend's restart should cause one in this client. That was not tried.
+
+**A wrong guess.** We once took that backend for correct, and deleted the test. We then took the phase of the timer for the cause.

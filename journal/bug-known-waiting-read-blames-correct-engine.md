@@ -26,3 +26,6 @@ text or lists, and ignores own edits. The edits that queue up meanwhile run as a
 Two further designs were considered, and not built. Using offsets only if the snapshot reflects every edit of the item would remove all concurrent text edits
 of such an engine, and so pass its defects in merging. Executing a failed plan again with longer waits would move its edits behind its faults, and so
 pass a lost edit. No read can tell either: each result is one tick old, and the tick that returns it may have changed the state.
+
+**Why no verdict can be right without the wait.** Take the same engine, but let it show its received edits at the start of `applyEdit` instead of in the tick. That one is defective: it applies offsets to another text than it
+returned. Both return the same reads at the same times, and end with the same text. Only a wait beyond their delay separates them, and the contract states no delay below `max_convergence_time`. That wait was written, but not run.

@@ -23,4 +23,7 @@ first use, and a clock that went back would break those.
 The test is `devices::monotonic_clock_restarts_after_a_power_loss_but_not_after_a_process_crash`. The expected-failure test showed the bug before the fix.
 
 **Not fixed** for `Instant`, for the reason above. An engine can still store a reading of that clock.
+The clock cannot tell the two uses apart. A library compares a reading with one in a static, which Rust guarantees not to be later, and which a real power loss would have destroyed. The defective engine compares it
+with one from its disk. Both make the same call after the same restart; the first needs a larger answer than before, and only a smaller one reveals the second. A fix needs statics for each node, as in the other hosts.
+This is an argument: a subtraction of the boot time was written, but not run.
 [sdk_linked_instant_survives_reboot](../tests/known-issues/bugs/sdk_linked_instant_survives_reboot) parses it from the `Debug` output, and is expected to fail.
