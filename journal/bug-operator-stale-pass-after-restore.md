@@ -14,8 +14,8 @@ revisions changes nothing.
 **Tried:** Exporting whenever the numbers differ was rejected: a restore would turn a saved `nondeterminism` into a pass.
 
 **A revision of only the gate's tasks** has no line in `revisions.jsonl`, as a review of reused numbers noted. After a discard, a restore and another discard, `run` took it for the saved one, and
-printed conclusions that could rest on the second machine. `run` now exports again whenever a campaign has such a revision, and the gate of a revised campaign resumes only from the
-farm's conclusions, which a restore takes back too. That costs an export for each repeated `run` of such a campaign. Unique numbers were rejected, because the documents define `revision` as a count.
+printed conclusions that could rest on the second machine. `run` now repeats its gate whenever a campaign has such a revision, and the gate of a revised campaign resumes only from the
+farm's conclusions, which a restore takes back too. That costs an analysis for each repeated `run` of such a campaign. The first fix exported it again, and an independent test showed that this deleted the plans of `syncsim shrink`. Unique numbers were rejected, because the documents define `revision` as a count.
 Test: `gate_runs_again_after_a_discard_that_has_the_number_of_one_that_a_restore_has_lost`.
 
 **Limits:** A restore loses the discards since the backup, and the record of which machines have run a team's tasks since.

@@ -29,3 +29,6 @@ existing field, so earlier stores open; that costs 4 bytes for each seed. Test: 
 total, so the store has only three choices. Keeping it is the first bug. Running the other passing seeds again takes confirmed verdicts that do not rest on the machine. Subtracting the `edit_count` of the discarded results
 is a lower bound only if the faulty machine's counters agree with each other, so a vacuous campaign could pass. The false alarm is the least harmful, and a new submission ends it.
 [store_discard_in_old_campaign_checks_nothing](../tests/known-issues/bugs/store_discard_in_old_campaign_checks_nothing) is expected to fail.
+
+**A lead:** an independent test reported too low a `checked_edit_count` after a discard beside a worker of 0.2.0. The likely cause is that such a worker puts first and second executions into one batch, so both look as if they had coverage.
+Two runs with two such workers, of 30 and 80 seeds, did not show it. No fix was tried.

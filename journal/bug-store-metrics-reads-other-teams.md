@@ -52,4 +52,5 @@ only from a higher version, and now also if it has none. Test: `directory_from_b
 **Not fixed while a store node runs an earlier release, or on separate machines while none answers.** No fix exists but to refuse the team. Either node has a registry without views, and gives it to any valid
 certificate. A node cannot sign a view, and the team's view cannot bring it one, because the key to the whole registry inside is only in the whole. The releases promise that
 `add-team` needs no node, and themselves hand out every name, so refusing would break a documented procedure for less than it costs. The command warns instead.
+For the same reason, a node that missed the command hands out the names until it reaches a peer, as an independent test saw.
 [store_upgraded_registry_names_other_teams](../tests/known-issues/bugs/store_upgraded_registry_names_other_teams) is expected to fail.

@@ -188,19 +188,26 @@ async fn load_current_summary(
             return Ok(None);
         }
     };
+    let mut is_gate_uncertain = false;
     if let Some(client) = analysis.farm
         && let client = client.clone().with_deadline(analysis.deadline)
         && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?
-        && (has_unsaved_changes(&client, &status, directory, &results.summary).await?
-            || has_unlisted_revision(&client, &status).await?)
     {
-        return Ok(None);
+        is_gate_uncertain =
+            analysis.gate.is_some() && has_unlisted_revision(&client, &status).await?;
+        // The gate's conclusions are saved under the summary's revision, which must be the farm's.
+        if has_unsaved_changes(&client, &status, directory, &results.summary).await?
+            || (is_gate_uncertain && status.overview.revision != results.summary.revision)
+        {
+            return Ok(None);
+        }
     }
     let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
     if let Err(error) = results.check_derived_files() {
         print_warning(format_args!("{error}; writing the results again"));
         directory.prepare_inputs(&analysis.input.build, &analysis.input.scenario)()?;
-    } else if saved_digest == analysis.gate.map(|gate| &gate.digest)
+    } else if !is_gate_uncertain
+        && saved_digest == analysis.gate.map(|gate| &gate.digest)
         && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete)
     {
         return Ok(Some(results.summary));
