@@ -50,3 +50,6 @@ items share. `creation_leaks` has both cases. A pool that takes one connection f
 
 The same test found that a model with `readState`, whose state is one item, got no verdict although it had updates. The probe now takes the elements of the
 array or object that the creations have extended for its documents. `creation_leaks` runs its custom kinds on such a state too.
+
+**Not fixed** for an engine without updates, by the argument above. [oracles_creation_leak_without_updates_passes](../tests/known-issues/bugs/oracles_creation_leak_without_updates_passes)
+is expected to fail.
