@@ -4,10 +4,13 @@
 
 **Cause.** The search collects 256 timers and then waits 25 hours for a cleanup. That takes 23 million events at a period of 1 s, and the search ends without a failure at a quarter of the remaining event limit.
 
-**Fix.** After 3 million events, or a third of its budget, the search omits the pauses between its rounds, and suspends the client for the rest of the 25 hours. The probe of fast polls does the same.
+**Fix.** After 3 million events, the search omits the pauses between its rounds, and suspends the client for the rest of the 25 hours. The probe of fast polls does the same.
 
-**Cost.** A client whose short timers end after a number of firings, and not at a time, can now fail if they last longer than the search runs awake. At a period of 1 s that is about 4 hours.
+**A false alarm of the first fix.** It also suspended the client after a third of the search's budget. An independent test of the oracles showed that a correct poll for each edit, which ends after 2,000 firings,
+then fails with an `event_limit` of 2 million. The threshold no longer depends on that limit.
 
-**Limit.** A backend cannot be suspended, nor can a client whose contract excludes `suspension`. Their searches only omit the pauses, and still end at the budget. docs/livelocks-and-leaks.md says so.
+**Cost.** A client whose timers end after more than about 10,000 firings, and not at a time, can now fail. docs/oracles.md lists it among the designs that equal a leak. We judged a forgotten interval to be far more common.
 
-**Test.** The cases with a period of 2 s in `leaks::timer_for_each_edit_fails_unless_it_ends`. The leak passed while the suspension began later than the budget's end, which is the earlier behavior.
+**Limit.** A backend cannot be suspended, nor can a client whose contract excludes `suspension`. Their searches only omit the pauses, and still end at the budget, as do all with an `event_limit` below about 13 million. docs/livelocks-and-leaks.md says so.
+
+**Test.** The cases with a period of 2 s in `leaks::timer_for_each_edit_fails_unless_it_ends`. The case with 8 s covers the false alarm, and was not run without its fix. The leak passed while the suspension began later than the budget's end, which is the earlier behavior.

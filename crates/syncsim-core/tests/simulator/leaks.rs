@@ -316,15 +316,17 @@ fn timer_for_each_edit_fails_unless_it_ends() {
     if let Action::Edit(intent) = &mut update {
         intent.kind = syncsim_core::contract::EditKind::SetTitle;
     }
-    for (period_seconds, firing_count, expected) in [
-        (3_600, 20, &["pass"][..]),
-        (3_600, u64::MAX, LEAK),
-        (2, 2_000, &["pass"]),
-        (2, u64::MAX, LEAK),
+    for (period_seconds, firing_count, event_limit, expected) in [
+        (3_600, 20, 10_000_000, &["pass"][..]),
+        (3_600, u64::MAX, 10_000_000, LEAK),
+        (2, 2_000, 10_000_000, &["pass"]),
+        (8, 2_000, 2_000_000, &["pass"]),
+        (2, u64::MAX, 20_000_000, LEAK),
     ] {
         let period = Duration::from_secs(period_seconds);
         let execute_seed = |seed| {
             let mut plan = create_plan((1..=10).map(|index| (index * 1_000, update.clone())));
+            plan.event_limit = event_limit;
             plan.seed = Seed(seed);
             let execution = execute_unrecorded(&plan, move |state, context, call| {
                 match call {

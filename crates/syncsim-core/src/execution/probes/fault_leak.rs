@@ -38,8 +38,8 @@ const MAX_TIMER_MAGNITUDE: u8 = 32;
 pub(super) const TIMER_EXPIRY: VirtualDuration = VirtualDuration::from_secs(75 * 60);
 /// What is left after this many times `TIMER_EXPIRY` has outlived a daily cleanup.
 const CLEANUP_PERIOD_COUNT: u32 = 20;
-/// After this many events, or a third of the spare ones, a search for leaked timers omits its pauses
-/// between rounds, and suspends the client instead of running until the cleanup.
+/// After this many events, a search for leaked timers omits its pauses between rounds, and suspends the
+/// client instead of running until the cleanup. Its 256 timers have then fired about 10,000 times each.
 const MAX_TIMER_EVENT_COUNT: u64 = 3_000_000;
 /// The timers are counted this often, because their number fluctuates.
 const SAMPLE_COUNT: u64 = 8;
@@ -241,8 +241,7 @@ impl<E: Engine> Simulation<'_, E> {
         };
         let initial_count = initial_counts[process];
         let max_event_count = self.world.event_count + self.count_spare_events();
-        let costly_event_count =
-            self.world.event_count + MAX_TIMER_EVENT_COUNT.min(self.count_spare_events() / 3);
+        let costly_event_count = self.world.event_count + MAX_TIMER_EVENT_COUNT;
         let are_timers_costly = |simulation: &Self| {
             resource == Resource::Timers && simulation.world.event_count > costly_event_count
         };
