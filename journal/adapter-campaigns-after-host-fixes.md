@@ -51,9 +51,10 @@ None was a false alarm or a defect of the adapter. `server_clock_rollback` was n
 | PouchDB | 0 | 2 of 100 | Both fail `convergence`; they were not attributed. |
 | Evolu | 0 | 14 of 100, and one `handler_timeout` in a query | All 15, including seed 8, pass with its `defects.patch`. |
 | Evolu with that patch | 0 | 1 of 100 | `stale_journal`, below |
+| RxDB | 750,000 (*) | 67 of 100 | Not attributed one by one; see the next line. |
 | RxDB with its patch | 740,000 | 2 of 100 | One shrinks to 5 steps: [the race](web-stack-campaigns.md#attributing-the-failures) of a streamed change with a push. The shrink of the other was not finished. |
 
-The marked campaigns ran on commit d60bef05, and the others on 894f72d6, before the last fixes of the JavaScript host. All 84 failures replay in a new process.
+The marked campaigns ran on commit d60bef05, and the others on 894f72d6, before the last fixes of the JavaScript host. All 151 failures replay in a new process.
 The adapters in Rust, TaskChampion and Y-Sweet were not repeated.
 
 **`stale_journal`.** In Evolu's seed 36, a tab closes during the flush that removes SQLite's journal, and the next tab does not repeat that flush. A backup then has two files of the pool with the journal's name.
