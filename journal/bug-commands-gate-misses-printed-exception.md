@@ -18,3 +18,4 @@ The first version included Go's `[signal … pc=…]` line, which every rebuild 
 That test found two more faults of it. An ID on a later line kept the whole message from recurring, so a new error code on the first counted as a value: the rule now applies to each line
 (`further_code_is_a_regression_although_the_next_line_has_a_value`). And a log line with the real time after a traceback failed the gate of the same build: dates and times of day are now left out,
 and a file of the current build needs only the same words.
+It also found that a line such as "at least one row is missing" counted as a frame; a frame now needs parentheses or a location.

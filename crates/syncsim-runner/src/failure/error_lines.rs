@@ -23,8 +23,8 @@ const END_PREFIXES: [&str; 6] = [
     "Stack backtrace:",
     "goroutine ",
 ];
-/// Frames of JavaScript and Java, the placeholders of omitted frames, and Node's version.
-const STACK_LINE_PREFIXES: [&str; 4] = ["at ", "... ", "[Previous line repeated ", "Node.js v"];
+/// The placeholders of omitted frames, and Node's version.
+const STACK_LINE_PREFIXES: [&str; 3] = ["... ", "[Previous line repeated ", "Node.js v"];
 
 pub(super) fn list_error_lines(violation: &Violation) -> Vec<&str> {
     let Violation { kind, details, .. } = violation;
@@ -65,7 +65,13 @@ fn is_reported_error(message: &str) -> bool {
 
 fn is_stack_line(text: &str) -> bool {
     let location = text.rsplit_once(" at ").map(|(_, location)| location);
-    (STACK_LINE_PREFIXES.iter()).any(|prefix| text.starts_with(prefix))
+    // A frame of JavaScript, Java or .NET has parentheses, or ends with a location. Node may open a brace after it.
+    let is_frame = |rest: &str| {
+        let last_word = rest.trim_end_matches([' ', '{']).rsplit(' ').next();
+        rest.contains('(') || last_word.is_some_and(|word| word.contains([':', '<']))
+    };
+    text.strip_prefix("at ").is_some_and(is_frame)
+        || (STACK_LINE_PREFIXES.iter()).any(|prefix| text.starts_with(prefix))
         || location.is_some_and(|location| !location.contains(' ') && has_source_location(location))
 }
 
@@ -102,7 +108,11 @@ mod tests {
 
     const EXIT: &str = "the process exited with status 1";
     /// Kinds and details. `MESSAGE` belongs to the error, and `OTHER` does not.
-    const CRASHES: [(&str, &str); 13] = [
+    const CRASHES: [(&str, &str); 14] = [
+        (
+            "Error",
+            "at least one MESSAGE\n    at async OTHER.mjs:1:2 {",
+        ),
         (
             "Error",
             "MESSAGE\nA known failure has the same symptom, OTHER",
