@@ -22,3 +22,7 @@ in tests/verdicts, and the seed's plan in tests/correct-engines/row_regressions,
 
 **A regression of the fix.** An independent test of the oracles leaked lowercased values of the field `memo`, and passed. The mapping of letters had fixed points, so
 `memo-12` became `memO-12`, and its lowercased leak looked like a match by chance. The mapping has none now; the test is `renamed_value_differs_in_any_case_and_is_restored`.
+
+**A constant message** that spells a value still failed 1 of 3 seeds in the same test. The search is cached by a message's hash, so it finds such a match only after
+an eviction, and the control run evicts other entries. Its search for the old spelling is now repeated after each edit. The test is
+`isolation::constant_message_that_spells_a_value_passes`, which was not run without the fix.

@@ -27,6 +27,8 @@ type Encoder = fn(&[u8]) -> Vec<u8>;
 struct SnapshotEngine {
     /// The backend appends the notes of all notebooks in this encoding.
     leak_encoder: Option<Encoder>,
+    /// The backend precedes each response with a constant message that spells every title.
+    sends_constant_message: bool,
     /// The backend reverses the titles of odd IDs.
     masks_titles: bool,
     /// A client shows all of its cache until the first response since its start.
@@ -142,6 +144,10 @@ impl Node for SnapshotBackend {
         if let Some(encode) = self.engine.leak_encoder {
             response.extend(b"\ndebug");
             response.extend(encode(&serde_json::to_vec(&self.notes)?));
+        }
+        if self.engine.sends_constant_message {
+            let message = [b"[]\n".to_vec(), spell_titles(|_| vec![5])].concat();
+            context.send(connection, &message);
         }
         context.send(connection, &response);
         context.close(connection);
@@ -353,6 +359,17 @@ fn binary_data_that_spells_a_value_by_chance_passes() {
         for result in execute_seeds(engine).take(10) {
             assert_eq!(result.outcome, Outcome::Pass, "{name}");
         }
+    }
+}
+
+#[test]
+fn constant_message_that_spells_a_value_passes() {
+    let engine = SnapshotEngine {
+        sends_constant_message: true,
+        ..SnapshotEngine::default()
+    };
+    for result in execute_seeds(engine) {
+        assert_eq!(result.outcome, Outcome::Pass);
     }
 }
 

@@ -54,7 +54,9 @@ impl DeliverySearch {
     fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8], hash: u64) {
         self.oracle.check_delivery(delivery, bytes, hash);
         if let Some(oracle) = &mut self.chance_oracle {
-            oracle.check_delivery(delivery, bytes, hash);
+            // Bytes that preceded an edit can spell its value, so each edit outdates the cached searches.
+            let edit_count = delivery.ledger.get_records().len() as u64;
+            oracle.check_delivery(delivery, bytes, hash ^ edit_count);
         }
     }
 }
