@@ -82,7 +82,7 @@ These runs have the new rule, on a development build at a load of 100 to 300. Th
 | Engine | Unchanged | Harmless change | Pairs |
 | --- | --- | --- | --- |
 | Reference, `--seed 506` | 10 of 60 | 43 of 60, for 141 seeds. The earlier rule had 28 of 60, for 56 seeds, in the same campaigns. | 59 of 60; all 49 in which the added bug fails a seed that passes without it |
-| That of the independent test, `--seed 507` | 5 of 60 | 16 of 59 | 60 of 60 |
+| That of the independent test, `--seed 507` | 5 of 60 | 17 of 60 | 60 of 60 |
 
 In the pair that exits with 0, `move_cycle` alone fails seed 980985457792. The build that also has `stale_connection_state` fails only seeds that the baseline fails too, and passes that one. The earlier rule gave 0 too.
-A count below 60 belongs to a run that we stopped for lack of time. The second engine had the 12 bugs that failed most of 100 `quick` seeds, without its two leaks of snapshots, and `correct_extra_traffic` as its change.
+The second engine had the 12 bugs that failed most of 100 `quick` seeds, without its two leaks of snapshots, and `correct_extra_traffic` as its change.
