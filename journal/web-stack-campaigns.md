@@ -1,6 +1,6 @@
 # Campaigns on the web stacks
 
-The four web adapters had run 27 to 259 `quick` seeds each. [Larger campaigns](../docs/adapters.md#web-stacks), in two rounds of 63 and 46 core-hours, found three
+The four web adapters had run 27 to 259 `quick` seeds each. [Larger campaigns](../docs/reference/adapters.md#web-stacks), in two rounds of 63 and 46 core-hours, found three
 faults of the memory use, three false alarms and seven more defects of the libraries.
 
 ## Memory

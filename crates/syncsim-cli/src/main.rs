@@ -1,4 +1,4 @@
-//! The `syncsim` command. docs/cli.md describes its commands, exit statuses and output formats.
+//! The `syncsim` command. docs/reference/cli.md describes its commands, exit statuses and output formats.
 
 mod arguments;
 mod campaign;

@@ -1,6 +1,6 @@
 //! Messages, verdict function, TLS set-up and client of the syncsim farm.
 //!
-//! docs/farm-protocol.md describes the protocol for readers who do not use this crate.
+//! docs/farm/protocol.md describes the protocol for readers who do not use this crate.
 
 pub mod authority;
 pub mod client;

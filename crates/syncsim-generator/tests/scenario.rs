@@ -146,7 +146,7 @@ fn reference_page_names_every_key_and_its_example_parses() {
             assert_documented(child, page);
         }
     }
-    let page = include_str!("../../../docs/scenarios.md");
+    let page = include_str!("../../../docs/reference/scenarios.md");
     assert_documented(
         &serde_json::to_value(Scenario::parse(FULL_SCALE).unwrap()).unwrap(),
         page,

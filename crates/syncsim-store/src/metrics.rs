@@ -1,4 +1,4 @@
-//! Prometheus metrics. docs/operations.md lists them.
+//! Prometheus metrics. docs/farm/operations.md lists them.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

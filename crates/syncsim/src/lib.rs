@@ -19,5 +19,5 @@ pub use syncsim_core::time::VirtualDuration;
 
 /// Compiles the examples of the engine guide.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/engine-guide.md")]
+#[doc = include_str!("../../../docs/hosts/rust.md")]
 struct EngineGuide;

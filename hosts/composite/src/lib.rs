@@ -1,4 +1,4 @@
-//! Runs a build that holds several engines: see docs/versions-and-services.md.
+//! Runs a build that holds several engines: see docs/reference/versions-and-services.md.
 //!
 //! Each execution starts every part on its own host. The composite engine only selects the part of
 //! each process that starts, by the process's node, name and version.

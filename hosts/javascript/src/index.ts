@@ -1,6 +1,6 @@
 /**
  * The API for connecting a TypeScript sync engine to syncsim. A project's entry module has
- * `export default defineEngine({ ... })`. See docs/typescript.md.
+ * `export default defineEngine({ ... })`. See docs/hosts/typescript.md.
  */
 
 export * from "./contract.js";

@@ -1,4 +1,4 @@
-/** The `schema` model: an application's own collections. See docs/schemas.md. */
+/** The `schema` model: an application's own collections. See docs/reference/schemas.md. */
 
 import type { ConflictPolicy } from "./contract.js";
 import type { RegisterPolicy } from "./generated.js";

@@ -8,7 +8,7 @@
 //! | `scheduler` | Runs a node's threads in a seeded order until all of them wait. |
 //! | `engine`, `node`, `driver` | The boundary to the simulator, and the protocol of a client's driver. |
 //!
-//! docs/process-host.md is the manual.
+//! docs/hosts/process.md is the manual.
 
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod linux;

@@ -1,4 +1,4 @@
-//! What a build of this host says about its programs. docs/process-host.md describes the keys.
+//! What a build of this host says about its programs. docs/hosts/process.md describes the keys.
 
 use std::collections::BTreeMap;
 

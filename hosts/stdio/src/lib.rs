@@ -1,4 +1,4 @@
-//! Runs an engine in any language as a child process, over the protocol of docs/stdio-protocol.md.
+//! Runs an engine in any language as a child process, over the protocol of docs/hosts/stdio.md.
 //!
 //! Each execution starts its own child, which hosts all nodes. A handler is one round trip: the
 //! request carries the event, the clocks and a random key, and the response carries the effects.

@@ -42,7 +42,7 @@ def parse_duration(text: str) -> float:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description="Records a farm under load and faults, and checks the record against the "
-        "promises of docs/guarantees.md. SYNCSIM names the program "
+        "promises of docs/farm/guarantees.md. SYNCSIM names the program "
         "(default: target/release/syncsim).",
         epilog="Exit status: 0 if every promise held, 1 if not, 2 if the audit could not run.",
     )
@@ -73,7 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--operations",
         action="store_true",
-        help="audit the procedures of docs/operations.md: each runs at least once, and they "
+        help="audit the procedures of docs/farm/operations.md: each runs at least once, and they "
         "repeat between faults for the duration",
     )
     add(

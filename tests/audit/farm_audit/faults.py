@@ -1,4 +1,4 @@
-"""Injects faults into a local farm, within the limits of docs/operations.md."""
+"""Injects faults into a local farm, within the limits of docs/farm/operations.md."""
 
 import itertools
 import random

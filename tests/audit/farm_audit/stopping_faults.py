@@ -1,4 +1,4 @@
-"""The faults after which a store node may stop by itself, with a message of docs/operations.md."""
+"""The faults after which a store node may stop by itself, with a message of docs/farm/operations.md."""
 
 import random
 import time

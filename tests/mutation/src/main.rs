@@ -1,5 +1,5 @@
 //! Tests syncsim's oracles on mutants of the reference engine and the templates. `scripts/mutation`
-//! runs it, and docs/bug-detection.md describes the method.
+//! runs it, and docs/internals/bug-detection.md describes the method.
 
 mod classification;
 mod combined_build;

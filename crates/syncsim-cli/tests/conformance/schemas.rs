@@ -1,4 +1,4 @@
-//! The examples of docs/schemas.md in TypeScript and Python, and mistakes in their schemas.
+//! The examples of docs/reference/schemas.md in TypeScript and Python, and mistakes in their schemas.
 
 use syncsim_core::result::{Oracle, Outcome};
 use syncsim_executor::{BuildTarget, ExecutorError, build_project};

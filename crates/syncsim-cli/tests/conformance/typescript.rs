@@ -308,7 +308,7 @@ fn template_passes_and_its_build_is_reproducible() {
 
 #[test]
 fn example_of_the_manual_passes() {
-    let manual = fs::read_to_string(resolve_path("docs/typescript.md")).unwrap();
+    let manual = fs::read_to_string(resolve_path("docs/hosts/typescript.md")).unwrap();
     let examples: Vec<_> = manual.split("```ts\n").skip(1).collect();
     assert_eq!(examples.len(), 1, "this test covers one example");
     let directory = tempfile::tempdir().unwrap();

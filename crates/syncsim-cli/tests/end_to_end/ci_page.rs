@@ -1,10 +1,10 @@
-//! The workflows of docs/ci.md.
+//! The workflows of docs/guides/ci.md.
 
 use std::path::{Path, PathBuf};
 
 use crate::workspace::{RUN, Workspace};
 
-const PAGE: &str = include_str!("../../../../docs/ci.md");
+const PAGE: &str = include_str!("../../../../docs/guides/ci.md");
 
 fn list_files(path: &Path) -> Vec<PathBuf> {
     match path.read_dir() {

@@ -99,7 +99,7 @@ fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
         assert_eq!(workspace.run_json_command(&replay, 1)["plan"], "shrunk");
     }
 
-    // This is how docs/ci.md accepts a night. A seed that was new may mask further symptoms.
+    // This is how docs/guides/ci.md accepts a night. A seed that was new may mask further symptoms.
     commit_new_problems(&workspace, "changed", &summary);
     let summary = workspace.query_json(&format!("{run} --baseline changed"));
     commit_new_problems(&workspace, "changed", &summary);

@@ -1,4 +1,4 @@
-//! Follows each recipe of docs/operations.md literally, while a campaign runs.
+//! Follows each recipe of docs/farm/operations.md literally, while a campaign runs.
 //!
 //! Each machine is a directory with its own loopback address. `ssh` and `scp` are shell functions
 //! that act on those directories.
@@ -13,7 +13,7 @@ use syncsim_farm::id::generate_random_u64;
 
 use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 
-const PAGE: &str = include_str!("../../../../docs/operations.md");
+const PAGE: &str = include_str!("../../../../docs/farm/operations.md");
 /// The block with the variables, and the recipe that needs an earlier release and has its own test.
 const OTHER_HEADINGS: [&str; 2] = ["Set-up", "Upgrade"];
 const REMOTE_COMMANDS: &str = r#"

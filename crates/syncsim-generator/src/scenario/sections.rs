@@ -1,5 +1,5 @@
 //! The tables of a scenario file with their defaults and limits.
-//! docs/scenarios.md describes every key.
+//! docs/reference/scenarios.md describes every key.
 
 use std::collections::BTreeMap;
 

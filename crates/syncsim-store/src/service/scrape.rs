@@ -1,4 +1,4 @@
-//! Answers a Prometheus scrape. docs/operations.md lists the metrics.
+//! Answers a Prometheus scrape. docs/farm/operations.md lists the metrics.
 
 use openraft::LogIdOptionExt;
 use prometheus_client::encoding::text;

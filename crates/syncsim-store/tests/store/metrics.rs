@@ -1,4 +1,4 @@
-//! `GET /metrics`, scraped over HTTP/1.1 with the settings of docs/operations.md.
+//! `GET /metrics`, scraped over HTTP/1.1 with the settings of docs/farm/operations.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::farm::{TestFarm, create_client, wait_until};
 
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../docs/farm/operations.md");
 
 /// Returns the value of `key` in the manual's Prometheus configuration.
 fn get_scrape_setting(key: &str) -> &'static str {

@@ -1,4 +1,4 @@
-//! A task list with its own schema. docs/schemas.md describes it.
+//! A task list with its own schema. docs/reference/schemas.md describes it.
 
 mod node;
 mod operation;

@@ -1,5 +1,5 @@
 //! The host's end of the driver protocol: lines of JSON on a guest's descriptor 3.
-//! docs/process-host.md is its specification.
+//! docs/hosts/process.md is its specification.
 
 use std::collections::BTreeMap;
 

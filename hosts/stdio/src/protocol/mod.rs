@@ -1,4 +1,4 @@
-//! The messages of the stdio protocol. docs/stdio-protocol.md is their specification.
+//! The messages of the stdio protocol. docs/hosts/stdio.md is their specification.
 
 pub mod binary;
 mod bytes;

@@ -1,4 +1,4 @@
-"""Checks output directories and exit statuses against docs/cli.md."""
+"""Checks output directories and exit statuses against docs/reference/cli.md."""
 
 from collections import Counter
 from collections.abc import Iterator

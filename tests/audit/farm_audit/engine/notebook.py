@@ -1,4 +1,4 @@
-"""The notebook model of docs/oracles.md, for edits that are applied one after another."""
+"""The notebook model of docs/reference/oracles.md, for edits that are applied one after another."""
 
 from typing import Any
 

@@ -1,1 +1,1 @@
-"""Runs the procedures of docs/operations.md on a farm under load."""
+"""Runs the procedures of docs/farm/operations.md on a farm under load."""

@@ -1,4 +1,4 @@
-"""Makes and restores a backup by the recipes of docs/operations.md."""
+"""Makes and restores a backup by the recipes of docs/farm/operations.md."""
 
 import shutil
 import subprocess

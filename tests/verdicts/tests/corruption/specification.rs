@@ -1,4 +1,4 @@
-//! Decides whether docs/oracles.md and docs/model-rules.md allow the state that a corruption produced.
+//! Decides whether docs/reference/oracles.md and docs/reference/model-rules.md allow the state that a corruption produced.
 //!
 //! Where the trace does not decide whether a rule applies, it counts as applying. So a corruption
 //! without an [`Allowance`] must be reported.

@@ -1,4 +1,4 @@
-//! The rules of docs/model-rules.md, evaluated by enumeration.
+//! The rules of docs/reference/model-rules.md, evaluated by enumeration.
 //!
 //! A state is allowed if, for each unit of conflict, some order of some subset of its edits gives
 //! its value. The subset has every binding edit and no rejected one.
