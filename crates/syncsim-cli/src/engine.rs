@@ -5,10 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_executor::{
-    Build, BuildTarget, CargoOptions, Executor, ExecutorError, ExecutorPool, build_project,
-    combine_versions,
-};
+use syncsim_executor::{Build, Executor, ExecutorError, ExecutorPool, combine_versions};
+use syncsim_project::{BuildTarget, CargoOptions, build_project};
 use syncsim_runner::ContainmentLevel;
 
 use crate::arguments::EngineArguments;

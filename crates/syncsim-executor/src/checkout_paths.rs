@@ -30,10 +30,7 @@ impl Build {
 
 /// Returns `build` with a replacement for each ancestor of `project_directory` whose absolute path the compiler has
 /// embedded. Any other build is unchanged, so its digest stays independent of the directory.
-pub(crate) fn add_checkout_paths(
-    build: Build,
-    project_directory: &Path,
-) -> Result<Build, ExecutorError> {
+pub fn add_checkout_paths(build: Build, project_directory: &Path) -> Result<Build, ExecutorError> {
     let mut candidates = list_candidates(&project_directory.canonicalize().unwrap_or_default());
     let linked_runner = (build.get_metadata().is_empty()).then(|| build.get_runner());
     let mut paths = BTreeMap::new();

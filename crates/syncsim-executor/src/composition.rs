@@ -25,7 +25,7 @@ struct Composer {
 }
 
 /// Returns the composition of `build`, or `None` if it has one engine.
-pub(crate) fn find_composition(build: &Build) -> Option<Composition> {
+pub fn find_composition(build: &Build) -> Option<Composition> {
     let composition = Composition::from_metadata(build.get_metadata())?.ok();
     composition.filter(Composition::is_consistent)
 }
@@ -64,10 +64,7 @@ pub fn combine_versions(newest: &Build, previous: &Build) -> Result<Build, Execu
 
 /// Returns the build whose clients run `client`, and whose backend is the named `services`. Each is
 /// an index into `builds`, all of which have one engine.
-pub(crate) fn combine_services(
-    builds: &[Build],
-    version: VersionParts,
-) -> Result<Build, ExecutorError> {
+pub fn combine_services(builds: &[Build], version: VersionParts) -> Result<Build, ExecutorError> {
     let mut composer = Composer::default();
     for (index, build) in builds.iter().enumerate() {
         composer.add_part(build)?;

@@ -16,7 +16,6 @@ mod native;
 mod pool;
 mod prefetch;
 mod programs;
-mod project;
 mod recording;
 mod resource_limits;
 mod runner_file;
@@ -33,18 +32,16 @@ pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 
 pub use self::build::{
-    Build, BuildContent, find_user_cache_directory, read_bundled_runner, store_blob,
+    Build, BuildContent, EMPTY_DIRECTORY_MARKER, FileContent, SizeBudget,
+    find_user_cache_directory, read_bundled_runner, store_blob, store_file,
 };
-pub use self::composition::combine_versions;
+pub use self::checkout_paths::add_checkout_paths;
+pub use self::composition::{combine_services, combine_versions, find_composition};
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
 pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions};
 pub use self::pool::ExecutorPool;
-pub use self::project::{
-    BuildTarget, CargoOptions, TEMPORARY_FILE_PREFIX, build_project, find_node_versions,
-    write_typescript_sdk,
-};
 pub use self::shrink::{Interruption, ShrinkControl, convert_interruption, retry_candidate};
 pub use self::shrink_state_file::ShrinkStateFile;

@@ -31,7 +31,7 @@ mod http;
 mod http_cache;
 #[path = "../../../crates/syncsim-core/src/world/network/http_framing.rs"]
 mod http_framing;
-#[path = "../../../crates/syncsim-executor/src/project/process/instruction_patch.rs"]
+#[path = "../../../crates/syncsim-project/src/process/instruction_patch.rs"]
 mod instruction_patch;
 #[path = "../../../crates/syncsim-core/src/execution/checkers/oracle/isolation/decoding.rs"]
 #[allow(dead_code)]

@@ -6,7 +6,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use syncsim_executor::{Build, BuildTarget, CargoOptions, ExecutorError, build_project};
+use syncsim_executor::{Build, ExecutorError};
+use syncsim_project::{BuildTarget, CargoOptions, build_project};
 use tempfile::TempDir;
 use toml::{Table, Value};
 

@@ -9,8 +9,9 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_executor::{Build, BuildTarget, Executor, PlanSource, build_project};
+use syncsim_executor::{Build, Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 

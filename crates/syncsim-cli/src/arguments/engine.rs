@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
-use syncsim_executor::CargoOptions;
 use syncsim_farm::limits::MAX_JOB_COUNT;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::CargoOptions;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 
 use super::value::{parse_duration, parse_engine_option};

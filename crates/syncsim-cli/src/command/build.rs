@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use syncsim_executor::{BuildTarget, build_project};
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_report::text::escape_control_characters;
 
 use crate::arguments::{BuildArguments, Target};

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use syncsim_executor::write_typescript_sdk;
+use syncsim_project::write_typescript_sdk;
 
 use crate::arguments::{InitArguments, Language};
 use crate::error::{CliError, CliResult, ExitStatus};

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use syncsim_core::contract::Contract;
-use syncsim_executor::{Build, CargoOptions, Executor, ExecutorError};
+use syncsim_executor::{Build, Executor, ExecutorError};
+use syncsim_project::CargoOptions;
 use syncsim_runner::{BuildDigest, ContainmentLevel};
 
 use crate::campaign::CampaignInput;

@@ -14,8 +14,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use syncsim_executor::CargoOptions;
 use syncsim_gate::{GATE_VERSION, GateError, SavedFailure};
+use syncsim_project::CargoOptions;
 use syncsim_report::problem::KnownFailures;
 
 use self::baseline::Baseline;

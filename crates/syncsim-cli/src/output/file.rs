@@ -13,7 +13,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 use walkdir::{DirEntry, WalkDir};
 
-pub use syncsim_executor::TEMPORARY_FILE_PREFIX;
+pub use syncsim_project::TEMPORARY_FILE_PREFIX;
 
 use crate::error::{CliError, CliResult};
 

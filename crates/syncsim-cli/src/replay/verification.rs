@@ -213,7 +213,7 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
 /// Returns the versions of Node that made the build and that executed the replay.
 pub(super) fn find_node_versions(subject: &ReplaySubject) -> Option<(String, String)> {
     subject.engine.get_local_engine().ok()?;
-    syncsim_executor::find_node_versions(&subject.engine.build)
+    syncsim_project::find_node_versions(&subject.engine.build)
 }
 
 fn describe_mismatch_cause(subject: &ReplaySubject) -> String {

@@ -2,8 +2,9 @@
 
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 use syncsim_runner::failure::Failure;
 
 use crate::project::{

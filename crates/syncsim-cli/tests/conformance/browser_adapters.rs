@@ -1,8 +1,9 @@
 //! The adapters of stacks on a browser's own storage, and the real defects that they find.
 
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor};
+use syncsim_executor::Executor;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::adapters::{get_failed_oracle, read_shrunk_plan};
 use crate::project::{Project, execute_seed, find_failure};

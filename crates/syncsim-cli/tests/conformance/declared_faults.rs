@@ -2,8 +2,8 @@
 //! protocol, the TypeScript SDK and the process host.
 
 use syncsim_core::result::{Coverage, Oracle, Outcome};
-use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, execute_seed, find_failure};
 

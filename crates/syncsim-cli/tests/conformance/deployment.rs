@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use syncsim_core::result::HarnessErrorReason::VacuousExecution;
 use syncsim_core::result::{Outcome, SETTLED_INVARIANTS_CHECK};
-use syncsim_executor::{BuildTarget, Executor, combine_versions};
+use syncsim_executor::{Executor, combine_versions};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, assert_contains, execute_seed, find_failure, start_executor};
 use crate::typescript::read_scenario_log;

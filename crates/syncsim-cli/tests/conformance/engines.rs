@@ -6,8 +6,9 @@ use syncsim_core::contract::FaultKind;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, Oracle, Outcome};
 use syncsim_core::trace::TraceEvent;
-use syncsim_executor::{BuildTarget, ExecutorError, PlanSource};
+use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 

@@ -101,7 +101,7 @@ fn change_of_a_build_file_voids_the_running_execution_and_no_other() {
 #[test]
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 fn timeout_while_another_thread_is_ready_is_a_failed_attempt() {
-    use syncsim_executor::BuildTarget;
+    use syncsim_project::BuildTarget;
     use syncsim_runner::{Attempt, AttemptFailureCause};
 
     use crate::project::Project;

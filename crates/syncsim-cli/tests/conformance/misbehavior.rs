@@ -2,7 +2,8 @@
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_executor::{BuildTarget, ExecutorError, PlanSource, build_project};
+use syncsim_executor::{ExecutorError, PlanSource};
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 
 use crate::project::{

@@ -2,8 +2,9 @@
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, Oracle, Outcome};
-use syncsim_executor::{Build, BuildTarget, Executor, PlanSource, combine_versions};
+use syncsim_executor::{Build, Executor, PlanSource, combine_versions};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 

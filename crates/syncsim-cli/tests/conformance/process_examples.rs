@@ -1,8 +1,9 @@
 //! Unmodified programs in Go, Python and Node run in the process host.
 
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor};
+use syncsim_executor::Executor;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::container_filter::Container;
 use crate::project::{Project, execute_seed, find_failure, read_scenario};

@@ -9,8 +9,9 @@ use syncsim_core::plan::{
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualDuration;
-use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{Project, execute_source};

@@ -5,8 +5,9 @@ use std::process::Command;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{

@@ -8,7 +8,8 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, getsid, kill_process};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_executor::{Executor, ExecutorError, PlanSource};
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 use crate::project::{assert_contains, create_minimal_scenario, resolve_path, start_executor};

@@ -5,8 +5,9 @@ use std::sync::OnceLock;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
-use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 pub struct Project {

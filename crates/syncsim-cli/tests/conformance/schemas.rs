@@ -1,7 +1,8 @@
 //! The examples of docs/reference/schemas.md in TypeScript and Python, and mistakes in their schemas.
 
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, ExecutorError, build_project};
+use syncsim_executor::ExecutorError;
+use syncsim_project::{BuildTarget, build_project};
 
 use crate::project::{
     Project, assert_contains, execute_seed, find_failure, read_scenario, resolve_path,

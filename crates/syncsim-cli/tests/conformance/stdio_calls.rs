@@ -1,6 +1,6 @@
 //! The calls and the byte streams of the stdio protocol.
 
-use syncsim_executor::BuildTarget;
+use syncsim_project::BuildTarget;
 
 use crate::project::Project;
 use crate::typescript::read_log;

@@ -1,8 +1,8 @@
 //! Storage errors, evictions and tabs, through the stdio protocol.
 
 use syncsim_core::result::{Coverage, Outcome};
-use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, execute_seed, find_failure};
 

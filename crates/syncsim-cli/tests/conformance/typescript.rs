@@ -8,8 +8,9 @@ use std::process::Command;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::trace::TraceEvent;
-use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::ExecutionLimits;
 
 use crate::project::{

@@ -1,8 +1,8 @@
 //! Engines that rely on a guarantee which Chromium does not give fail, and their corrections pass.
 
 use syncsim_core::result::{Oracle, Outcome, Violation};
-use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, assert_contains, execute_seed};
 use crate::typescript_platform::assert_edit_needs_writeback;

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use syncsim_core::id::Seed;
-use syncsim_executor::{BuildTarget, CoverageMap, PlanSource};
+use syncsim_executor::{CoverageMap, PlanSource};
+use syncsim_project::BuildTarget;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{Project, execute_seed, read_scenario};

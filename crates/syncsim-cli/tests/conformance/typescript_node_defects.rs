@@ -5,8 +5,9 @@ use std::path::Path;
 use std::process::Command;
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_executor::{Build, BuildTarget, Executor, build_project, combine_versions};
+use syncsim_executor::{Build, Executor, combine_versions};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, start_executor,

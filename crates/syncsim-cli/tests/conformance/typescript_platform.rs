@@ -8,8 +8,9 @@ use syncsim_core::plan::{Action, Step, UnsyncedWrites, action};
 use syncsim_core::result::{Oracle, Outcome};
 use syncsim_core::time::VirtualDuration;
 use syncsim_core::trace::TraceEvent;
-use syncsim_executor::{BuildTarget, Executor, PlanSource, build_project};
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{execute_seed, execute_source, find_failure, read_scenario, start_executor};

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use syncsim_executor::BuildTarget;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, resolve_path};
 use crate::typescript::read_log;

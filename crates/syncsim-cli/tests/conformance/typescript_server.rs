@@ -1,8 +1,8 @@
 //! A browser client against Node services that start their own servers and keep a file.
 
 use syncsim_core::result::{Coverage, Oracle, Outcome};
-use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, assert_contains, execute_seed, find_failure};
 

@@ -1,8 +1,8 @@
 //! A browser's storage, tabs and workers under crashes, storage errors and evictions.
 
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome};
-use syncsim_executor::BuildTarget;
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
 use crate::project::{Project, assert_contains, execute_seed, find_failure, read_scenario};
 

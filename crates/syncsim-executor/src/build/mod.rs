@@ -38,7 +38,7 @@ const MAX_SINGLE_BLOB_BYTES: u64 = 512 << 20;
 /// The limit of the files if each repetition counts as a copy.
 const MAX_EXTRACTED_BYTES: u64 = 8 * MAX_BUILD_BYTES;
 /// The name of a file that stands for its empty directory. It is not extracted.
-pub(crate) const EMPTY_DIRECTORY_MARKER: &str = ".syncsim-empty-directory";
+pub const EMPTY_DIRECTORY_MARKER: &str = ".syncsim-empty-directory";
 
 /// What a build is made from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -84,7 +84,7 @@ impl Build {
     }
 
     /// Returns the build of a project whose engine runs in child processes.
-    pub(crate) fn from_project_files(
+    pub fn from_project_files(
         files: BTreeMap<String, FileContent>,
         metadata: BTreeMap<String, String>,
     ) -> Result<Self, ExecutorError> {

@@ -1,6 +1,7 @@
 //! The build file, and the refusal of files that are not builds.
 
-use syncsim_executor::{Build, BuildContent, BuildTarget, Executor, ExecutorError, build_project};
+use syncsim_executor::{Build, BuildContent, Executor, ExecutorError};
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::PROTOCOL_VERSION;
 

@@ -21,8 +21,8 @@ use super::manifest::{
     UnsupportedVersion, check_listed_files, check_version, read_manifest, read_manifest_table,
     report_manifest_problem,
 };
-use crate::Build;
-use crate::ExecutorError::{self, IncompatibleHost};
+use syncsim_executor::Build;
+use syncsim_executor::ExecutorError::{self, IncompatibleHost};
 
 /// A `syncsim.toml` with `host = "process"`.
 #[derive(Deserialize)]
@@ -196,8 +196,8 @@ fn validate_manifest(manifest: &ProjectManifest) -> Result<(), ManifestError> {
 #[cfg(all(test, target_os = "linux", target_arch = "x86_64"))]
 mod tests {
     use super::*;
-    use crate::ExecutorError::InvalidInput;
-    use crate::project::manifest::MANIFEST_NAME;
+    use crate::manifest::MANIFEST_NAME;
+    use syncsim_executor::ExecutorError::InvalidInput;
 
     #[test]
     fn unbuilt_binary_of_the_workspace_is_not_taken_from_the_search_path() {

@@ -18,7 +18,7 @@ use super::lock_files::{
     read_yaml,
 };
 use super::manifest::MAX_MANIFEST_BYTES;
-use crate::ExecutorError::{self, InvalidInput};
+use syncsim_executor::ExecutorError::{self, InvalidInput};
 
 const MANIFEST_NAME: &str = "package.json";
 /// npm prefers the first.

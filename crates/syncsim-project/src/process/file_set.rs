@@ -16,9 +16,9 @@ use syncsim_process::manifest::{
 };
 
 use super::instruction_patch::patch_instructions;
-use crate::ExecutorError::{self, InvalidInput};
-use crate::build::{FileContent, SizeBudget, store_file};
-use crate::project::command::walk_project_files;
+use crate::command::walk_project_files;
+use syncsim_executor::ExecutorError::{self, InvalidInput};
+use syncsim_executor::{FileContent, SizeBudget, store_file};
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";

@@ -1,4 +1,4 @@
-//! Turns a project directory into a build.
+//! Turns a project directory into a build. Only the CLI and tests use this crate, never a worker.
 
 mod build_scripts;
 mod bun_lock;
@@ -17,8 +17,8 @@ use std::path::Path;
 pub use self::cargo::CargoOptions;
 pub use self::command::TEMPORARY_FILE_PREFIX;
 pub use self::typescript::{find_node_versions, write_typescript_sdk};
-use crate::checkout_paths::add_checkout_paths;
-use crate::{Build, ExecutorError};
+use syncsim_executor::add_checkout_paths;
+use syncsim_executor::{Build, ExecutorError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildTarget {

@@ -12,13 +12,13 @@ use syncsim_runner::composition::Composition;
 
 use super::command::{create_stdio_build, run_tool};
 use super::npm_packages::install_declared_packages;
-use crate::Build;
-use crate::ExecutorError::{self, Host, InvalidInput};
+use syncsim_executor::Build;
+use syncsim_executor::ExecutorError::{self, Host, InvalidInput};
 
 static SOURCES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascript/src");
 static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascript/bundler");
-const MANIFEST: &str = include_str!("../../../../hosts/javascript/package.json");
-const LOCK_FILE: &str = include_str!("../../../../hosts/javascript/package-lock.json");
+const MANIFEST: &str = include_str!("../../../hosts/javascript/package.json");
+const LOCK_FILE: &str = include_str!("../../../hosts/javascript/package-lock.json");
 /// The name of the addon in a build, and its content, which is empty on a platform without it.
 const ADDON_FILE_NAME: &str = "huge-pages.so";
 const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/huge-pages.so"));

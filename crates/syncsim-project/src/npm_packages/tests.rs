@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::*;
-use crate::project::bun_lock::differs_from_printed_lock;
+use crate::bun_lock::differs_from_printed_lock;
 
 struct Tree(tempfile::TempDir);
 

@@ -6,7 +6,7 @@ use syncsim_process::manifest::{PROJECT_DIRECTORY, Program};
 
 use super::file_set::{FileSet, is_native_code};
 use super::runtime::add_runtime;
-use crate::ExecutorError::{self, InvalidInput};
+use syncsim_executor::ExecutorError::{self, InvalidInput};
 
 /// Adds the program of `program.command`, and replaces its name by the path that a guest sees. Each of
 /// `child_names` is added too, with a link on the guest's `PATH`.

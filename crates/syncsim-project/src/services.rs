@@ -12,9 +12,9 @@ use super::manifest::{
     UnsupportedVersion, check_version, read_manifest_table, read_manifest_text,
     report_manifest_problem,
 };
-use crate::Build;
-use crate::ExecutorError;
-use crate::composition::{combine_services, find_composition};
+use syncsim_executor::Build;
+use syncsim_executor::ExecutorError;
+use syncsim_executor::{combine_services, find_composition};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -150,8 +150,8 @@ fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathB
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ExecutorError::InvalidInput;
-    use crate::project::manifest::MANIFEST_NAME;
+    use crate::manifest::MANIFEST_NAME;
+    use syncsim_executor::ExecutorError::InvalidInput;
 
     #[test]
     fn invalid_manifests_name_the_line_and_the_value() {

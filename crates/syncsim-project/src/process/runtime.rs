@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use syncsim_process::manifest::Program;
 
 use super::file_set::FileSet;
-use crate::ExecutorError::{self, InvalidInput};
+use syncsim_executor::ExecutorError::{self, InvalidInput};
 
 /// Prints the interpreter, its standard library, and the packages of a virtual environment.
 const PYTHON_QUERY: &str = "import sys, sysconfig

@@ -10,8 +10,8 @@ use serde::Deserialize;
 use super::BuildTarget;
 use super::command::CHECKOUTS_DIRECTORY_NAME;
 use super::source_record::ArtifactDirectories;
-use crate::Build;
-use crate::ExecutorError::{self, InvalidInput};
+use syncsim_executor::Build;
+use syncsim_executor::ExecutorError::{self, InvalidInput};
 
 /// The `bin` directory of the Rust toolchain for wasm builds, if it is not the one in `PATH`.
 const WASM_TOOLCHAIN_VARIABLE: &str = "SYNCSIM_WASM_TOOLCHAIN";

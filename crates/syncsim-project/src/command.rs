@@ -12,9 +12,9 @@ use syncsim_blob::map_in_parallel;
 use walkdir::{DirEntry, WalkDir};
 
 use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
-use crate::Build;
-use crate::ExecutorError::{self, InvalidInput};
-use crate::build::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
+use syncsim_executor::Build;
+use syncsim_executor::ExecutorError::{self, InvalidInput};
+use syncsim_executor::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
 
 /// The prefix of files that are not committed yet. A killed process leaves them behind.
 pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
@@ -193,7 +193,7 @@ pub fn run_tool(command: &mut Command) -> Result<(), ExecutorError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::project::manifest::MANIFEST_NAME;
+    use crate::manifest::MANIFEST_NAME;
 
     #[test]
     fn output_directories_are_not_among_the_files_of_a_project() {

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use syncsim_process::manifest::{HOST_KEY, HOST_NAME};
 use syncsim_runner::text_file::read_text_file;
 
-use crate::ExecutorError::{self, InvalidInput};
+use syncsim_executor::ExecutorError::{self, InvalidInput};
 
 pub const MANIFEST_NAME: &str = "syncsim.toml";
 /// It leaves room for the largest schema, which a manifest may hold.
