@@ -1,14 +1,14 @@
-"""Runs the expected-failure tests of bugs/, and checks that README.md lists exactly those.
+"""Runs the expected-failure tests of bugs/, and checks that docs/known-issues.md lists them.
 
 Each bugs/NAME/test.py defines `test_behavior(is_control)`, which raises `KnownFailure` while the
 bug exists. With `is_control`, it omits the trigger and returns. `IS_INTERMITTENT = True` marks a
-test whose outcome depends on real time or on a race.
+test whose outcome depends on real time or on a race. The first paragraph of the module's docstring
+is the bug's entry on that page, in the section of its `CATEGORY`.
 """
 
 import argparse
 import importlib
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -24,6 +24,7 @@ from types import ModuleType
 
 from support.commands import CHECKOUT
 from support.outcome import KnownFailure, TimingError
+from support.page import PAGE_PATH, render_page
 from support.processes import become_subreaper, kill_descendants
 
 BUG_DIRECTORY = Path(__file__).resolve().parent / "bugs"
@@ -124,18 +125,6 @@ def run_test(name: str, program_directory: str, options: argparse.Namespace) -> 
     return label, is_accepted
 
 
-def check_readme(names: list[str]) -> bool:
-    """Returns whether README.md links each of the tests `names` once, and no other test."""
-    readme = (CHECKOUT / "README.md").read_text()
-    link_counts = Counter(re.findall(r"\(tests/known-issues/bugs/([^)]+)\)", readme))
-    test_counts = Counter(names)
-    for name in test_counts - link_counts:
-        print(f"error: README.md has no line for the test {name}")
-    for name in link_counts - test_counts:
-        print(f"error: README.md has a duplicate line, or one without a test, for {name}")
-    return link_counts == test_counts
-
-
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
@@ -147,6 +136,9 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--verbose", action="store_true", help="print the output of every test")
+    parser.add_argument(
+        "--update-page", action="store_true", help="write docs/known-issues.md, and run no test"
+    )
     parser.add_argument("--execute", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -156,7 +148,13 @@ def main() -> int:
     if options.execute:
         return execute_test(options.execute, options.control)
     all_names = sorted(path.parent.name for path in BUG_DIRECTORY.glob("*/test.py"))
-    is_readme_consistent = check_readme(all_names)
+    page = render_page({name: import_test(name) for name in all_names})
+    if options.update_page:
+        PAGE_PATH.write_text(page)
+        return 0
+    is_page_current = PAGE_PATH.read_text() == page
+    if not is_page_current:
+        print(f"error: {PAGE_PATH} differs from the tests; write it again with --update-page")
     filters = [text.replace("-", "_") for text in options.filters]
     names = [name for name in all_names if not filters or any(text in name for text in filters)]
     if filters and not names:
@@ -172,8 +170,8 @@ def main() -> int:
     label_counts = Counter(label for label, _ in results)
     print(f"{len(names)} tests:", ", ".join(f"{n} {label}" for label, n in label_counts.items()))
     if "UNEXPECTED PASS" in label_counts:
-        print("If a bug is fixed, delete its directory and its line in README.md.")
-    return int(not is_readme_consistent or not all(is_accepted for _, is_accepted in results))
+        print("If a bug is fixed, delete its directory and pass --update-page.")
+    return int(not is_page_current or not all(is_accepted for _, is_accepted in results))
 
 
 if __name__ == "__main__":

@@ -1,9 +1,11 @@
-"""The gate exits with 0 for a new bug whose seeds have no passing remainder behind a known
-failure."""
+"""The gate exits with 0 for a new bug that needs the trigger of a known one, unless another
+seed shows it."""
 
+from support.category import Category
 from support.commands import run_campaign
 from support.files import accept_problems
 
+CATEGORY = Category.WRONG_PASS
 OPTIONS = "--scenario quick --first-seed 632929106170 --seed-count 20 --engine-option"
 
 

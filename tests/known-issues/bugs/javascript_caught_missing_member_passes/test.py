@@ -1,11 +1,15 @@
-"""A seed passes after the engine has caught the use of a missing member through a parameter."""
+"""A seed passes after the engine has caught the use of a missing API through a parameter or a
+property, or that of an unlisted member such as `process.binding`."""
 
 import json
 
+from support.category import Category
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import (
     insert_line_after,
 )
+
+CATEGORY = Category.WRONG_PASS
 
 
 def test_behavior(is_control: bool) -> None:

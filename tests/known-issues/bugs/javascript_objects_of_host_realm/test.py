@@ -1,8 +1,11 @@
-"""Some arrays from Node's modules have another realm's prototype, so they lack a member that the
-engine adds to `Array.prototype`."""
+"""Some arrays and objects from Node's modules have another realm's prototypes, so they lack
+what the engine adds to a built-in prototype."""
 
+from support.category import Category
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import insert_line_after, prepend_text
+
+CATEGORY = Category.WRONG_FAILURE
 
 
 def test_behavior(is_control: bool) -> None:

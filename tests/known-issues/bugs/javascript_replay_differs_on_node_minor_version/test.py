@@ -1,7 +1,9 @@
-"""A failure that depends on the Unicode tables of Node 20.20 does not replay under Node 20.18."""
+"""A failure that depends on the Unicode tables of Node 20.20, or on the exact depth of a stack
+overflow, does not replay under Node 20.18."""
 
 import os
 
+from support.category import Category
 from support.commands import CHECKOUT, run_program, run_syncsim
 from support.engines import (
     TYPESCRIPT_SOURCE,
@@ -11,6 +13,7 @@ from support.engines import (
 )
 from support.files import prepend_text, replace_text
 
+CATEGORY = Category.REPLAY
 # The client adds this value to each request. U+1FAE9 is an emoji since Unicode 16.
 EXPRESSION = r'/\p{Emoji}/u.test("\u{1FAE9}")'
 

@@ -1,8 +1,11 @@
-"""The simulator's undo records give `memory_limit` to a server with many syncs in one callback."""
+"""The harness's own undo records give `memory_limit` to a correct engine that overwrites and
+syncs more than that limit in one callback."""
 
+from support.category import Category
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import insert_line_after, prepend_text, write_file
 
+CATEGORY = Category.WRONG_FAILURE
 SCENARIO = 'client_count = 1\nedit_count = 2\nduration = "2m"\n'
 IMPORTS = """import { fsyncSync, openSync, writeSync } from "node:fs";
 import { connect, createServer } from "node:net";

@@ -1,12 +1,14 @@
-"""A correct text engine fails if its read waits after taking its snapshot, and it shows received
-edits 32 s late."""
+"""A correct text engine can fail if its read waits for a periodic timer after taking its
+snapshot, and it shows received edits over 10 s late."""
 
 import re
 from pathlib import Path
 
+from support.category import Category
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import insert_line_after, replace_text, write_file
 
+CATEGORY = Category.WRONG_FAILURE
 SCENARIO = (
     'client_count = 3\nedit_count = 90\nduration = "8m"\nworkload.edit_weights.insert_text = 1\n'
 )

@@ -1,8 +1,12 @@
-"""A client that can only create items passes although it leaks a connection for each creation."""
+"""A connection or timer that leaks for each creation passes, and is listed as untested, if no
+edit kind updates the created items. A pool with a connection for each of 4 or more recent
+documents hides one too."""
 
+from support.category import Category
 from support.engines import create_stdio_project, run_engine
 from support.files import insert_line_after, write_file
 
+CATEGORY = Category.WRONG_PASS
 SCENARIO = 'client_count = 2\nedit_count = 48\nduration = "1m"\nswarm = false\n'
 # The IDs of the leaked connections are above 1,000,000.
 LEAK_SOURCE = """        if request["type"] == "apply_edit" or request.get("timer") == 2:

@@ -1,8 +1,11 @@
-"""Without `delayed_write_loss`, a failed fsync undoes its writes at once, unlike on Linux."""
+"""Without the contract's `delayed_write_loss`, and always for key-value storage, a failed fsync
+undoes its writes at once, so an engine that trusts them after a restart passes."""
 
+from support.category import Category
 from support.engines import create_stdio_project, run_engine
 from support.files import insert_line_after, prepend_text, replace_text, write_file
 
+CATEGORY = Category.WRONG_PASS
 SCENARIO = 'client_count = 3\nedit_count = 10\nduration = "5m"\nswarm = false\n'
 CONTRACT = '"survived_faults": ["storage_error"], "exits_on_storage_error": True,'
 HANDLER_SOURCE = '        if request["type"] == "timer": probe_sync(request)\n'

@@ -1,8 +1,11 @@
-"""A correct client that polls every 0.5 s from its first edit on fails the default thresholds."""
+"""Three correct designs, such as a fast poll that an edit starts, fail the default thresholds
+for livelocks and leaks."""
 
+from support.category import Category
 from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
 from support.files import insert_line_after, write_file
 
+CATEGORY = Category.WRONG_FAILURE
 SCENARIO = 'client_count = 1\nedit_count = 2\nduration = "1m"\n'
 POLL_SOURCE = """pollTimer ??= setInterval(
   () => void fetch("https://backend/sync", { method: "POST", body: "[]" }).catch(() => {}),

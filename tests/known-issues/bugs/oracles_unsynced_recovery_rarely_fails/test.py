@@ -1,10 +1,14 @@
-"""A backend that does not sync what it has recovered fails less than 1 seed in 20."""
+"""A backend that does not sync what it has recovered can pass a small campaign if its clients
+send only at the ticks of a 60 s timer, so that each resend follows the writeback: none of 100
+`quick` seeds fails."""
 
+from support.category import Category
 from support.commands import read_json
 from support.engines import create_stdio_project, run_engine
 from support.files import replace_text
 from support.outcome import check_symptom
 
+CATEGORY = Category.WRONG_PASS
 SEED_COUNT = 100
 MIN_FAILURE_RATE = 0.05
 FAULTS = '["offline", "backend_crash", "torn_write", "wipe"]'

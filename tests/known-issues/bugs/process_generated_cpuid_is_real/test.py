@@ -1,12 +1,15 @@
-"""`xgetbv` in generated code is real, and so is `cpuid` on a machine without `cpuid_fault`."""
+"""In generated code of the process host, `xgetbv` is real, and so is `cpuid` on a machine
+without `cpuid_fault`. A replay can then differ on another processor."""
 
 import ctypes
 from pathlib import Path
 
+from support.category import Category
 from support.commands import run_program
 from support.files import write_file
 from support.probe import check_probe
 
+CATEGORY = Category.REPLAY
 # The test passes on a processor that has only the simulated one's registers.
 IS_INTERMITTENT = True
 SIMULATED_COMPONENTS = "7"

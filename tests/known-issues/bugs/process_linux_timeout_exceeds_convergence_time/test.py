@@ -1,10 +1,13 @@
-"""A correct client that relies on Linux's 938 s to notice a broken connection fails by default."""
+"""A correct program that relies on Linux's 938 s to notice a broken connection fails the
+default `max_convergence_time`."""
 
 import shutil
 
+from support.category import Category
 from support.engines import CONFORMANCE, run_engine
 from support.files import insert_line_after, replace_text, write_file
 
+CATEGORY = Category.WRONG_FAILURE
 SCENARIO = """client_count = 2
 edit_count = 20
 duration = "2m"

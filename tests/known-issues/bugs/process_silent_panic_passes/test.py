@@ -1,12 +1,15 @@
-"""A caught panic passes in the process host if a stripped program prints no panic message."""
+"""In the process host, a caught panic passes if the program is stripped and prints no panic
+message."""
 
 import shutil
 from pathlib import Path
 
+from support.category import Category
 from support.commands import CHECKOUT, run_program
 from support.engines import CONFORMANCE, SMALL_SCENARIO, run_engine
 from support.files import replace_text, write_file
 
+CATEGORY = Category.WRONG_PASS
 # The launcher catches a panic, and then runs the correct server.
 LAUNCHER_SOURCE = """use std::os::unix::process::CommandExt;
 fn main() {

@@ -1,7 +1,9 @@
-"""`SO_SNDBUF` and `SO_RCVBUF` have no effect between two nodes, and are not `unsupported`."""
+"""In the process host, `SO_SNDBUF` and `SO_RCVBUF` have no effect between two nodes."""
 
+from support.category import Category
 from support.probe import IDLE_SOURCE, check_probe
 
+CATEGORY = Category.OTHER
 # Linux accepts about 10 KiB with both options.
 RECEIVER_SOURCE = """import socket
 receiver = socket.socket()

@@ -1,10 +1,12 @@
-"""A correct loop that waits for another thread and changes memory is a `handler_timeout`."""
+"""A correct wait loop of the process host can be a `handler_timeout`."""
 
 import shutil
 
+from support.category import Category
 from support.engines import CONFORMANCE, SMALL_SCENARIO, run_engine
 from support.files import replace_text
 
+CATEGORY = Category.WRONG_FAILURE
 IS_INTERMITTENT = True
 WAIT_SOURCE = """def sync_forever() -> None:
     results, iteration_count = [], 0

@@ -1,12 +1,15 @@
-"""A committed failure file passes if a change of timing moves its bug beyond all variants.
+"""`replay` and `TestRunner` pass a committed failure file if a change of timing moves its bug
+beyond 64 variants of its plan: 2 of 228 replays after a change of the protocol.
 
 failure.json is from the reference engine with `bug=duplicate_applied`.
 """
 
 from pathlib import Path
 
+from support.category import Category
 from support.commands import run_syncsim
 
+CATEGORY = Category.WRONG_PASS
 # The plan depends on the timing of retries, which any change of the core or the engine can move.
 IS_INTERMITTENT = True
 

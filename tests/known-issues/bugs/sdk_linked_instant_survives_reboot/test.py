@@ -1,9 +1,12 @@
-"""`Instant` of a linked Rust engine continues across a power loss."""
+"""A linked engine's `Instant` continues across a power loss, so an engine that relies on that
+passes."""
 
+from support.category import Category
 from support.engines import run_engine
 from support.files import insert_after, write_file
 from support.rust import create_rust_template
 
+CATEGORY = Category.WRONG_PASS
 SCENARIO = """client_count = 2
 edit_count = 20
 duration = "1h"

@@ -1,4 +1,5 @@
-"""A passing campaign of release 0.2.0 exits with 3 after the discard of one seed's wrong result."""
+"""A passing campaign from before store version 4 exits with 3 after a discard, if none of the
+seeds that run again checks an edit."""
 
 import http.client
 import json
@@ -10,11 +11,13 @@ import time
 import tomllib
 from pathlib import Path
 
+from support.category import Category
 from support.commands import run_syncsim
 from support.farm import Farm
 from support.outcome import SetupError
 from support.releases import select_programs
 
+CATEGORY = Category.WRONG_FAILURE
 MACHINE_ID = "00000000000a0d17"
 
 

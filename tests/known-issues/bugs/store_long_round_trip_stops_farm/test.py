@@ -1,4 +1,4 @@
-"""Three store nodes get no leader if a round trip between them takes 2 s."""
+"""A farm stops serving if a round trip between its store nodes takes 500 ms or more."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,12 @@ import socket
 import threading
 from pathlib import Path
 
+from support.category import Category
 from support.commands import run_syncsim
 from support.farm import Farm, allocate_port
 from support.outcome import check_symptom
 
+CATEGORY = Category.OTHER
 # Elections depend on real time.
 IS_INTERMITTENT = True
 

@@ -1,8 +1,12 @@
-"""After a revocation by this version, `add-team` of release 0.2.0 reports a limit of 16000 keys."""
+"""After this version's operator commands, `add-team` and `renew --new-key` of an earlier
+release can exit with 2: "has had 16000 keys"."""
 
+from support.category import Category
 from support.commands import run_syncsim
 from support.farm import start_farm
 from support.releases import select_programs
+
+CATEGORY = Category.OTHER
 
 
 def test_behavior(is_control: bool) -> None:

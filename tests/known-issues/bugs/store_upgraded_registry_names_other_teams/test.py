@@ -1,11 +1,16 @@
-"""A team that is added to a farm of release 0.2.0 while no node answers gets all names."""
+"""On a farm that an earlier release has created, a new team gets the names of all teams if no
+store node answers `add-team` or one still runs that release, and from a node that missed the
+command until it reaches a peer."""
 
 from pathlib import Path
 
+from support.category import Category
 from support.commands import run_syncsim
 from support.farm import Farm
 from support.outcome import check_symptom
 from support.releases import select_programs
+
+CATEGORY = Category.DATA_LOSS_OR_LEAK
 
 
 def test_behavior(is_control: bool) -> None:

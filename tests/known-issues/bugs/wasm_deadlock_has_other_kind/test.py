@@ -1,9 +1,13 @@
-"""In wasm, a `thread::park` loop is `handler_timeout`. A native build reports `deadlock`."""
+"""In a wasm build, a loop around `thread::park` is `handler_timeout`. Natively, it is
+`deadlock`."""
 
+from support.category import Category
 from support.commands import run_campaign
 from support.engines import SMALL_SCENARIO
 from support.outcome import check_outcome
 from support.rust import build_engine, create_rust_template
+
+CATEGORY = Category.OTHER
 
 
 def test_behavior(is_control: bool) -> None:

@@ -1,10 +1,13 @@
-"""In optimized wasm code, a handled error of `fs::read` passes instead of being `unsupported`."""
+"""In an optimized wasm build, a handled error of `fs::read`, `File::open` or a similar call
+passes instead of being `unsupported`."""
 
+from support.category import Category
 from support.commands import run_campaign
 from support.engines import SMALL_SCENARIO
 from support.files import insert_line_after, replace_text, write_file
 from support.rust import build_engine, create_rust_template
 
+CATEGORY = Category.WRONG_PASS
 # Only this library is optimized, which keeps the build short.
 LIBRARY_SOURCE = '#[inline(never)] pub fn exists() -> bool { std::fs::read("settings").is_ok() }'
 PROFILE_SOURCE = "[profile.release.package.settings]\nopt-level = 3\n\n"

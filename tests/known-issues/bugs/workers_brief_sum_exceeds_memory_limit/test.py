@@ -1,8 +1,11 @@
-"""Between two measurements, the sum of all processes can be up to twice `--memory-limit`."""
+"""The sum of an engine's processes can exceed `--memory-limit` between two measurements: up to
+twice, or for less than 100 ms."""
 
+from support.category import Category
 from support.engines import SMALL_SCENARIO, create_stdio_project, run_engine
 from support.files import prepend_text, write_file
 
+CATEGORY = Category.WRONG_PASS
 CHILD_SOURCE = 'import sys\nblock = b"x" * (32 << 20)\nprint(flush=True)\nsys.stdin.read()\n'
 # All children hold their blocks at once.
 START_SOURCE = """from subprocess import PIPE, Popen

@@ -1,9 +1,12 @@
-"""A SIGABRT that another process sends to a child engine becomes the engine's result."""
+"""An external SIGABRT or SIGSEGV of a child engine counts as the engine's crash."""
 
 import signal
 
+from support.category import Category
 from support.engines import create_stdio_project
 from support.pauses import run_with_fault
+
+CATEGORY = Category.WRONG_FAILURE
 
 
 def test_behavior(is_control: bool) -> None:

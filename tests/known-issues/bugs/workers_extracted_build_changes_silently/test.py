@@ -1,4 +1,5 @@
-"""An extracted build whose content changes without its metadata passes until it is read again.
+"""An extracted build whose content changes without its metadata can pass, or give a failure of
+a kind that occurred before, until it is read again, 10 s or more later.
 
 A store into a shared mapping of a tmpfs file stands in for a failing disk. It changes no timestamp
 if the page was read first.
@@ -9,12 +10,14 @@ import os
 import tempfile
 from pathlib import Path
 
+from support.category import Category
 from support.engines import create_stdio_project
 from support.files import write_file
 from support.outcome import TimingError
 from support.pauses import run_with_fault
 from support.processes import Process
 
+CATEGORY = Category.WRONG_PASS
 # The test is inconclusive where the kernel, the mount or the file's mode prevents such a change,
 # and passes if the periodic reading comes first.
 IS_INTERMITTENT = True

@@ -1,12 +1,15 @@
-"""The runtime of a program that an engine starts after `configure` is not checked for damage."""
+"""A damaged runtime gives verdicts if its program starts after `configure`, and no scan has
+seen it running before."""
 
 from pathlib import Path
 
+from support.category import Category
 from support.engines import create_stdio_project
 from support.files import prepend_text
 from support.pauses import run_with_fault
 from support.runtimes import MODULE_NAME, check_runtime_rejection, create_runtime
 
+CATEGORY = Category.WRONG_FAILURE
 HELPER_SOURCE = f"""import functools, subprocess
 @functools.cache
 def start_helper():

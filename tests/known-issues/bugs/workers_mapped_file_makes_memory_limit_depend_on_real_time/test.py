@@ -1,10 +1,12 @@
-"""A briefly mapped file counts towards `--memory-limit`, unless a poll happens to see it."""
+"""With a mapped file, `memory_limit` depends on real time, and a later peak can be missed."""
 
 from pathlib import Path
 
+from support.category import Category
 from support.engines import SMALL_SCENARIO, create_stdio_project, run_engine
 from support.files import prepend_text
 
+CATEGORY = Category.WRONG_FAILURE
 IS_INTERMITTENT = True
 SOURCE = """import mmap, time
 with open("data/pages", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:

@@ -1,5 +1,7 @@
-"""A truncated file that is renamed over a runtime's library counts as an upgrade."""
+"""A damaged file that is renamed over a runtime's library counts as an upgrade and gives
+verdicts, unless it only lacks whole blocks."""
 
+from support.category import Category
 from support.engines import create_stdio_project
 from support.files import write_file
 from support.pauses import run_with_fault
@@ -11,6 +13,8 @@ from support.runtimes import (
     check_runtime_rejection,
     create_runtime,
 )
+
+CATEGORY = Category.WRONG_FAILURE
 
 
 def test_behavior(is_control: bool) -> None:
