@@ -178,7 +178,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
 
     farm.kill_store(last_id);
     let refusal = start_store(&released, last_id).wait_for_exit(Some(2));
-    assert_contains(&refusal, "format version 4");
+    assert_contains(&refusal, "format version 5");
 }
 
 #[test]

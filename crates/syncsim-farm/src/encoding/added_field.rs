@@ -42,3 +42,4 @@ macro_rules! define_adapter {
 define_adapter!(since_version_2, 2);
 define_adapter!(since_version_3, 3);
 define_adapter!(since_version_4, 4);
+define_adapter!(since_version_5, 5);

@@ -7,7 +7,8 @@
 //!   where `N` is the version that adds it.
 //! - A field whose type belongs to `syncsim-core` has `#[serde(with = "core_value")]`. That type may
 //!   then gain variants, and fields with `#[serde(default)]`, with no change in the farm.
-//! - A new variant goes last, and is sent only to a peer whose version has it.
+//! - A new variant goes last, and is sent only to a peer whose version has it. Requests and
+//!   the store's operations state that version in their `get_min_version`.
 //!
 //! JSON is self-describing, and always has every field.
 
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-pub use self::added_field::{since_version_2, since_version_3, since_version_4};
+pub use self::added_field::{since_version_2, since_version_3, since_version_4, since_version_5};
 
 /// The layout of messages and stored data, and the verdicts that they can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ impl ProtocolVersion {
     /// The version of the second release.
     pub const SECOND: Self = Self(2);
     /// The highest version that this program knows.
-    pub const CURRENT: Self = Self(4);
+    pub const CURRENT: Self = Self(5);
 
     /// Returns the versions that this program knows, newest first.
     pub fn list_known() -> impl Iterator<Item = Self> {

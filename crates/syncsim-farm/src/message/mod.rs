@@ -141,7 +141,19 @@ impl Request {
             Self::GetLogTerm { .. } | Self::GetNodeProgress | Self::GetEnabledVersion => {
                 ProtocolVersion(4)
             }
-            _ => ProtocolVersion::FIRST,
+            Self::Exchange(_)
+            | Self::GetBuild { .. }
+            | Self::PutBuildChunk { .. }
+            | Self::CommitBuild(_)
+            | Self::GetBuildChunk { .. }
+            | Self::GetCampaign { .. }
+            | Self::ListCampaigns { .. }
+            | Self::CancelCampaign { .. }
+            | Self::DeleteCampaign { .. }
+            | Self::ListVerdicts { .. }
+            | Self::ListFailures { .. }
+            | Self::GetFarmStatus
+            | Self::GetNodeStatus => ProtocolVersion::FIRST,
         }
     }
 

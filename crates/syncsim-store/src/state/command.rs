@@ -73,6 +73,28 @@ pub(crate) enum Operation {
     SaveLease(SavedLease),
 }
 
+impl Operation {
+    /// Returns the lowest version that has this variant. An older node could not decode its entry.
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::AddBuild { .. }
+            | Self::SaveRecords(_)
+            | Self::SubmitCampaign(_)
+            | Self::CancelCampaign { .. }
+            | Self::DeleteCampaign { .. }
+            | Self::CollectGarbage
+            | Self::EnableVersion(_) => ProtocolVersion::FIRST,
+            Self::StartDiscard { .. }
+            | Self::ContinueDiscard
+            | Self::AddBlobList { .. }
+            | Self::SaveConclusions { .. } => ProtocolVersion(3),
+            Self::AddQueueMachine { .. } | Self::RemoveUnusedBuild { .. } | Self::SaveLease(_) => {
+                ProtocolVersion(4)
+            }
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Command {
     pub operation: Operation,
@@ -81,7 +103,11 @@ pub(crate) struct Command {
 }
 
 impl Command {
+    /// Omits the fields that `version` lacks. Fails for an operation or a value that it lacks.
     pub fn encode(&self, version: ProtocolVersion) -> Result<EncodedCommand, EncodingError> {
+        if version < self.operation.get_min_version() {
+            return Err(EncodingError::NewerValue { version });
+        }
         let bytes = match version {
             ProtocolVersion::FIRST => version.encode(self),
             _ => version.encode(&(VERSION_MARKER, version, self)),

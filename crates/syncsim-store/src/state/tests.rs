@@ -208,7 +208,11 @@ fn apply_operation(rows: &mut Rows, operation: Operation) -> Reply {
         operation,
         unix_millis: 0,
     };
-    let command = Command::decode(&command.encode(rows.enabled_version).unwrap()).unwrap();
+    // Like the leader, it refuses an operation that the enabled version lacks.
+    let encoded = command
+        .encode(rows.enabled_version)
+        .map_err(|error| FarmError::Unavailable(error.to_string()))?;
+    let command = Command::decode(&encoded).unwrap();
     let mut transaction = Transaction {
         rows,
         events: Vec::new(),
@@ -282,6 +286,16 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn an_operation_is_encoded_only_in_a_version_that_has_it() {
+    let command = Command {
+        operation: Operation::ContinueDiscard,
+        unix_millis: 0,
+    };
+    assert!(command.encode(ProtocolVersion(2)).is_err());
+    assert!(command.encode(ProtocolVersion(3)).is_ok());
 }
 
 #[test]

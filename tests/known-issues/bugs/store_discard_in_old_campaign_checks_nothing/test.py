@@ -71,7 +71,7 @@ def test_behavior(is_control: bool) -> None:
     os.kill(store, signal.SIGKILL)
     os.waitpid(store, 0)
     farm.start_stores()
-    while not is_control and "protocol version 4" not in Path("store-1.log").read_text():
+    while not is_control and "protocol version 5" not in Path("store-1.log").read_text():
         time.sleep(0.1)
     run_syncsim("farm discard-results farm --machine faulty")
     result = farm.run_command("campaign wait --timeout 5m", campaign, expected=(0, 3))
