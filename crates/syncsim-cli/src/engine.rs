@@ -1,13 +1,13 @@
-//! Turns `--engine` into a build, and shares started runners between threads.
+//! Turns `--engine` into a build, and starts it on this machine.
 
-use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_executor::{Build, Executor, ExecutorError, ExecutorPool, combine_versions};
+use syncsim_executor::{Build, ExecutorError, combine_versions};
 use syncsim_project::{BuildTarget, CargoOptions, build_project};
-use syncsim_runner::ContainmentLevel;
+use syncsim_runner::{ContainmentLevel, EngineDescription};
+use syncsim_task::{InlineBackend, SharedExecutor, TaskQueue, start_executor};
 
 use crate::arguments::EngineArguments;
 use crate::confinement::warn_if_unconfined;
@@ -134,30 +134,14 @@ pub fn collect_engine_options(pairs: &[(String, String)]) -> CliResult<EngineOpt
     Ok(options)
 }
 
-const MAX_HOST_ERROR_COUNT: usize = 10;
-
-/// Repeats `operation` while it fails for a fault of the host, such as a killed runner.
-pub fn retry_host_errors<T>(
-    mut operation: impl FnMut() -> Result<T, ExecutorError>,
-) -> Result<T, ExecutorError> {
-    for _ in 1..MAX_HOST_ERROR_COUNT {
-        match operation() {
-            Err(ExecutorError::Host(_)) => {}
-            result => return result,
-        }
-    }
-    operation()
-}
-
-/// A build that starts on this host, with a pool of its idle runners.
-pub struct Engine(pub Arc<ExecutorPool>);
-
-impl Deref for Engine {
-    type Target = ExecutorPool;
-
-    fn deref(&self) -> &ExecutorPool {
-        &self.0
-    }
+/// A build that has started on this machine.
+pub struct Engine {
+    pub description: EngineDescription,
+    /// It starts a further runner for each thread that waits for a task, so callers limit those.
+    pub queue: TaskQueue,
+    pub backend: Arc<InlineBackend>,
+    /// For what is no task, because it describes this machine or writes files on it.
+    pub executor: SharedExecutor,
 }
 
 impl Engine {
@@ -168,29 +152,15 @@ impl Engine {
         if !build.is_wasm() {
             warn_if_unconfined();
         }
-        let pool = retry_host_errors(|| ExecutorPool::start(build.clone(), containment_level))?;
-        Ok(Self(Arc::new(pool)))
-    }
-
-    /// Calls `operation` with a runner that no other thread uses.
-    pub fn use_executor<T>(
-        &self,
-        operation: impl FnOnce(&mut Executor) -> Result<T, ExecutorError>,
-    ) -> CliResult<T> {
-        Ok(self.0.use_executor(operation)?)
-    }
-
-    /// Like [`Self::use_executor`]. If `shows_output`, what the engine prints is copied to stderr.
-    pub fn use_executor_with_output<T>(
-        &self,
-        shows_output: bool,
-        operation: impl FnOnce(&mut Executor) -> Result<T, ExecutorError>,
-    ) -> CliResult<T> {
-        self.use_executor(|executor| {
-            executor.show_engine_output(shows_output);
-            let result = operation(executor);
-            executor.show_engine_output(false);
-            result
+        let executor = start_executor(&build, containment_level)?;
+        let description = executor.get_description().clone();
+        let executor = SharedExecutor::from(executor);
+        let backend = InlineBackend::new(executor.clone(), usize::MAX);
+        Ok(Self {
+            description,
+            queue: backend.clone().into(),
+            backend,
+            executor,
         })
     }
 }

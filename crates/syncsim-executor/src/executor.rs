@@ -28,8 +28,8 @@ use crate::{Build, ExecutorError, PlanSource};
 pub struct Executor {
     pub(crate) build: Build,
     pub(crate) session: Session,
-    /// The CPU time of the further runners of its shrinks.
-    pub(crate) prefetch_cpu_micros: u64,
+    /// The CPU time that other runners have spent on its behalf.
+    added_cpu_micros: u64,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
     locates_hang: bool,
@@ -58,7 +58,7 @@ impl AbortHandle {
         }
     }
 
-    pub(crate) fn check_not_aborted(&self) -> Result<(), ExecutorError> {
+    pub fn check_not_aborted(&self) -> Result<(), ExecutorError> {
         match self.is_aborted.load(Relaxed) {
             true => Err(ExecutorError::Host("the executor was aborted".into())),
             false => Ok(()),
@@ -133,7 +133,7 @@ impl Executor {
         Ok(Self {
             build: build.clone(),
             session,
-            prefetch_cpu_micros: 0,
+            added_cpu_micros: 0,
             mechanisms: report.mechanisms,
             shows_output: false,
             locates_hang: true,
@@ -154,9 +154,14 @@ impl Executor {
         &self.mechanisms
     }
 
-    /// Returns the CPU time of all executions so far, including those of the shrinker.
+    /// Returns the CPU time of all executions so far, including that of [`Self::add_cpu_micros`].
     pub fn get_total_cpu_micros(&self) -> u64 {
-        self.session.get_total_cpu_micros() + self.prefetch_cpu_micros
+        self.session.get_total_cpu_micros() + self.added_cpu_micros
+    }
+
+    /// Counts the CPU time of other runners that have worked for the same job.
+    pub fn add_cpu_micros(&mut self, cpu_micros: u64) {
+        self.added_cpu_micros += cpu_micros;
     }
 
     /// Whether `execute` and `trace` copy what the engine prints to this process's stderr, with a

@@ -1,6 +1,7 @@
 //! Starts a build, native or wasm, and executes plans on it. All calls block.
 
 mod build;
+mod candidate;
 mod change_detector;
 mod checkout_paths;
 mod composition;
@@ -10,18 +11,12 @@ mod diagnosis;
 mod executor;
 mod extraction;
 mod fixed_address;
-mod hang_shrink;
 mod monitor;
 mod native;
-mod pool;
-mod prefetch;
 mod programs;
-mod recording;
 mod resource_limits;
 mod runner_file;
 mod runtime_files;
-mod shrink;
-mod shrink_state_file;
 mod symbols;
 mod wasm;
 
@@ -35,6 +30,7 @@ pub use self::build::{
     Build, BuildContent, EMPTY_DIRECTORY_MARKER, FileContent, SizeBudget,
     find_user_cache_directory, read_bundled_runner, store_blob, store_file,
 };
+pub use self::candidate::CandidateSettings;
 pub use self::checkout_paths::add_checkout_paths;
 pub use self::composition::{combine_services, combine_versions, find_composition};
 pub use self::confinement::check_confinement;
@@ -42,6 +38,4 @@ pub use self::coverage::{CoverageMap, ExecutedLines};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
 pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions};
-pub use self::pool::ExecutorPool;
-pub use self::shrink::{Interruption, ShrinkControl, convert_interruption, retry_candidate};
-pub use self::shrink_state_file::ShrinkStateFile;
+pub use self::monitor::unpin_thread;

@@ -8,8 +8,6 @@ use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
-use syncsim_runner::retry::{self, RetryOutcome};
-use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
 use syncsim_shrink::Recording;
 
 use crate::conclusion::CheckedEdits;
@@ -37,7 +35,8 @@ pub enum GateError {
 }
 
 /// Executes plans. A result is `None` only if the build's contract or release excludes the plan. A failed attempt
-/// must be retried or become an error, as [`retry_failed_attempts`] does.
+/// must be retried or become an error. The result of a plan that hangs or exceeds its memory limit
+/// repeatedly has that harness error, and no events.
 pub trait PlanExecutor {
     /// Returns the contract of the current build.
     fn get_contract(&self) -> Contract;
@@ -81,35 +80,6 @@ pub trait PlanExecutor {
 
     /// Prefetches that plan and `predictions`, in place of all other plans.
     fn replace_predictions(&mut self, _predictions: &[Plan]) {}
-}
-
-/// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. The result of a plan that
-/// hangs or exceeds its memory limit repeatedly has that harness error, and no events.
-pub fn retry_failed_attempts(
-    limits: ExecutionLimits,
-    mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
-) -> Result<ExecutionResult, GateError> {
-    let mut latest_error = None;
-    let record_attempt = |limits| {
-        let attempt = make_attempt(limits)?;
-        if let Attempt::Failed(attempt) = &attempt {
-            latest_error = Some(HarnessError::from(attempt.clone()));
-        }
-        Ok(attempt)
-    };
-    match retry::retry_failed_attempts(limits, record_attempt)? {
-        RetryOutcome::Completed(result) => Ok(*result),
-        RetryOutcome::LimitExceeded => Ok(create_error_result(
-            latest_error.expect("an attempt has failed"),
-        )),
-        RetryOutcome::Exhausted {
-            attempt_count,
-            last_attempt,
-        } => Err(GateError::AttemptsExhausted {
-            attempt_count,
-            message: last_attempt.message,
-        }),
-    }
 }
 
 /// Returns the cost of an execution in events, the unit of every budget.
@@ -174,39 +144,5 @@ pub(crate) fn find_harness_error(result: Option<&ExecutionResult>) -> Option<&Ha
     match &result?.outcome {
         Outcome::HarnessError(error) => Some(error),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use syncsim_runner::AttemptFailureCause::{CpuTimeout, HandlerTimeout, Killed};
-    use syncsim_runner::FailedAttempt;
-
-    use super::*;
-
-    #[test]
-    fn failed_attempts_end_in_an_error_unless_a_hang_is_confirmed() {
-        let limits = ExecutionLimits::default();
-        for (cause, expected_factors, is_error) in [
-            (Killed, vec![1; retry::MAX_ATTEMPT_COUNT as usize], true),
-            (CpuTimeout, vec![1, 2, 4], true),
-            (HandlerTimeout, vec![1, 2], false),
-        ] {
-            let mut factors = Vec::new();
-            let result = retry_failed_attempts(limits, |attempt_limits| {
-                factors.push(attempt_limits.cpu_timeout_millis / limits.cpu_timeout_millis);
-                Ok(Attempt::Failed(FailedAttempt {
-                    cause,
-                    message: String::new(),
-                    cpu_micros: 0,
-                    hang: None,
-                }))
-            });
-            assert_eq!(
-                (factors, result.is_err()),
-                (expected_factors, is_error),
-                "{cause:?}"
-            );
-        }
     }
 }

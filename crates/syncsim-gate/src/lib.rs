@@ -20,7 +20,7 @@ mod variants;
 
 pub use self::comparison::{find_moved_failure, is_regression};
 pub use self::conclusion::{CheckedEdits, Conclusion, FailureStatus, UndecidedReason};
-pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
+pub use self::execution::{BuildRole, GateError, PlanExecutor};
 pub use self::judgement::{FailingSeed, THOROUGH_PREFIX_LENGTH, is_thorough_seed, judge_seed};
 pub use self::known::{KnownFailure, SavedFailure, SavedPlanStatus, SeedKey, check_saved_failure};
 pub use self::shrinking::is_shrunk_against_baseline;

@@ -13,8 +13,8 @@ use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::failure::is_same_failure;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::source_path::SourceFrame;
-use syncsim_runner::{Attempt, ExecutionLimits};
-use syncsim_task::{Operation, PendingTask, TaskQueue};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_task::{PendingTask, TaskOperation, TaskQueue};
 
 use crate::failure_set::{FailureSet, Origin};
 use crate::features::{Feature, list_execution_features};
@@ -132,6 +132,9 @@ impl EvidenceCollector {
                 }
                 Outcome::Fail(_) | Outcome::HarnessError(_) => SavedPlanStatus::Changed,
             },
+            Attempt::Failed(attempt) if attempt.cause == AttemptFailureCause::Killed => {
+                return Err(ExecutorError::Host(attempt.message.clone()));
+            }
             Attempt::Failed(_) => SavedPlanStatus::Changed,
         };
         Ok(SavedPlanResult { status, failure })
@@ -165,7 +168,7 @@ impl EvidenceCollector {
     }
 
     fn start_observation(&self, plan: Plan) -> Observation {
-        let operation = Operation::MeasureCoverage {
+        let operation = TaskOperation::MeasureCoverage {
             excluded_lines: self.startup_lines.clone().unwrap_or_default(),
         };
         let task = (self.queue).start_operation(PlanSource::Plan(&plan), self.limits, operation);

@@ -10,7 +10,7 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_report::line_coverage::{FileCoverage, LineCoverage};
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::source_path::SourceFrame;
-use syncsim_task::{Operation, TaskQueue};
+use syncsim_task::{TaskOperation, TaskQueue};
 
 /// One execution of every 50th seed is 1% of a campaign.
 const SAMPLING_INTERVAL: u64 = 50;
@@ -85,7 +85,7 @@ fn sample_seeds(
     }
     let mut excluded_lines = Vec::new();
     for seed in seeds {
-        let operation = Operation::MeasureCoverage {
+        let operation = TaskOperation::MeasureCoverage {
             excluded_lines: excluded_lines.clone(),
         };
         let task = queue.start_operation(PlanSource::Seed(scenario, seed), limits, operation);

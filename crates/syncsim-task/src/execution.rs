@@ -1,17 +1,19 @@
 //! Runs one task on an executor.
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::result::Coverage;
 use syncsim_core::stage::Stage;
 use syncsim_executor::{
-    Build, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
+    Build, CandidateSettings, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
 };
 use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 use syncsim_shrink::Recording;
 
-use crate::task::{Operation, PlanTask, TaskOutput, TaskResult};
+use crate::shrink::hang::shrink_hang;
+use crate::task::{PlanTask, TaskOperation, TaskOutput, TaskResult};
 
 /// A page of a trace ends after this much JSON. A worker shortens one that does not compress to a farm's limit.
 const TRACE_PAGE_BYTES: usize = 10 << 20;
@@ -28,32 +30,32 @@ pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
     };
     let (source, limits) = (plan.as_source(), *limits);
     Ok(match operation {
-        Operation::GeneratePlan => TaskOutput::Plan(Box::new(executor.resolve_plan(source)?)),
-        Operation::Execute => {
+        TaskOperation::GeneratePlan => TaskOutput::Plan(Box::new(executor.resolve_plan(source)?)),
+        TaskOperation::Execute => {
             executor.locate_hangs(true);
             TaskOutput::Attempt(executor.execute(source, limits)?)
         }
-        Operation::ExecuteCandidate {
+        TaskOperation::ExecuteCandidate {
             last_stage,
             recording,
         } => execute_candidate(executor, source, limits, *last_stage, recording.clone())?,
-        Operation::MeasureCoverage { excluded_lines } => {
+        TaskOperation::MeasureCoverage { excluded_lines } => {
             let map = load_coverage_map(executor.get_build(), executor.get_description())?;
             let map = map.exclude_lines(&excluded_lines.iter().copied().collect());
             let (attempt, lines) = executor.measure_coverage(source, limits, &map)?;
             TaskOutput::Coverage(attempt, lines)
         }
-        Operation::CheckHashSeeds(violation) => {
+        TaskOperation::CheckHashSeeds(violation) => {
             TaskOutput::HashSeeds(executor.check_hash_seeds(source, limits, violation)?)
         }
-        Operation::Trace { first_index } => trace_page(executor, source, limits, *first_index)?,
-        Operation::LocateDivergence { attempt_count } => {
+        TaskOperation::Trace { first_index } => trace_page(executor, source, limits, *first_index)?,
+        TaskOperation::LocateDivergence { attempt_count } => {
             let level = Some(executor.get_description().containment_level);
             let build = executor.get_build();
             let divergence = locate_divergence(build, level, source, limits, *attempt_count)?;
             TaskOutput::Divergence(divergence.map(Box::new))
         }
-        Operation::ShrinkHang => TaskOutput::Shrink(executor.shrink_hang(source, limits)?),
+        TaskOperation::ShrinkHang => TaskOutput::Shrink(shrink_hang(executor, source, limits)?),
     })
 }
 
@@ -64,11 +66,19 @@ fn execute_candidate(
     last_stage: Option<Stage>,
     mut recording: Option<Recording>,
 ) -> TaskResult {
-    let plan = executor.resolve_plan(source)?;
+    let plan = match source {
+        PlanSource::Plan(plan) => Cow::Borrowed(plan),
+        PlanSource::Seed(..) => Cow::Owned(executor.resolve_plan(source)?),
+    };
     if !executor.is_plan_supported(&plan) {
         return Ok(TaskOutput::UnsupportedPlan);
     }
-    let mut attempt = executor.execute_candidate(&plan, limits, last_stage, recording.as_mut())?;
+    let settings = CandidateSettings {
+        limits,
+        last_stage,
+        locates_hang: false,
+    };
+    let mut attempt = executor.execute_candidate(&plan, settings, recording.as_mut())?;
     if let Attempt::Completed(report) = &mut attempt {
         // The gate reads these two counts of a passing remainder. The rest would only enlarge the output.
         let coverage = &mut report.result.coverage;

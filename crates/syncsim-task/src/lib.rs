@@ -1,21 +1,38 @@
-//! Tasks that execute plans on a build, on this machine's cores or on a farm's workers.
+//! The one mechanism that executes plans outside a campaign's verdicts.
 //!
-//! The gate, the analysis of problems and the commands with `--farm` start [`PlanTask`]s on a [`TaskQueue`]. Behind it
-//! is a [`LocalPool`] or a farm, and [`run_task`] does the work in both.
+//! A *task* is one operation on one plan, such as executing a candidate or tracing a page. Shrinks,
+//! the gate, the analysis and the commands start [`PlanTask`]s on the [`TaskQueue`] of a build. The
+//! queue repeats failed attempts, and reports one [`TaskEvent`] for each task.
+//!
+//! | Backend | Runs a task |
+//! | --- | --- |
+//! | [`InlineBackend`] | On the calling thread if it is awaited at once, and otherwise on spare cores |
+//! | [`LocalPool`] | On a thread of this process |
+//! | A farm, through a [`Dispatcher`] | On a worker |
+//!
+//! [`run_task`] does the work in all of them.
 
+mod backend;
 mod candidates;
+mod dispatcher;
+mod event;
 mod execution;
-mod local;
 mod queue;
 mod shrink;
 mod task;
+mod trace;
 
+pub use self::backend::farm::{DispatchWarning, Fallback};
+pub use self::backend::inline::{InlineBackend, SharedExecutor};
+pub use self::backend::interface::{JobCounts, OutputReceiver, QueueBackend, RoundOutput};
+pub use self::backend::local::LocalPool;
 pub use self::candidates::CandidateRunner;
+pub use self::dispatcher::{DispatchOptions, Dispatcher, OwnedQueue, map_concurrently};
+pub use self::event::{EventSink, TaskEnd, TaskEvent, TaskPurpose};
 pub use self::execution::run_task;
-pub use self::local::LocalPool;
-pub use self::queue::{
-    JobCounts, OutputReceiver, PendingTask, QueueBackend, TaskCounts, TaskQueue,
-    create_deadline_error,
-};
-pub use self::shrink::resume_shrink_on_queue;
-pub use self::task::{Operation, PlanTask, TaskOutput, TaskPlan, TaskResult};
+pub use self::queue::{PendingTask, RetryOutcome, TaskCounts, TaskQueue, start_executor};
+pub use self::shrink::failure::{resume_shrink, shrink_plan};
+pub use self::shrink::hang::shrink_hang;
+pub use self::shrink::result::ShrinkResult;
+pub use self::shrink::state_file::ShrinkStateFile;
+pub use self::task::{PlanTask, TaskOperation, TaskOutput, TaskPlan, TaskResult};

@@ -21,8 +21,34 @@ pub enum PlanTask {
     RunPlan {
         plan: TaskPlan,
         limits: ExecutionLimits,
-        operation: Operation,
+        operation: TaskOperation,
     },
+}
+
+impl PlanTask {
+    /// Returns `None` unless the task has an explicit plan.
+    pub(crate) fn find_plan(&self) -> Option<&Plan> {
+        match self {
+            Self::RunPlan {
+                plan: TaskPlan::Plan(plan),
+                ..
+            } => Some(plan),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_limits(&self) -> ExecutionLimits {
+        match self {
+            Self::DescribeEngine => ExecutionLimits::default(),
+            Self::RunPlan { limits, .. } => *limits,
+        }
+    }
+
+    pub(crate) fn set_limits(&mut self, new_limits: ExecutionLimits) {
+        if let Self::RunPlan { limits, .. } = self {
+            *limits = new_limits;
+        }
+    }
 }
 
 /// An owned [`PlanSource`].
@@ -53,7 +79,7 @@ impl TaskPlan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Operation {
+pub enum TaskOperation {
     /// Output: `Plan`.
     GeneratePlan,
     /// It locates a hang. Output: `Attempt`.
@@ -99,18 +125,26 @@ pub enum TaskOutput {
 pub type TaskResult = Result<TaskOutput, ExecutorError>;
 
 impl TaskOutput {
-    /// Returns the attempt if it was killed from outside, which says nothing about the plan.
-    pub fn find_killed_attempt(&self) -> Option<&FailedAttempt> {
+    pub(crate) fn find_attempt(&self) -> Option<&Attempt> {
         match self {
-            Self::Attempt(Attempt::Failed(attempt))
-            | Self::Candidate(Attempt::Failed(attempt), _)
-            | Self::Coverage(Attempt::Failed(attempt), _)
-            | Self::Shrink(Err(attempt))
-            | Self::Trace {
-                attempt: Some(Attempt::Failed(attempt)),
-                ..
-            } => Some(attempt).filter(|attempt| attempt.cause == AttemptFailureCause::Killed),
+            Self::Attempt(attempt) | Self::Candidate(attempt, _) | Self::Coverage(attempt, _) => {
+                Some(attempt)
+            }
+            Self::Trace { attempt, .. } => attempt.as_ref(),
             _ => None,
         }
+    }
+
+    pub(crate) fn find_failed_attempt(&self) -> Option<&FailedAttempt> {
+        match (self, self.find_attempt()) {
+            (Self::Shrink(Err(attempt)), _) | (_, Some(Attempt::Failed(attempt))) => Some(attempt),
+            _ => None,
+        }
+    }
+
+    /// Returns the attempt if it was killed from outside, which says nothing about the plan.
+    pub fn find_killed_attempt(&self) -> Option<&FailedAttempt> {
+        self.find_failed_attempt()
+            .filter(|attempt| attempt.cause == AttemptFailureCause::Killed)
     }
 }

@@ -248,7 +248,8 @@ fn order_dependent_failure_is_shrunk_and_recognized() {
         .map(get_source)
         .find(|&source| execute_source(&mut executor, source).outcome != Outcome::Pass)
         .unwrap();
-    let outcome = executor.shrink(source, limits, ShrinkOptions::default());
+    let queue = start_wasm_executor("action=fail_by_hash_order").into();
+    let outcome = syncsim_task::shrink_plan(&queue, source, limits, ShrinkOptions::default());
     let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
         panic!("expected a shrunk failure: {outcome:?}");
     };

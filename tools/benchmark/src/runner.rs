@@ -11,10 +11,11 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_task::{InlineBackend, SharedExecutor, shrink_plan};
 
 static REFERENCE_BUILD: LazyLock<Build> = LazyLock::new(|| exit_on_error(Build::open_reference()));
 
-pub struct Runner(Executor);
+pub struct Runner(SharedExecutor);
 
 /// A fault of the host would falsify the figures, so it ends the benchmark.
 fn exit_on_error<T>(result: Result<T, ExecutorError>) -> T {
@@ -32,7 +33,7 @@ pub fn create_build(bugs: &[Bug]) -> Build {
 
 impl Runner {
     pub fn start(bugs: &[Bug]) -> Self {
-        Self(exit_on_error(Executor::start(&create_build(bugs), None)))
+        Self(exit_on_error(Executor::start(&create_build(bugs), None)).into())
     }
 
     /// Returns the outcome and the CPU seconds that it took.
@@ -49,12 +50,23 @@ impl Runner {
         let source = PlanSource::Seed(scenario, seed);
         let limits = ExecutionLimits::default();
         self.measure_cpu_time(|runner| {
-            exit_on_error(runner.0.shrink(source, limits, ShrinkOptions::default())).ok()
+            let queue = InlineBackend::new(runner.0.clone(), 0).into();
+            exit_on_error(shrink_plan(
+                &queue,
+                source,
+                limits,
+                ShrinkOptions::default(),
+            ))
+            .ok()
         })
     }
 
     fn execute_source(&mut self, source: PlanSource<'_>) -> Outcome {
-        match exit_on_error(self.0.execute(source, ExecutionLimits::default())) {
+        match exit_on_error(
+            self.0
+                .lock_executor()
+                .execute(source, ExecutionLimits::default()),
+        ) {
             Attempt::Completed(report) => report.result.outcome,
             Attempt::Failed(attempt) => Outcome::HarnessError(HarnessError {
                 reason: HarnessErrorReason::AttemptsExhausted,
@@ -69,7 +81,7 @@ impl Runner {
             let time = clock_gettime(ClockId::ThreadCPUTime);
             time.tv_sec as f64
                 + time.tv_nsec as f64 / 1e9
-                + runner.0.get_total_cpu_micros() as f64 / 1e6
+                + runner.0.lock_executor().get_total_cpu_micros() as f64 / 1e6
         };
         let start = read_seconds(self);
         (run(self), read_seconds(self) - start)

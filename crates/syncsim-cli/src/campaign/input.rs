@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use syncsim_executor::{Build, CoverageMap, store_blob};
+use syncsim_executor::{Build, CoverageMap, PlanSource, store_blob};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
@@ -14,11 +14,10 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_problems::CoverageSampler;
 use syncsim_report::text::truncate_text;
 use syncsim_runner::{EngineDescription, ExecutionLimits};
+use syncsim_task::{DispatchOptions, OwnedQueue, TaskPurpose};
 
 use crate::arguments::SpecArguments;
-use crate::engine::retry_host_errors;
 use crate::error::{CliError, CliResult};
-use crate::task::{DispatchOptions, OwnedQueue};
 
 pub struct CampaignInput {
     pub spec: CampaignSpec,
@@ -44,12 +43,10 @@ impl CampaignInput {
         }
         let scenario = arguments.scenario.load_scenario()?;
         let engine = arguments.engine.start_engine()?;
-        retry_host_errors(|| {
-            engine
-                .0
-                .use_executor(|executor| executor.generate_plan(&scenario, seeds.first))
-        })?;
-        let build = engine.build.clone();
+        engine
+            .queue
+            .resolve_plan(PlanSource::Seed(&scenario, seeds.first))?;
+        let build = engine.queue.get_build().clone();
         let description = engine.description.clone();
         let scenario_name = arguments
             .scenario
@@ -109,8 +106,13 @@ impl CampaignInput {
             .then(|| self.create_queue(options, deadline))?;
         let CampaignSpec { seeds, limits, .. } = self.spec;
         let scenario = self.scenario.clone();
-        let sampler =
-            CoverageSampler::start(queue.clone(), scenario, seeds.iter(), seeds.count, limits);
+        let sampler = CoverageSampler::start(
+            queue.with_purpose(TaskPurpose::Coverage),
+            scenario,
+            seeds.iter(),
+            seeds.count,
+            limits,
+        );
         Some((sampler, queue))
     }
 

@@ -71,12 +71,12 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
         "create a directory in",
         &std::env::temp_dir(),
     ))?;
-    let command = subject
-        .engine
-        .get_local_engine()?
-        .use_executor(|executor| {
-            executor.prepare_debugging(subject.get_plan_source(), event_index, directory.path())
-        })?;
+    let executor = &subject.engine.get_local_engine()?.executor;
+    let command = executor.lock_executor().prepare_debugging(
+        subject.get_plan_source(),
+        event_index,
+        directory.path(),
+    )?;
     let command: Vec<String> = command
         .iter()
         .map(|argument| {

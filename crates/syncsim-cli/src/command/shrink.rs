@@ -208,14 +208,15 @@ fn shrink_failure(
     let engine = &subject.engine;
     let plan = engine.resolve_plan(subject.get_plan_source())?;
     let initial_state = ShrinkState::from_original_result(&plan, original_result);
-    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, subject.limits, job_count);
+    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, subject.limits);
+    engine.set_job_count(job_count);
     let state = progress.load_state().unwrap_or(initial_state);
     let shrunk = extract_shrunk_failure(engine.resume_shrink(
         &plan,
         subject.limits,
         OPTIONS,
         state,
-        &mut progress,
+        &mut |state, best_plan| progress.save_progress(state, best_plan),
     )?)?;
     progress.remove_state();
     let shorter_previous = previous.filter(|previous| {

@@ -5,7 +5,6 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use syncsim_core::result::Outcome;
-use syncsim_core::trace::TraceRecord;
 use syncsim_report::explanation::NumberedSteps;
 use syncsim_report::idle_timers::IdleTimerWriter;
 use syncsim_report::summary::describe_reduced_checks;
@@ -13,13 +12,11 @@ use syncsim_report::text::escape_json;
 use syncsim_report::trace_annotation::TraceAnnotator;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
-use syncsim_runner::Attempt;
-use syncsim_runner::retry::repeat_attempts;
 
 use crate::arguments::TraceArguments;
 use crate::campaign::Watchdog;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::replay::{Replay, ReplayJson, ReplaySubject, SubjectLoader, TraceFilter};
+use crate::replay::{Replay, ReplayJson, SubjectLoader, TraceFilter};
 use crate::terminal::check_stdout_result;
 
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
@@ -39,7 +36,7 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
     let mut annotator = TraceAnnotator::default();
     let mut idle_timers = IdleTimerWriter::default();
     let mut write_result = Ok(());
-    let attempt = trace_subject(&subject, &mut |record| {
+    let attempt = subject.trace_plan(&mut |record| {
         let annotation = annotator.annotate_record(&record);
         if filter.select_record(&record) {
             let line = TraceLine {
@@ -75,38 +72,6 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
             error.reason, error.message
         ))),
         _ => Ok(ExitStatus::Success),
-    }
-}
-
-/// Repeats a failed attempt as a campaign does, and visits each record once. Returns `None` if `visit_record` ends it.
-fn trace_subject(
-    subject: &ReplaySubject,
-    visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
-) -> CliResult<Option<Attempt>> {
-    let mut visited_count = 0_u64;
-    let mut make_attempt = |limits| {
-        let mut record_count = 0;
-        let visit_new_record = &mut |record: TraceRecord<'_>| {
-            record_count += 1;
-            if record_count <= visited_count {
-                return ControlFlow::Continue(());
-            }
-            visited_count = record_count;
-            visit_record(record)
-        };
-        let source = subject.get_plan_source();
-        (subject.engine.trace_plan(source, limits, visit_new_record))
-            .map_err(Some)?
-            .ok_or(None)
-    };
-    // A saved hang has had its second attempt.
-    let result = match subject.is_hang() {
-        true => make_attempt(subject.limits),
-        false => repeat_attempts(subject.limits, make_attempt),
-    };
-    match result {
-        Ok(attempt) => Ok(Some(attempt)),
-        Err(error) => error.map_or(Ok(None), Err),
     }
 }
 

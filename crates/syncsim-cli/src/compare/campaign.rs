@@ -8,14 +8,14 @@ use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::summary::Summary;
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
-use syncsim_task::TaskQueue;
+use syncsim_task::{OwnedQueue, TaskQueue};
 
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::{load_failure, rewrite_kinds, visit_failure_files};
 use crate::output::{
     BUILDS_DIRECTORY_NAME, CampaignRecord, IntegrityError, ProblemAnalyzer, SavedResults,
 };
-use crate::task::{DispatchOptions, OwnedQueue};
+use crate::task::create_dispatch_options;
 
 pub struct SavedCampaign {
     /// Absolute, so that the commands of the page work in any directory.
@@ -136,7 +136,7 @@ impl SavedCampaign {
             let builds = self.directory.join(BUILDS_DIRECTORY_NAME);
             let build = Build::open(&builds.join(self.record.get_build_name()))?;
             let level = self.record.environment.containment_level;
-            let queue = OwnedQueue::new(DispatchOptions::default(), &build, level, None);
+            let queue = OwnedQueue::new(create_dispatch_options(None, None), &build, level, None);
             queue.describe_engine().map(|_| queue)
         };
         (self.queue.get_or_init(start_queue).as_deref()).map_err(Clone::clone)

@@ -8,10 +8,10 @@ use syncsim_gate::is_regression;
 use syncsim_problems::{create_problem_id, create_title};
 use syncsim_report::problem::{FailureStatus, Problem};
 use syncsim_runner::failure::ShrunkFailure;
+use syncsim_triage::QueueExecutor;
 
 use super::{RepeatedFailures, SavedCampaign};
 use crate::error::CliResult;
-use crate::gate::QueueExecutor;
 use crate::input::FAILURES_DIRECTORY_NAME;
 use crate::output::{create_problem, find_saved_verdict, get_relative_failure_path};
 

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use syncsim_core::contract::Contract;
-use syncsim_executor::{Build, Executor, ExecutorError};
+use syncsim_executor::{Build, ExecutorError};
 use syncsim_project::CargoOptions;
 use syncsim_runner::{BuildDigest, ContainmentLevel};
+use syncsim_task::start_executor;
 
 use crate::campaign::CampaignInput;
-use crate::engine::{open_engine, retry_host_errors};
+use crate::engine::open_engine;
 use crate::error::{CliError, CliResult};
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, open_saved_build};
 use crate::terminal::print_warning;
@@ -71,7 +72,7 @@ impl Baseline {
         };
         let containment_level = (build.is_wasm() == input.build.is_wasm())
             .then_some(input.spec.environment.containment_level);
-        let executor = retry_host_errors(|| Executor::start(&build, containment_level))?;
+        let executor = start_executor(&build, containment_level)?;
         Ok(Self {
             build,
             contract: executor.get_description().contract.clone(),

@@ -1,7 +1,6 @@
 //! `--known-failures` and `--baseline`: loads the gate's inputs, and judges a campaign's failures with `syncsim_gate`.
 
 mod baseline;
-mod executor;
 mod farm_conclusions;
 mod feed;
 mod input_paths;
@@ -17,9 +16,10 @@ use std::time::Instant;
 use syncsim_gate::{GATE_VERSION, GateError, SavedFailure};
 use syncsim_project::CargoOptions;
 use syncsim_report::problem::KnownFailures;
+use syncsim_task::{DispatchOptions, Dispatcher};
+use syncsim_triage::QueueExecutor;
 
 use self::baseline::Baseline;
-pub use self::executor::QueueExecutor;
 pub use self::farm_conclusions::FarmConclusions;
 pub use self::feed::FailureFeed;
 pub use self::input_paths::{check_engine_paths, check_gate_paths};
@@ -29,7 +29,6 @@ pub use self::run::{GateResult, GateRun};
 use crate::arguments::GateArguments;
 use crate::campaign::CampaignInput;
 use crate::error::{CliError, CliResult};
-use crate::task::{DispatchOptions, Dispatcher};
 
 pub struct Gate {
     /// Equal for equal files, baselines and rules.

@@ -12,15 +12,15 @@ use syncsim_gate::{Conclusion, KnownFailure, SavedFailure, is_thorough_seed};
 use syncsim_report::problem::{KnownFailureFile, KnownFailures};
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 use syncsim_runner::failure::Failure;
+use syncsim_task::Dispatcher;
+use syncsim_triage::{FileCheck, QueueExecutor};
 
-use super::executor::QueueExecutor;
 use super::farm_conclusions::FarmConclusions;
 use super::progress_file::compute_digest;
-use super::threads::{FileCheck, GateEvent, GateThreads, SeedJob};
+use super::threads::{GateEvent, GateThreads, SeedJob};
 use crate::campaign::{InterruptiblePhase, ProgressLine};
 use crate::error::CliResult;
 use crate::input::visit_failure_files;
-use crate::task::Dispatcher;
 
 /// The errors of later seeds are only counted.
 const MAX_PRINTED_ERROR_COUNT: usize = 5;
@@ -241,7 +241,7 @@ impl GateRun {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::task::DispatchOptions;
+    use crate::task::create_dispatch_options;
 
     #[test]
     fn only_a_check_of_the_files_that_follows_the_latest_revision_counts() {
@@ -253,7 +253,7 @@ mod tests {
             undecided_failures: Vec::new(),
             masked_harness_errors: Vec::new(),
         };
-        let dispatcher = Dispatcher::new(DispatchOptions::from_farm(None, Some(1)));
+        let dispatcher = Dispatcher::new(create_dispatch_options(None, Some(1)));
         let (threads, event_sender, count_checks) = GateThreads::create_detached();
         let started = (threads, BTreeMap::new());
         let mut run = GateRun::new(known_failures, Arc::new([]), dispatcher, started, None);

@@ -6,29 +6,20 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_executor::PlanSource;
 use syncsim_farm::id::Digest;
-use syncsim_gate::{
-    Conclusion, FailingSeed, GateError, KnownFailure, SavedFailure, SavedPlanStatus,
-    check_saved_failure, judge_seed,
-};
+use syncsim_gate::{Conclusion, GateError, KnownFailure, SavedFailure};
 use syncsim_runner::failure::Failure;
+use syncsim_triage::{FileCheck, QueueExecutor, check_saved_failures, judge_failure};
 
-use super::executor::QueueExecutor;
 use super::farm_conclusions::FarmConclusions;
 use super::progress_file::ProgressFile;
 use crate::error::CliResult;
-use crate::task::map_concurrently;
 
 /// A judgement has one task at a time, mostly. With two for each job slot, no slot waits for a round trip.
 const THREAD_COUNT_PER_JOB: usize = 2;
 const MAX_THREAD_COUNT: usize = 2_048;
-/// How many committed files are checked at once.
-const FILE_BATCH_COUNT: usize = 256;
 /// How often the number of job slots is read again.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-pub type FileCheck = Result<(SavedPlanStatus, Option<KnownFailure>), GateError>;
 
 pub struct SeedJob {
     /// The digest of everything that the conclusion depends on.
@@ -163,13 +154,7 @@ impl Coordinator {
     }
 
     fn check_files(&self, saved_failures: &[SavedFailure]) -> Option<Arc<[KnownFailure]>> {
-        let executor = &self.executor;
-        let check_file = |saved: &SavedFailure| {
-            let executor = &mut executor.create_sibling();
-            check_saved_failure(executor, saved)
-        };
-        let batches = saved_failures.chunks(FILE_BATCH_COUNT);
-        let checks = Vec::from_iter(batches.flat_map(|batch| map_concurrently(batch, check_file)));
+        let checks = check_saved_failures(&self.executor, saved_failures);
         let known_failures = (checks.iter())
             .filter_map(|check| check.clone().map(|(_, known)| known).transpose())
             .collect::<Result<_, _>>();
@@ -183,16 +168,12 @@ impl Coordinator {
         let seed = job.failure.seed;
         let key = job.key;
         let judge_job = move || {
-            let failure = &job.failure;
-            let source = PlanSource::Seed(&failure.scenario, failure.seed);
-            let seed = FailingSeed {
-                key: failure.into(),
-                plan: &executor.resolve_plan(source)?,
-                violation: &failure.violation,
-                shrunk_failure: failure.shrunk_failure.as_ref(),
-                is_thorough: job.is_thorough,
-            };
-            judge_seed(&mut executor, &seed, &known_failures)
+            judge_failure(
+                &mut executor,
+                &job.failure,
+                job.is_thorough,
+                &known_failures,
+            )
         };
         let thread = std::thread::Builder::new().spawn(move || {
             let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(judge_job));

@@ -7,6 +7,7 @@ use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::CampaignStatus;
 use syncsim_problems::CoverageSampler;
 use syncsim_report::summary::Summary;
+use syncsim_task::{DispatchOptions, Fallback, OwnedQueue};
 
 use super::directory::OutputDirectory;
 use super::earlier_verdicts::check_export;
@@ -17,7 +18,7 @@ use super::results::ResultWriter;
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
 use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
-use crate::task::{ANALYSIS_GRACE_PERIOD, DispatchOptions, Fallback, OwnedQueue};
+use crate::task::{ANALYSIS_GRACE_PERIOD, create_dispatch_options, select_dispatch_options};
 
 const CONCLUSIONS_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,7 +49,7 @@ fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
 
 impl Analysis<'_> {
     pub fn start_tasks(&self) -> BackgroundTasks {
-        let options = DispatchOptions::from_farm(self.farm, Some(1));
+        let options = create_dispatch_options(self.farm, Some(1));
         BackgroundTasks {
             coverage_sampler: self.input.start_coverage_sampler(options, self.deadline),
             gate: None,
@@ -64,7 +65,7 @@ impl Analysis<'_> {
     ) -> CliResult<Option<u64>> {
         if tasks.gate.is_none() && status.overview.counts.fail_count > 0 {
             let run = self
-                .start_gate(DispatchOptions::from_farm(self.farm, self.job_count))
+                .start_gate(create_dispatch_options(self.farm, self.job_count))
                 .await?;
             tasks.gate = run.map(|run| (run, FailureFeed::new()));
         }
@@ -85,7 +86,7 @@ impl Analysis<'_> {
         tasks: BackgroundTasks,
     ) -> CliResult<Summary> {
         check_export(client, campaign, self.directory).await?;
-        let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
+        let options = select_dispatch_options(self.farm, self.job_count).await;
         let start_sampler =
             || (self.input).start_coverage_sampler(limit_waiting(options.clone()), self.deadline);
         let sampler = tasks.coverage_sampler.or_else(start_sampler);
@@ -99,7 +100,7 @@ impl Analysis<'_> {
 
     /// Analyzes a complete campaign again, from its output directory.
     pub async fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
-        let options = DispatchOptions::select_farm(self.farm, self.job_count).await;
+        let options = select_dispatch_options(self.farm, self.job_count).await;
         let gate = self.start_gate(options.clone()).await?;
         let queue = self.create_queue(options);
         self.create_writer(&queue).rewrite_results(results, gate)

@@ -14,6 +14,7 @@ use syncsim_farm::verdict::Verdict;
 use syncsim_problems::CoverageSampler;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
+use syncsim_task::OwnedQueue;
 
 use super::directory::OutputDirectory;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
@@ -28,7 +29,6 @@ use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, check_identity, fetch_failure_entry, parse_failure};
 use crate::error::{CliError, CliResult};
 use crate::gate::GateRun;
-use crate::task::OwnedQueue;
 
 /// How often the export starts again because a verdict was revised while it was read.
 const MAX_EXPORT_ROUND_COUNT: u32 = 5;

@@ -14,7 +14,7 @@ use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
 use syncsim_report::text::format_quantity;
 use syncsim_runner::failure::Failure;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
-use syncsim_task::{Operation, PendingTask, TaskQueue};
+use syncsim_task::{PendingTask, TaskOperation, TaskQueue};
 
 use super::directory::OutputDirectory;
 use super::harness_error::{CollectedHarnessErrors, HarnessErrorCause};
@@ -109,7 +109,7 @@ impl<'a> GroupAnalyzer<'a> {
 
     fn start_hash_seed_check(&self, failure: &Failure) -> Option<PendingTask> {
         let shrunk = failure.shrunk_failure.as_ref()?;
-        let operation = Operation::CheckHashSeeds(Box::new(shrunk.violation.clone()));
+        let operation = TaskOperation::CheckHashSeeds(Box::new(shrunk.violation.clone()));
         let source = PlanSource::Plan(&shrunk.plan);
         Some((self.queue).start_operation(source, self.input.spec.limits, operation))
     }

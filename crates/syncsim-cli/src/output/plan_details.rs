@@ -7,12 +7,12 @@ use syncsim_executor::ExecutorError;
 use syncsim_report::explanation::StepExplainer;
 use syncsim_report::html::{DiagramError, PlanDetail};
 use syncsim_runner::ExecutionLimits;
-use syncsim_task::TaskQueue;
+use syncsim_task::{TaskQueue, map_concurrently};
 
 use crate::error::CliResult;
 use crate::input::load_failure;
 use crate::replay::draw_failure;
-use crate::task::{map_concurrently, run_with_progress};
+use crate::task::run_with_progress;
 
 /// Bounds the size of the page. Later problems have their steps and states.
 const MAX_DIAGRAM_COUNT: usize = 50;

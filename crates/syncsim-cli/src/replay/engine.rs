@@ -5,23 +5,22 @@ use std::path::Path;
 
 use syncsim_core::plan::Plan;
 use syncsim_core::trace::TraceRecord;
-use syncsim_executor::{
-    Build, Executor, ExecutorError, PlanSource, ShrinkControl, locate_divergence,
-};
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_runner::plan_contract::check_plan_contract;
+use syncsim_runner::retry::RetryScope;
 use syncsim_runner::{
     Attempt, ContainmentLevel, Divergence, EngineDescription, ExecutionLimits, FailedAttempt,
 };
 use syncsim_runner::{ExecutionReport, create_error_result};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
-use syncsim_task::resume_shrink_on_queue;
+use syncsim_task::{DispatchOptions, Fallback, OwnedQueue, TaskQueue, resume_shrink};
 use tokio::runtime::Runtime;
 
 use crate::campaign::{FarmConnection, WAITING_RETRY_TIMEOUT};
 use crate::engine::Engine;
 use crate::error::{CliError, CliResult};
 use crate::runtime::{CLIENT_THREAD_COUNT, create_runtime};
-use crate::task::{DispatchOptions, OwnedQueue};
+use crate::task::create_dispatch_options;
 
 /// The inner error is a failed attempt.
 type ShrinkResult = CliResult<Result<ShrinkOutcome, FailedAttempt>>;
@@ -29,16 +28,11 @@ type ShrinkResult = CliResult<Result<ShrinkOutcome, FailedAttempt>>;
 pub struct SubjectEngine {
     pub build: Build,
     pub description: EngineDescription,
-    site: Site,
-}
-
-enum Site {
-    Local(Engine),
+    queue: TaskQueue,
+    /// `None` with `--farm`.
+    local_engine: Option<Engine>,
     /// The queue closes before its runtime ends.
-    Farm {
-        queue: Box<OwnedQueue>,
-        _runtime: Runtime,
-    },
+    farm: Option<(OwnedQueue, Runtime)>,
 }
 
 impl SubjectEngine {
@@ -53,7 +47,9 @@ impl SubjectEngine {
             return Ok(Self {
                 build,
                 description: engine.description.clone(),
-                site: Site::Local(engine),
+                queue: engine.queue.clone(),
+                local_engine: Some(engine),
+                farm: None,
             });
         };
         let runtime = create_runtime(CLIENT_THREAD_COUNT)?;
@@ -64,34 +60,41 @@ impl SubjectEngine {
             client.get_farm_status().await?;
             let options = DispatchOptions {
                 farm: Some(client.with_retry_timeout(WAITING_RETRY_TIMEOUT)),
-                ..DispatchOptions::default()
+                fallback: Fallback::Never,
+                ..create_dispatch_options(None, None)
             };
             CliResult::Ok(OwnedQueue::new(options, &build, level, None))
         })?;
         Ok(Self {
             build,
-            description: queue.check_farm_error(queue.describe_engine())?,
-            site: Site::Farm {
-                queue: Box::new(queue),
-                _runtime: runtime,
-            },
+            description: check_farm_error(Some(&queue), queue.describe_engine())?,
+            queue: queue.clone(),
+            local_engine: None,
+            farm: Some((queue, runtime)),
         })
     }
 
     pub fn get_local_engine(&self) -> CliResult<&Engine> {
-        match &self.site {
-            Site::Local(engine) => Ok(engine),
-            Site::Farm { .. } => Err(CliError::InvalidInput(
-                "this needs the build on this machine; omit --farm".to_owned(),
-            )),
+        self.local_engine.as_ref().ok_or_else(|| {
+            CliError::InvalidInput("this needs the build on this machine; omit --farm".to_owned())
+        })
+    }
+
+    /// Limits the executions that a search runs at once on this machine.
+    pub fn set_job_count(&self, job_count: usize) {
+        if let Some(engine) = &self.local_engine {
+            engine
+                .backend
+                .set_spare_job_count(job_count.saturating_sub(1));
         }
     }
 
+    fn check_result<T>(&self, result: Result<T, ExecutorError>) -> CliResult<T> {
+        check_farm_error(self.farm.as_ref().map(|(queue, _)| queue), result)
+    }
+
     pub fn resolve_plan(&self, source: PlanSource<'_>) -> CliResult<Plan> {
-        match &self.site {
-            Site::Local(engine) => engine.use_executor(|executor| executor.resolve_plan(source)),
-            Site::Farm { queue, .. } => queue.check_farm_error(queue.resolve_plan(source)),
-        }
+        self.check_result(self.queue.resolve_plan(source))
     }
 
     /// Returns the harness error `invalid_plan` for a plan that uses what the contract does not declare.
@@ -113,17 +116,17 @@ impl SubjectEngine {
         &self,
         source: PlanSource<'_>,
         limits: ExecutionLimits,
+        retry_scope: RetryScope,
         shows_output: bool,
     ) -> CliResult<Attempt> {
         if let Some(attempt) = self.refuse_undeclared_steps(source) {
             return Ok(attempt);
         }
-        match &self.site {
-            Site::Local(engine) => engine.use_executor_with_output(shows_output, |executor| {
-                executor.execute(source, limits)
-            }),
-            Site::Farm { queue, .. } => queue.check_farm_error(queue.execute_plan(source, limits)),
-        }
+        let queue = self
+            .queue
+            .with_retry_scope(retry_scope)
+            .with_engine_output(shows_output);
+        self.check_result(queue.execute_plan(source, limits))
     }
 
     /// Returns `None` if `visit_record` ended the execution early.
@@ -131,19 +134,17 @@ impl SubjectEngine {
         &self,
         source: PlanSource<'_>,
         limits: ExecutionLimits,
+        retry_scope: RetryScope,
         visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
     ) -> CliResult<Option<Attempt>> {
         if let Some(attempt) = self.refuse_undeclared_steps(source) {
             return Ok(Some(attempt));
         }
-        match &self.site {
-            Site::Local(engine) => engine.use_executor_with_output(true, |executor| {
-                executor.trace(source, limits, visit_record)
-            }),
-            Site::Farm { queue, .. } => {
-                queue.check_farm_error(queue.trace_plan(source, limits, visit_record))
-            }
-        }
+        let queue = self
+            .queue
+            .with_retry_scope(retry_scope)
+            .with_engine_output(true);
+        self.check_result(queue.trace_plan(source, limits, visit_record))
     }
 
     pub fn locate_divergence(
@@ -152,13 +153,7 @@ impl SubjectEngine {
         limits: ExecutionLimits,
         attempt_count: u32,
     ) -> CliResult<Option<Divergence>> {
-        let level = Some(self.description.containment_level);
-        Ok(match &self.site {
-            Site::Local(_) => locate_divergence(&self.build, level, source, limits, attempt_count)?,
-            Site::Farm { queue, .. } => {
-                queue.check_farm_error(queue.locate_divergence(source, limits, attempt_count))?
-            }
-        })
+        self.check_result(self.queue.locate_divergence(source, limits, attempt_count))
     }
 
     pub fn resume_shrink(
@@ -167,25 +162,31 @@ impl SubjectEngine {
         limits: ExecutionLimits,
         options: ShrinkOptions,
         state: ShrinkState,
-        control: &mut dyn ShrinkControl,
+        save_progress: &mut dyn FnMut(&ShrinkState, &Plan),
     ) -> ShrinkResult {
-        match &self.site {
-            Site::Local(engine) => engine.use_executor(|executor| {
-                executor.resume_shrink(plan, limits, options, state, control)
-            }),
-            Site::Farm { queue, .. } => queue.check_farm_error(resume_shrink_on_queue(
-                queue, plan, limits, options, state, control,
-            )),
-        }
+        self.check_result(resume_shrink(
+            &self.queue,
+            plan,
+            limits,
+            options,
+            state,
+            save_progress,
+        ))
     }
 
     pub fn shrink_hang(&self, source: PlanSource<'_>, limits: ExecutionLimits) -> ShrinkResult {
-        match &self.site {
-            Site::Local(engine) => {
-                engine.use_executor(|executor| executor.shrink_hang(source, limits))
-            }
-            Site::Farm { queue, .. } => queue.check_farm_error(queue.shrink_hang(source, limits)),
-        }
+        self.check_result(self.queue.shrink_hang(source, limits))
+    }
+}
+
+/// Returns the error of the farm instead of `result` if one has ended a task of `queue`.
+fn check_farm_error<T>(
+    queue: Option<&OwnedQueue>,
+    result: Result<T, ExecutorError>,
+) -> CliResult<T> {
+    match queue.and_then(OwnedQueue::find_farm_error) {
+        Some(error) => Err(error.into()),
+        None => Ok(result?),
     }
 }
 

@@ -23,9 +23,6 @@ pub use self::text::{format_divergence, format_finding, format_replay, format_re
 pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};
 use crate::error::{CliError, CliResult};
 
-/// A longer plan is not printed; `trace` shows it.
-pub const MAX_EXPLAINED_STEP_COUNT: usize = 200;
-
 /// Traces a shrunk plan into a diagram and into `explainer`.
 pub fn draw_failure(
     queue: &TaskQueue,

@@ -4,10 +4,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
-use syncsim_executor::{Build, ShrinkControl, ShrinkStateFile};
+use syncsim_executor::Build;
 use syncsim_report::text::format_quantity;
 use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::ShrinkState;
+use syncsim_task::ShrinkStateFile;
 
 use crate::terminal::{print_diagnostic, print_warning};
 
@@ -15,23 +16,15 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct ShrinkProgress {
     file: ShrinkStateFile,
-    job_count: usize,
     save_time: Instant,
 }
 
 impl ShrinkProgress {
     /// The state of shrinking `plan` on `build` under `limits` is kept beside `failure_path`.
-    pub fn new(
-        failure_path: &Path,
-        build: &Build,
-        plan: &Plan,
-        limits: ExecutionLimits,
-        job_count: usize,
-    ) -> Self {
+    pub fn new(failure_path: &Path, build: &Build, plan: &Plan, limits: ExecutionLimits) -> Self {
         let directory = failure_path.parent().unwrap_or(Path::new(""));
         Self {
             file: ShrinkStateFile::new(directory, build.get_digest(), plan, limits),
-            job_count,
             save_time: Instant::now(),
         }
     }
@@ -48,18 +41,8 @@ impl ShrinkProgress {
     pub fn remove_state(self) {
         self.file.remove_state();
     }
-}
 
-fn format_executions(state: &ShrinkState) -> String {
-    format_quantity(state.get_execution_count() as u64, "execution")
-}
-
-impl ShrinkControl for ShrinkProgress {
-    fn get_job_count(&mut self) -> usize {
-        self.job_count
-    }
-
-    fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) {
+    pub fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) {
         if self.save_time.elapsed() < SAVE_INTERVAL {
             return;
         }
@@ -73,4 +56,8 @@ impl ShrinkControl for ShrinkProgress {
         ));
         self.save_time = Instant::now();
     }
+}
+
+fn format_executions(state: &ShrinkState) -> String {
+    format_quantity(state.get_execution_count() as u64, "execution")
 }

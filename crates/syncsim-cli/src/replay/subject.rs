@@ -1,6 +1,7 @@
 //! Resolves a failure file or `--seed` into a plan, the build to run it on and the expected result.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -8,11 +9,12 @@ use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Outcome, Violation};
+use syncsim_core::trace::TraceRecord;
 use syncsim_executor::{Build, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::join_items;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
-use syncsim_runner::retry::repeat_attempts;
+use syncsim_runner::retry::RetryScope;
 use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, ExecutionLimits};
 
 use super::engine::SubjectEngine;
@@ -48,11 +50,7 @@ impl ReplaySubject {
         let Some(saved) = self.get_shrunk_failure().filter(|_| is_other_build) else {
             return Ok(());
         };
-        let execute_plan = |plan: &Plan| {
-            repeat_attempts(self.limits, |limits| {
-                (self.engine).execute_plan(PlanSource::Plan(plan), limits, false)
-            })
-        };
+        let execute_plan = |plan: &Plan| self.execute_quietly(PlanSource::Plan(plan));
         let contract = &self.engine.description.contract;
         if let Attempt::Completed(report) = execute_plan(&saved.plan)?
             && report.result.outcome == Outcome::Pass
@@ -65,6 +63,38 @@ impl ReplaySubject {
             self.is_variant = true;
         }
         Ok(())
+    }
+
+    /// Makes the first execution of the plan. `shows_output` copies what the engine prints to stderr.
+    pub fn execute_plan(&self, shows_output: bool) -> CliResult<Attempt> {
+        let source = self.get_plan_source();
+        self.engine
+            .execute_plan(source, self.limits, self.get_retry_scope(), shows_output)
+    }
+
+    /// Like [`Self::execute_plan`]. Returns `None` if `visit_record` ended the execution early.
+    pub fn trace_plan(
+        &self,
+        visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
+    ) -> CliResult<Option<Attempt>> {
+        let source = self.get_plan_source();
+        self.engine
+            .trace_plan(source, self.limits, self.get_retry_scope(), visit_record)
+    }
+
+    /// Executes `source` without the engine's output, and repeats failed attempts as a campaign does.
+    pub fn execute_quietly(&self, source: PlanSource<'_>) -> CliResult<Attempt> {
+        self.engine
+            .execute_plan(source, self.limits, RetryScope::HostFaultsAndLimits, false)
+    }
+
+    fn get_retry_scope(&self) -> RetryScope {
+        // A saved hang has had its second attempt.
+        if self.is_hang() {
+            RetryScope::HostFaults
+        } else {
+            RetryScope::HostFaultsAndLimits
+        }
     }
 
     /// Returns `None` if the subject is the seed's whole plan.

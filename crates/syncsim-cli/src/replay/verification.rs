@@ -14,15 +14,16 @@ use syncsim_core::result::{
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
-use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::{Attempt, BuildDigest, Divergence};
 
-use super::{MAX_EXPLAINED_STEP_COUNT, ReplaySubject};
+use super::subject::ReplaySubject;
 use crate::error::{CliResult, ExitStatus};
 use crate::output::VERDICTS_FILE_NAME;
 
 /// How many pairs of traced executions are compared to locate a divergence.
 pub const DIVERGENCE_ATTEMPT_COUNT: u32 = 3;
+/// A longer plan is not printed; `trace` shows it.
+const MAX_EXPLAINED_STEP_COUNT: usize = 200;
 const REPLAY_VERSION: u32 = 1;
 
 /// What a failure file's top-level oracle and trace hash, which are the whole plan's, agree with.
@@ -74,28 +75,20 @@ impl<'a> Replay<'a> {
         let explained_plan = shrunk_plan
             .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
         let mut explainer = StepExplainer::default();
-        let mut execute_first = |limits| {
-            explainer = StepExplainer::default();
-            if explained_plan.is_none() {
-                return engine.execute_plan(source, limits, should_explain);
-            }
-            let attempt = engine.trace_plan(source, limits, &mut |record| {
+        let first_attempt = if explained_plan.is_some() {
+            let attempt = subject.trace_plan(&mut |record| {
                 explainer.add_record(&record);
                 ControlFlow::Continue(())
             })?;
-            Ok(attempt.expect("the trace was not ended early"))
-        };
-        // A saved hang has had its second attempt.
-        let first_attempt = match subject.is_hang() {
-            true => execute_first(limits)?,
-            false => repeat_attempts(limits, execute_first)?,
+            attempt.expect("the trace was not ended early")
+        } else {
+            subject.execute_plan(should_explain)?
         };
         let mut replay = Self::from_attempt(subject, first_attempt);
         if (subject.is_saved_build() != Some(true) || subject.is_hang())
             && !matches!(replay.outcome, Outcome::HarnessError(_))
         {
-            let execute_second = |limits| engine.execute_plan(source, limits, false);
-            replay.compare_with_attempt(repeat_attempts(limits, execute_second)?);
+            replay.compare_with_attempt(subject.execute_quietly(source)?);
         }
         if let Some(plan) = explained_plan {
             let witness = match &replay.outcome {

@@ -1,4 +1,4 @@
-//! Waits for many tasks at once, and shows how far they are.
+//! Shows how far the tasks of a queue are.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -9,19 +9,6 @@ use syncsim_task::TaskQueue;
 use crate::campaign::ProgressLine;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Calls `function` on a thread of its own for each of `items`. It suits functions that only wait for tasks.
-pub fn map_concurrently<T: Sync, R: Send>(
-    items: &[T],
-    function: impl Fn(&T) -> R + Sync,
-) -> Vec<R> {
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| function(item))));
-        (threads.into_iter())
-            .map(|thread| (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
-}
 
 /// Shows `activity` with the counts of the tasks that `run_phase` starts on `queue`.
 pub fn run_with_progress<R>(activity: &str, queue: &TaskQueue, run_phase: impl FnOnce() -> R) -> R {

@@ -99,8 +99,12 @@ fn lost_edit_shrinks_and_replays(project: &Project) {
     let (seed, violation) = find_failure(&mut executor, &scenario, 20);
     assert_eq!(violation.oracle, Oracle::Durability);
     let source = PlanSource::Seed(&scenario, seed);
-    let options = ShrinkOptions { is_thorough: false };
-    let outcome = executor.shrink(source, ExecutionLimits::default(), options);
+    let options = ShrinkOptions::default();
+    let queue = project
+        .start_executor(&[("defect", "ack_before_sync")])
+        .unwrap()
+        .into();
+    let outcome = syncsim_task::shrink_plan(&queue, source, ExecutionLimits::default(), options);
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("{outcome:?}");
     };

@@ -70,7 +70,12 @@ fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
     let (seed, violation) = find_failure(&mut executor, &scenario, 8);
     assert_eq!(violation.oracle, Oracle::EngineError);
     let source = PlanSource::Seed(&scenario, seed);
-    let outcome = executor.shrink(source, ExecutionLimits::default(), ShrinkOptions::default());
+    let outcome = syncsim_task::shrink_plan(
+        &executor.into(),
+        source,
+        ExecutionLimits::default(),
+        ShrinkOptions::default(),
+    );
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("{outcome:?}");
     };

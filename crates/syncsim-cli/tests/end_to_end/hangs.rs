@@ -2,7 +2,7 @@
 
 use crate::workspace::{Workspace, assert_contains};
 
-const CHILD_DIRECTORY: &str = concat!(
+pub const CHILD_DIRECTORY: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/../../tests/conformance/misbehaving"
 );

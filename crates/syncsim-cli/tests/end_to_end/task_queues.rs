@@ -5,6 +5,7 @@ use syncsim_farm::client::{FarmClient, QueueClient};
 use syncsim_farm::config::{ClientConfig, ConfigFile};
 use syncsim_farm::message::BuildKey;
 
+use crate::hangs::CHILD_DIRECTORY;
 use crate::problems::{KNOWN_BUG, commit_masked_failures, create_known_failures, format_run};
 use crate::workers::{start_store, start_worker};
 use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
@@ -207,4 +208,35 @@ fn timeout_writes_no_line_for_millions_of_pending_seeds() {
     let pass_count = summary["pass_count"].as_u64().unwrap();
     assert_eq!(summary["pending_count"], 10_000_000 - pass_count);
     assert_eq!(workspace.read_verdicts("out").len() as u64, pass_count);
+}
+
+#[test]
+fn gate_spends_at_most_ten_attempts_on_a_plan_that_is_always_killed() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let worker = start_worker(&workspace, "worker");
+    workspace.write_file(
+        "scenario.toml",
+        "version = 1\nclient_count = 2\nedit_count = 3\nduration = \"1m\"\n",
+    );
+    let run = format!(
+        "run --engine {} --scenario scenario.toml --seed-count 1 --execution-count 1 --farm farm \
+         --timeout 5m",
+        shlex::try_quote(CHILD_DIRECTORY).unwrap()
+    );
+    // Without a misbehavior the engine only ignores its edits, which gives a failure to commit.
+    workspace.run_command(
+        &format!("{run} --engine-option misbehavior=none --output-directory first"),
+        1,
+    );
+    let options =
+        "--engine-option misbehavior=killed --known-failures first --output-directory out";
+    let output = workspace.run_command(&format!("{run} {options}"), 4);
+
+    assert_contains(&output.stderr, "no result after 9 attempts");
+    let kill_count = worker
+        .read_log()
+        .matches("the execution of a task was killed")
+        .count();
+    assert_eq!(kill_count, 9);
 }

@@ -19,13 +19,17 @@ use syncsim_runner::ExecutionLimits;
 use syncsim_runner::watchdog::WALL_TIME_FACTOR;
 
 #[cfg(target_os = "linux")]
-pub(crate) use self::sampler::unpin_thread;
+pub use self::sampler::unpin_thread;
 use self::stall_history::StallHistory;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A stopped server is killed after the wall time of one handler, within these bounds.
 const MIN_SERVER_STALL_MILLIS: u64 = 6_000;
 const MAX_SERVER_STALL_MILLIS: u64 = 60_000;
+
+/// Only Linux pins threads.
+#[cfg(not(target_os = "linux"))]
+pub fn unpin_thread() {}
 
 /// The monitoring of one runner process. It ends when the last clone is dropped.
 #[derive(Clone)]

@@ -72,7 +72,7 @@ pub(super) fn add_runner(process_id: u32, abort_handle: AbortHandle, monitor: &R
 }
 
 /// Gives a new thread the cores of its process, because the thread that started it may be pinned.
-pub(crate) fn unpin_thread() {
+pub fn unpin_thread() {
     if let Ok(cores) = sched_getaffinity(Pid::from_raw(std::process::id() as i32)) {
         _ = sched_setaffinity(None, &cores);
     }

@@ -14,7 +14,11 @@ pub(super) fn run_queue_task(
 ) -> Result<TaskOutcome, ExecutorError> {
     let output = run_task(executor, task)?;
     Ok(match output.find_killed_attempt() {
-        Some(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt.clone())),
+        Some(attempt) => {
+            // The farm saves no attempt of a queue, so the operator sees it only here.
+            tracing::info!(cause = ?attempt.message, "the execution of a task was killed");
+            TaskOutcome::Attempt(Attempt::Failed(attempt.clone()))
+        }
         None => encode_output(&Ok(fit_trace_page(output))),
     })
 }

@@ -1,4 +1,4 @@
-//! Runs a shrink task on the worker's idle cores, and saves its state as it goes.
+//! Runs a campaign's shrink on the worker's idle cores, and saves its state as it goes.
 //!
 //! The leader gets the state for another worker, and a file keeps it for the next start of this one.
 
@@ -6,21 +6,20 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use syncsim_core::plan::Plan;
-use syncsim_executor::{Executor, ExecutorError, PlanSource, ShrinkControl, ShrinkStateFile};
+use syncsim_executor::PlanSource;
 use syncsim_farm::message::Payload;
-use syncsim_runner::FailedAttempt;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
+use syncsim_task::{
+    InlineBackend, SharedExecutor, ShrinkResult, ShrinkStateFile, TaskQueue, resume_shrink,
+};
 
 use crate::backend::Job;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
-/// An older state belongs to a task that another worker has finished.
+/// An older state belongs to a shrink that another worker has finished.
 const MAX_STATE_AGE: Duration = Duration::from_secs(7 * 24 * 3_600);
 
-type SearchResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
-
-/// What the shrink tasks of one worker share.
+/// What the shrinks of one worker share.
 pub(super) struct ShrinkHost {
     state_directory: PathBuf,
     core_count: usize,
@@ -68,43 +67,75 @@ impl ShrinkHost {
 
     pub fn run_shrink(
         &self,
-        executor: &mut Executor,
+        executor: &SharedExecutor,
         job: &Job,
         source: PlanSource<'_>,
         options: ShrinkOptions,
-    ) -> SearchResult {
+    ) -> ShrinkResult {
         let _guard = CountGuard::new(&self.running_shrink_count);
-        let plan = executor.resolve_plan(source)?;
-        let mut control = Control {
-            host: self,
-            job,
-            file: ShrinkStateFile::new(
-                &self.state_directory,
-                job.spec.build,
-                &plan,
-                job.spec.limits,
-            ),
-            saved_at: Instant::now(),
-        };
-        let leader_state = (job.input.as_ref()).and_then(|input| ShrinkState::from_bytes(&input.0));
-        let state = (leader_state.into_iter().chain(control.file.load_state()))
+        let backend = InlineBackend::new(executor.clone(), self.count_spare_jobs());
+        let queue = TaskQueue::from(backend.clone());
+        let plan = queue.resolve_plan(source)?;
+        let file = ShrinkStateFile::new(
+            &self.state_directory,
+            job.spec.build,
+            &plan,
+            job.spec.limits,
+        );
+        let leader_state = job
+            .input
+            .as_ref()
+            .and_then(|input| ShrinkState::from_bytes(&input.0));
+        let state = leader_state
+            .into_iter()
+            .chain(file.load_state())
             .max_by_key(ShrinkState::get_execution_count)
             .unwrap_or_default();
+        let mut saved_at = Instant::now();
+        let mut save_progress = |state: &ShrinkState, _: &_| {
+            backend.set_spare_job_count(self.count_spare_jobs());
+            if saved_at.elapsed() >= SAVE_INTERVAL {
+                save_state(state, &file, job);
+                saved_at = Instant::now();
+            }
+        };
         let outcome = resume_or_restart_search(state, |state| {
-            executor.resume_shrink(&plan, job.limits, options, state, &mut control)
+            resume_shrink(
+                &queue,
+                &plan,
+                job.limits,
+                options,
+                state,
+                &mut save_progress,
+            )
         })?;
         if outcome.is_ok() {
-            control.file.remove_state();
+            file.remove_state();
         }
         Ok(outcome)
     }
+
+    /// Returns one running shrink's share of the cores that no job uses.
+    fn count_spare_jobs(&self) -> usize {
+        let job_count = self.running_job_count.load(Ordering::Relaxed);
+        let shrink_count = self.running_shrink_count.load(Ordering::Relaxed);
+        self.core_count.saturating_sub(job_count) / shrink_count
+    }
+}
+
+fn save_state(state: &ShrinkState, file: &ShrinkStateFile, job: &Job) {
+    let bytes = state.to_bytes();
+    if let Err(error) = file.save_state(&bytes) {
+        tracing::warn!(%error, "cannot save the state of a shrink");
+    }
+    job.progress.replace_state(Some(Payload(bytes.into())));
 }
 
 /// A mismatch is recorded for this machine alone, so it must not rest on the executions of another one in `state`.
 fn resume_or_restart_search(
     state: ShrinkState,
-    mut run_search: impl FnMut(ShrinkState) -> SearchResult,
-) -> SearchResult {
+    mut run_search: impl FnMut(ShrinkState) -> ShrinkResult,
+) -> ShrinkResult {
     let is_resumed = state.get_execution_count() > 0;
     match run_search(state)? {
         Ok(ShrinkOutcome::Nondeterministic { .. }) if is_resumed => {
@@ -114,37 +145,10 @@ fn resume_or_restart_search(
     }
 }
 
-struct Control<'a> {
-    host: &'a ShrinkHost,
-    job: &'a Job,
-    file: ShrinkStateFile,
-    saved_at: Instant,
-}
-
-impl ShrinkControl for Control<'_> {
-    fn get_job_count(&mut self) -> usize {
-        let job_count = self.host.running_job_count.load(Ordering::Relaxed);
-        let shrink_count = self.host.running_shrink_count.load(Ordering::Relaxed);
-        1 + self.host.core_count.saturating_sub(job_count) / shrink_count
-    }
-
-    fn save_progress(&mut self, state: &ShrinkState, _: &Plan) {
-        if self.saved_at.elapsed() < SAVE_INTERVAL {
-            return;
-        }
-        let bytes = state.to_bytes();
-        if let Err(error) = self.file.save_state(&bytes) {
-            tracing::warn!(%error, "cannot save the state of a shrink task");
-        }
-        (self.job.progress).replace_state(Some(Payload(bytes.into())));
-        self.saved_at = Instant::now();
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use syncsim_core::id::{Seed, TraceHash};
-    use syncsim_core::plan::{PLAN_VERSION, SettlementPlan};
+    use syncsim_core::plan::{PLAN_VERSION, Plan, SettlementPlan};
     use syncsim_core::result::{ExecutionResult, Outcome};
 
     use super::*;

@@ -12,7 +12,7 @@ use syncsim_farm::record::{ShrinkResult, TaskKind};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
-use syncsim_task::PlanTask;
+use syncsim_task::{PlanTask, SharedExecutor, shrink_hang};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;
@@ -160,9 +160,9 @@ pub(super) fn start_executor(
 
 struct SlotThread {
     shrink_host: Arc<ShrinkHost>,
-    executor: Option<(BuildKey, Executor)>,
+    executor: Option<(BuildKey, SharedExecutor)>,
     /// The gate alternates between a build and its baseline.
-    previous_executor: Option<(BuildKey, Executor)>,
+    previous_executor: Option<(BuildKey, SharedExecutor)>,
     core_claim: Option<CoreClaim>,
 }
 
@@ -263,7 +263,7 @@ impl SlotThread {
         let _core = shrink_host.occupy_core();
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
-            cancellation.set_running_call(Some(executor.get_abort_handle()))?;
+            cancellation.set_running_call(Some(executor.lock_executor().get_abort_handle()))?;
             let call = AssertUnwindSafe(|| match input {
                 JobInput::Scenario(scenario) => call_executor(
                     executor,
@@ -272,7 +272,7 @@ impl SlotThread {
                     &shrink_host,
                     PlanSource::Seed(scenario, seed),
                 ),
-                JobInput::QueueTask(task) => run_queue_task(executor, task),
+                JobInput::QueueTask(task) => run_queue_task(&mut executor.lock_executor(), task),
             });
             let result = catch_unwind(call);
             // An aborted executor refuses all later calls.
@@ -305,20 +305,20 @@ impl SlotThread {
         Ok(create_killed_attempt(message))
     }
 
-    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&mut Executor, BuildError> {
+    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&SharedExecutor, BuildError> {
         let started = match self.executor.take() {
             Some(started) => started,
             None => (
                 BuildKey::from(&*job.spec),
-                start_executor(build, &job.spec.environment)?,
+                start_executor(build, &job.spec.environment)?.into(),
             ),
         };
-        Ok(&mut self.executor.insert(started).1)
+        Ok(&self.executor.insert(started).1)
     }
 }
 
 fn call_executor(
-    executor: &mut Executor,
+    executor: &SharedExecutor,
     job: &Job,
     hangs: &KnownHangs,
     shrink_host: &ShrinkHost,
@@ -326,7 +326,9 @@ fn call_executor(
 ) -> Result<TaskOutcome, ExecutorError> {
     let result = match job.task {
         Task::Execute { .. } => {
-            return (hangs.execute_seed(executor, job, source)).map(TaskOutcome::Attempt);
+            return hangs
+                .execute_seed(&mut executor.lock_executor(), job, source)
+                .map(TaskOutcome::Attempt);
         }
         Task::Shrink { .. } => {
             shrink_host.run_shrink(executor, job, source, ShrinkOptions::default())?
@@ -335,7 +337,7 @@ fn call_executor(
             let message = "the lease of a queue's task has no input";
             return Err(ExecutorError::Host(message.to_owned()));
         }
-        Task::ShrinkHang => executor.shrink_hang(source, job.limits)?,
+        Task::ShrinkHang => shrink_hang(&mut executor.lock_executor(), source, job.limits)?,
     };
     Ok(match result {
         Ok(ShrinkOutcome::Shrunk(mut shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {

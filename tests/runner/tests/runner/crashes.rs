@@ -12,6 +12,7 @@ use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_runner::failure::Symptom;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_task::shrink_plan;
 
 use crate::fixture::*;
 
@@ -268,7 +269,8 @@ fn failure_to_configure_is_invalid_input() {
 fn crash_is_shrunk() {
     let mut executor = start_executor("action=segfault", Full);
     let original = get_violation(execute_source(&mut executor, get_source(1)));
-    let outcome = executor.shrink(
+    let outcome = shrink_plan(
+        &executor.into(),
         get_source(1),
         ExecutionLimits::default(),
         ShrinkOptions::default(),

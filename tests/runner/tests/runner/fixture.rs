@@ -172,7 +172,7 @@ pub fn assert_spin_is_located_and_shrunk(executor: &mut Executor) {
         (line..line + 3).any(|line| message.contains(&describe_line(line))),
         "{message}"
     );
-    let outcome = executor.shrink_hang(get_source(1), create_hang_limits());
+    let outcome = syncsim_task::shrink_hang(executor, get_source(1), create_hang_limits());
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("expected a shrunk hang: {outcome:?}");
     };

@@ -6,6 +6,7 @@ use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::watchdog::HandlerLimit;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_task::{shrink_hang, shrink_plan};
 
 use crate::fixture::*;
 
@@ -65,10 +66,10 @@ fn slow_handler_passes_in_an_attempt_with_a_longer_timeout() {
 #[test]
 fn hang_is_never_shrunk_as_a_failure_nor_a_pass_as_a_hang() {
     let limits = create_hang_limits();
-    let mut executor = start_executor("action=spin", Full);
-    let outcome = executor.shrink(get_source(1), limits, ShrinkOptions::default());
+    let queue = start_executor("action=spin", Full).into();
+    let outcome = shrink_plan(&queue, get_source(1), limits, ShrinkOptions::default());
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
-    let outcome = start_executor("", Full).shrink_hang(get_source(1), limits);
+    let outcome = shrink_hang(&mut start_executor("", Full), get_source(1), limits);
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
 }
 
@@ -84,7 +85,7 @@ fn hang_on_stored_data_is_shrunk_to_the_edit_that_stores_it() {
             .is_some()
     };
     let source = (0..100).map(get_source).find(is_hang).unwrap();
-    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink_hang(source, limits) else {
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = shrink_hang(&mut executor, source, limits) else {
         panic!("the hang was not shrunk");
     };
     // The `recovery` oracle restarts the client, so the plan needs no crash.

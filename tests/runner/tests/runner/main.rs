@@ -17,4 +17,5 @@ mod processes;
 mod remote_engines;
 mod reuse;
 mod startup;
+mod tasks;
 mod test_helper;

@@ -13,6 +13,7 @@ use syncsim_runner::ContainmentLevel::Full;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::Failure;
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_task::shrink_plan;
 
 use crate::fixture::*;
 
@@ -53,7 +54,8 @@ fn seeds_pass_only_on_the_correct_engine() {
 fn saved_failure_passes_only_after_the_fix() {
     let mut executor = start_executor("action=panic", Full);
     let result = execute_source(&mut executor, get_source(1));
-    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink(
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = shrink_plan(
+        &start_executor("action=panic", Full).into(),
         get_source(1),
         ExecutionLimits::default(),
         ShrinkOptions::default(),

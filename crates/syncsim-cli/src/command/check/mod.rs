@@ -13,7 +13,7 @@ use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::summary::list_contract_exclusions;
-use syncsim_runner::retry::repeat_attempts;
+use syncsim_runner::retry::RetryScope;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport};
 use walkdir::WalkDir;
 
@@ -37,8 +37,11 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
         ..ExecutionLimits::default()
     };
     let limits = arguments.engine.override_limits(default_limits);
-    let plan =
-        remove_faults(engine.use_executor(|executor| executor.generate_plan(&scenario, Seed(0)))?);
+    let plan = remove_faults(
+        engine
+            .queue
+            .resolve_plan(PlanSource::Seed(&scenario, Seed(0)))?,
+    );
     let fault_free_outcome = execute_twice(&engine, &plan, limits)?;
     let sample = (fault_free_outcome == Outcome::Pass)
         .then(|| sample_seeds(&engine, &scenario, limits))
@@ -47,8 +50,7 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
     let report = CheckReport {
         version: CHECK_VERSION,
         outcome: status.get_outcome_name(),
-        missing_mechanisms: engine
-            .use_executor(|executor| Ok(list_missing_mechanisms(executor)))?,
+        missing_mechanisms: list_missing_mechanisms(&engine.executor.lock_executor()),
         contract_exclusions: list_contract_exclusions(&scenario, &engine.description.contract),
         tokio_calls: arguments
             .engine
@@ -117,8 +119,10 @@ fn execute_source(
     source: PlanSource<'_>,
     limits: ExecutionLimits,
 ) -> CliResult<Attempt> {
-    engine
-        .use_executor(|executor| repeat_attempts(limits, |limits| executor.execute(source, limits)))
+    let queue = engine
+        .queue
+        .with_retry_scope(RetryScope::HostFaultsAndLimits);
+    Ok(queue.execute_plan(source, limits)?)
 }
 
 fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliResult<Outcome> {

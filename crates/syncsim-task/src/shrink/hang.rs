@@ -9,17 +9,13 @@ use syncsim_core::contract::Contract;
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
+use syncsim_executor::{CandidateSettings, Executor, PlanSource};
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_runner::hang::{HANG_KIND, Hang};
-use syncsim_runner::protocol::TaskSettings;
-use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
-use crate::executor::create_settings;
-use crate::recording::execute_plan;
-use crate::shrink::{Interruption, ShrinkResult, convert_interruption};
-use crate::{Executor, PlanSource};
+use super::result::{ShrinkError, ShrinkResult, convert_result};
 
 const MIN_TIMEOUT_MILLIS: u64 = 25;
 const TIMEOUT_GROWTH_FACTOR: u64 = 4;
@@ -29,42 +25,44 @@ const MIN_SEARCH_TIMEOUT: Duration = Duration::from_secs(25);
 /// short timeout may stop it earlier on a busy machine.
 const MAX_REPETITION_COUNT: u32 = 3;
 
-impl Executor {
-    /// Like [`Executor::shrink`], for a plan that exceeds the handler timeout. The saved violation
-    /// has the kind `hang`.
-    pub fn shrink_hang(&mut self, source: PlanSource<'_>, limits: ExecutionLimits) -> ShrinkResult {
-        let plan = self.resolve_plan(source)?;
-        let shrunk = shrink_with_growing_timeout(&mut self.session, &plan, limits);
-        convert_interruption(shrunk.map(|shrunk| ShrinkOutcome::Shrunk(Box::new(shrunk))))
-    }
+/// Shrinks a plan that exceeds the handler timeout. The saved violation has the kind `hang`.
+pub fn shrink_hang(
+    executor: &mut Executor,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+) -> ShrinkResult {
+    let plan = executor.resolve_plan(source)?;
+    let shrunk = shrink_with_growing_timeout(executor, &plan, limits);
+    convert_result(shrunk.map(|shrunk| ShrinkOutcome::Shrunk(Box::new(shrunk))))
 }
 
-fn create_hang_settings(limits: ExecutionLimits, handler_timeout_millis: u64) -> TaskSettings {
-    TaskSettings {
-        locates_hang: true,
-        ..create_settings(ExecutionLimits {
+fn create_hang_settings(limits: ExecutionLimits, handler_timeout_millis: u64) -> CandidateSettings {
+    CandidateSettings {
+        limits: ExecutionLimits {
             handler_timeout_millis,
             ..limits
-        })
+        },
+        last_stage: None,
+        locates_hang: true,
     }
 }
 
 fn shrink_with_growing_timeout(
-    session: &mut Session,
+    executor: &mut Executor,
     plan: &Plan,
     limits: ExecutionLimits,
-) -> Result<ShrunkFailure, Interruption> {
+) -> Result<ShrunkFailure, ShrinkError> {
     // The handler timeout must expire before that of the whole execution.
     let full_millis = (limits.handler_timeout_millis).min(limits.cpu_timeout_millis / 2);
-    let execute = |session: &mut Session, plan: &Plan, millis| {
-        execute_plan(session, plan, create_hang_settings(limits, millis), None).map_err(Err)
+    let execute = |executor: &mut Executor, plan: &Plan, millis| {
+        executor.execute_candidate(plan, create_hang_settings(limits, millis), None)
     };
     let mut millis = MIN_TIMEOUT_MILLIS.min(full_millis);
-    let mut stopped = require_hang(execute(session, plan, millis)?)?;
+    let mut stopped = require_hang(execute(executor, plan, millis)?)?;
     let mut deadline = None;
     loop {
         let longer_millis = full_millis.min(millis * TIMEOUT_GROWTH_FACTOR);
-        let confirmed = require_hang(execute(session, plan, longer_millis)?)?;
+        let confirmed = require_hang(execute(executor, plan, longer_millis)?)?;
         let hang = &confirmed.hang;
         let full_limit_millis = hang.limit.get_millis() / longer_millis.max(1) * full_millis;
         let search_timeout = MIN_SEARCH_TIMEOUT.max(2 * Duration::from_millis(full_limit_millis));
@@ -73,7 +71,7 @@ fn shrink_with_growing_timeout(
             && Instant::now() < deadline
         {
             let mut candidates = HangCandidates {
-                session,
+                executor,
                 settings: create_hang_settings(limits, millis),
                 hang,
                 deadline,
@@ -81,7 +79,7 @@ fn shrink_with_growing_timeout(
             // The costly passes try thousands of plans, too many of which would hang.
             if let ShrinkOutcome::Shrunk(shrunk) =
                 shrink_plan(&mut candidates, plan, ShrinkOptions::default())?
-                && let Ok(verified) = require_hang(execute(session, &shrunk.plan, full_millis)?)
+                && let Ok(verified) = require_hang(execute(executor, &shrunk.plan, full_millis)?)
                 && verified.hang.is_same_loop(hang)
             {
                 let violation = verified.create_violation();
@@ -105,7 +103,7 @@ struct StoppedExecution {
     message: String,
 }
 
-fn require_hang(attempt: Attempt) -> Result<StoppedExecution, Interruption> {
+fn require_hang(attempt: Attempt) -> Result<StoppedExecution, ShrinkError> {
     match attempt {
         Attempt::Failed(FailedAttempt {
             hang: Some(hang),
@@ -115,8 +113,8 @@ fn require_hang(attempt: Attempt) -> Result<StoppedExecution, Interruption> {
             hang: *hang,
             message,
         }),
-        Attempt::Failed(attempt) => Err(Ok(attempt)),
-        Attempt::Completed(report) => Err(Ok(FailedAttempt {
+        Attempt::Failed(attempt) => Err(ShrinkError::FailedAttempt(attempt)),
+        Attempt::Completed(report) => Err(ShrinkError::FailedAttempt(FailedAttempt {
             cause: AttemptFailureCause::Killed,
             message: "no handler of the plan exceeds the handler timeout on this host".into(),
             cpu_micros: report.cpu_micros,
@@ -164,8 +162,8 @@ impl StoppedExecution {
 }
 
 struct HangCandidates<'a> {
-    session: &'a mut Session,
-    settings: TaskSettings,
+    executor: &'a mut Executor,
+    settings: CandidateSettings,
     hang: &'a Hang,
     deadline: Instant,
 }
@@ -176,8 +174,11 @@ impl HangCandidates<'_> {
         &mut self,
         plan: &Plan,
         recording: Option<&mut Recording>,
-    ) -> Result<Option<ExecutionResult>, Interruption> {
-        match execute_plan(self.session, plan, self.settings, recording).map_err(Err)? {
+    ) -> Result<Option<ExecutionResult>, ShrinkError> {
+        match self
+            .executor
+            .execute_candidate(plan, self.settings, recording)?
+        {
             Attempt::Completed(report) => Ok(Some(ExecutionResult {
                 outcome: Outcome::Pass,
                 ..report.result
@@ -187,9 +188,10 @@ impl HangCandidates<'_> {
             }
             attempt => {
                 let stopped = require_hang(attempt)?;
-                let outcome = match stopped.hang.is_same_loop(self.hang) {
-                    true => Outcome::Fail(Box::new(stopped.create_violation())),
-                    false => Outcome::Pass,
+                let outcome = if stopped.hang.is_same_loop(self.hang) {
+                    Outcome::Fail(Box::new(stopped.create_violation()))
+                } else {
+                    Outcome::Pass
                 };
                 Ok(Some(stopped.create_result(outcome)))
             }
@@ -198,19 +200,19 @@ impl HangCandidates<'_> {
 }
 
 impl CandidateExecutor for HangCandidates<'_> {
-    type Error = Interruption;
+    type Error = ShrinkError;
 
     fn get_contract(&self) -> Contract {
-        self.session.get_description().contract.clone()
+        self.executor.get_description().contract.clone()
     }
 
     fn execute_candidate(
         &mut self,
         plan: &Plan,
         recording: Option<&mut Recording>,
-    ) -> Result<Option<ExecutionResult>, Interruption> {
+    ) -> Result<Option<ExecutionResult>, ShrinkError> {
         // A few candidates without a result use up the budget of the search.
-        if Instant::now() >= self.deadline || !self.session.is_plan_supported(plan) {
+        if Instant::now() >= self.deadline || !self.executor.is_plan_supported(plan) {
             return Ok(None);
         }
         self.execute_and_compare(plan, recording)
@@ -219,7 +221,7 @@ impl CandidateExecutor for HangCandidates<'_> {
     fn execute_failing_plan(
         &mut self,
         plan: &Plan,
-    ) -> Result<Option<ExecutionResult>, Interruption> {
+    ) -> Result<Option<ExecutionResult>, ShrinkError> {
         for _ in 0..MAX_REPETITION_COUNT {
             let result = self.execute_and_compare(plan, None)?;
             if result

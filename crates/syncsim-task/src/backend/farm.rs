@@ -7,17 +7,16 @@ use std::time::{Duration, Instant};
 use syncsim_executor::{Build, ExecutorError};
 use syncsim_farm::client::{ClientError, FarmClient, QueueClient, QueueError};
 use syncsim_farm::id::generate_random_u64;
+use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::{BuildKey, Environment, Payload};
-use syncsim_report::text::escape_control_characters;
 use syncsim_runner::ContainmentLevel;
-use syncsim_task::{
-    JobCounts, OutputReceiver, PlanTask, QueueBackend, TaskResult, create_deadline_error,
-};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::confinement::warn_if_unconfined;
-use crate::terminal::print_warning;
+use super::interface::{
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, create_deadline_error,
+};
+use crate::task::{PlanTask, TaskResult};
 
 /// A new leader has heard from every worker within this time.
 const MISSING_WORKERS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -37,7 +36,16 @@ pub enum Fallback {
     WithoutFreeWorkers,
 }
 
-pub(super) struct FarmQueue {
+/// What the user should know about where plans run. A text may come from a worker or the leader.
+pub enum DispatchWarning<'a> {
+    /// The farm does not run a task as requested. A queue reports each kind of cause once.
+    FarmUnavailable(&'a str),
+    /// A native build runs on this machine, which may be unable to confine it.
+    LocalNativeBuild,
+}
+
+pub(crate) struct FarmQueue {
+    report_warning: fn(DispatchWarning<'_>),
     client: FarmClient,
     runtime: Handle,
     build: Build,
@@ -70,6 +78,7 @@ impl FarmQueue {
         containment_level: ContainmentLevel,
         fallback: Fallback,
         local_backend: Arc<dyn QueueBackend>,
+        report_warning: fn(DispatchWarning<'_>),
     ) -> Arc<Self> {
         let key = BuildKey {
             digest: build.get_digest(),
@@ -80,6 +89,7 @@ impl FarmQueue {
         };
         Arc::new(Self {
             queue: QueueClient::new(client.clone(), key, generate_random_u64()),
+            report_warning,
             client,
             runtime,
             build,
@@ -147,11 +157,12 @@ impl FarmQueue {
             Fallback::Never => "waiting for one",
             _ => "meanwhile, plans run on this machine",
         };
-        self.warning.call_once(|| {
-            let reason = escape_control_characters(&reason);
-            print_warning(format_args!("{reason}; {consequence}"));
-        });
+        self.warn_once(&self.warning, &format!("{reason}; {consequence}"));
         (self.fallback != Fallback::Never).then_some(&self.local_backend)
+    }
+
+    fn warn_once(&self, once: &Once, message: &str) {
+        once.call_once(|| (self.report_warning)(DispatchWarning::FarmUnavailable(message)));
     }
 
     fn check_progress(&self, has_output: bool, task_start: Instant) {
@@ -169,14 +180,12 @@ impl FarmQueue {
 
     /// Runs a task on this machine, because its input or output does not fit the farm's messages.
     fn start_oversized_task(&self, task: Arc<PlanTask>, reason: String) -> OutputReceiver {
-        let reason = escape_control_characters(&reason).to_string();
-        (self.size_warning).call_once(|| {
-            print_warning(format_args!("{reason}; such a task runs on this machine"))
-        });
+        let message = format!("{reason}; such a task runs on this machine");
+        self.warn_once(&self.size_warning, &message);
         if !self.build.is_wasm() {
-            warn_if_unconfined();
+            (self.report_warning)(DispatchWarning::LocalNativeBuild);
         }
-        self.local_backend.start_task(task)
+        self.local_backend.start_round(task)
     }
 
     fn start_on_farm(self: &Arc<Self>, task: Arc<PlanTask>) -> OutputReceiver {
@@ -202,19 +211,27 @@ impl FarmQueue {
                     if let Err(QueueError::Farm(error)) = &result {
                         _ = queue.farm_error.set(error.clone());
                     }
+                    // The leader has repeated the task on other machines, which counts too.
+                    let attempt_count = match &result {
+                        Err(QueueError::AttemptsExhausted(_)) => MAX_ATTEMPT_COUNT as u32,
+                        _ => 1,
+                    };
                     return match decode_output(result) {
                         Err(ExecutorError::InvalidInput(reason))
                             if Payload::is_size_error(&reason) =>
                         {
                             queue.start_oversized_task(task, reason)(deadline)
                         }
-                        result => result,
+                        result => RoundOutput {
+                            attempt_count,
+                            ..result.into()
+                        },
                     };
                 } else if Some(end) == deadline {
-                    return Err(create_deadline_error());
+                    return Err(create_deadline_error()).into();
                 } else if let Some(fallback) = queue.find_fallback() {
                     drop(output);
-                    return fallback.start_task(task)(deadline);
+                    return fallback.start_round(task)(deadline);
                 }
             }
         })
@@ -227,14 +244,14 @@ fn decode_output(result: Result<Payload, QueueError>) -> TaskResult {
 }
 
 /// The receivers of its tasks keep the queue.
-pub(super) struct FarmBackend(pub Arc<FarmQueue>);
+pub(crate) struct FarmBackend(pub Arc<FarmQueue>);
 
 impl QueueBackend for FarmBackend {
-    fn start_task(&self, task: Arc<PlanTask>) -> OutputReceiver {
+    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
         let queue = &self.0;
         queue.start.call_once(|| queue.start_exchanges());
         match queue.find_fallback() {
-            Some(fallback) => fallback.start_task(task),
+            Some(fallback) => fallback.start_round(task),
             None => queue.start_on_farm(task),
         }
     }

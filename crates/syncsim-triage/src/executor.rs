@@ -9,13 +9,13 @@ use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
-use syncsim_executor::PlanSource;
-use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor, retry_failed_attempts};
+use syncsim_executor::{ExecutorError, PlanSource};
+use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor};
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
-use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
 use syncsim_shrink::Recording;
-use syncsim_task::{CandidateRunner, JobCounts, TaskQueue};
+use syncsim_task::{CandidateRunner, JobCounts, RetryOutcome, TaskPurpose, TaskQueue};
 
 pub struct QueueExecutor {
     contract: Contract,
@@ -39,9 +39,11 @@ impl QueueExecutor {
                 .load_checkout_paths()
                 .unwrap_or_default(),
             contract: current.1,
-            current: CandidateRunner::new(current.0, limits),
-            baseline: baseline
-                .map(|(queue, contract)| (CandidateRunner::new(queue, limits), contract)),
+            current: CandidateRunner::new(&current.0.with_purpose(TaskPurpose::Gate), limits),
+            baseline: baseline.map(|(queue, contract)| {
+                let queue = queue.with_purpose(TaskPurpose::Baseline);
+                (CandidateRunner::new(&queue, limits), contract)
+            }),
         }
     }
 
@@ -50,7 +52,8 @@ impl QueueExecutor {
         Self::new(
             self.current.limits,
             (self.current.queue.clone(), self.contract.clone()),
-            (self.baseline.as_ref())
+            self.baseline
+                .as_ref()
                 .map(|(runner, contract)| (runner.queue.clone(), contract.clone())),
         )
     }
@@ -59,7 +62,7 @@ impl QueueExecutor {
         self.current.queue.count_jobs()
     }
 
-    pub fn resolve_plan(&self, source: PlanSource<'_>) -> Result<Plan, GateError> {
+    pub(crate) fn resolve_plan(&self, source: PlanSource<'_>) -> Result<Plan, GateError> {
         Ok(self.current.queue.resolve_plan(source)?)
     }
 
@@ -67,11 +70,28 @@ impl QueueExecutor {
         match role {
             BuildRole::Current => (&mut self.current, &self.contract),
             BuildRole::Baseline => {
-                let (runner, contract) =
-                    (self.baseline.as_mut()).expect("the gate has checked `has_baseline`");
+                let (runner, contract) = self
+                    .baseline
+                    .as_mut()
+                    .expect("the gate has checked `has_baseline`");
                 (runner, contract)
             }
         }
+    }
+}
+
+/// A confirmed hang or memory limit is a result. Any other failed attempt is an error.
+fn require_result(outcome: RetryOutcome) -> Result<ExecutionResult, GateError> {
+    match outcome {
+        RetryOutcome::Completed(result) => Ok(*result),
+        RetryOutcome::LimitExceeded(attempt) => Ok(create_error_result(attempt.into())),
+        RetryOutcome::Exhausted {
+            attempt_count,
+            last_attempt,
+        } => Err(GateError::AttemptsExhausted {
+            attempt_count,
+            message: last_attempt.message,
+        }),
     }
 }
 
@@ -98,11 +118,10 @@ impl PlanExecutor for QueueExecutor {
         if check_plan_contract(plan, contract).is_err() {
             return Ok(None);
         }
-        let limits = runner.limits;
-        let mut result = match runner.start_attempts(plan, recording) {
-            Some(make_attempt) => retry_failed_attempts(limits, make_attempt)?,
-            None => return Ok(None),
+        let Some(outcome) = runner.execute_plan(plan, recording)? else {
+            return Ok(None);
         };
+        let mut result = require_result(outcome)?;
         self.checkout_paths.rewrite_outcome(&mut result.outcome);
         Ok(Some(result))
     }
@@ -120,18 +139,15 @@ impl PlanExecutor for QueueExecutor {
             ControlFlow::Continue(())
         };
         match queue.trace_plan(PlanSource::Plan(plan), *limits, &mut add_record)? {
-            Some(Attempt::Failed(attempt)) => Err(GateError::AttemptsExhausted {
-                attempt_count: 1,
-                message: attempt.message,
-            }),
+            Some(Attempt::Failed(attempt)) => Err(ExecutorError::Host(attempt.message).into()),
             _ => Ok(crashes),
         }
     }
 
     fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
         let CandidateRunner { queue, limits, .. } = &self.current;
-        let make_attempt = |limits| queue.execute_plan(PlanSource::Plan(plan), limits);
-        Ok((&retry_failed_attempts(*limits, make_attempt)?.coverage).into())
+        let outcome = queue.find_outcome(PlanSource::Plan(plan), *limits)?;
+        Ok((&require_result(outcome)?.coverage).into())
     }
 
     fn count_idle_jobs(&self) -> usize {

@@ -1,0 +1,107 @@
+//! Runs a task on the calling thread, because a candidate of a fast engine takes a millisecond.
+//! Only tasks that start before they are needed go to other threads.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use syncsim_executor::{AbortHandle, Build, Executor};
+use syncsim_runner::ContainmentLevel;
+
+use super::interface::{JobCounts, OutputReceiver, QueueBackend};
+use super::local::LocalPool;
+use crate::execution::run_task;
+use crate::task::PlanTask;
+
+/// An executor that its owner lends to queues.
+#[derive(Clone)]
+pub struct SharedExecutor(Arc<Mutex<Executor>>);
+
+impl From<Executor> for SharedExecutor {
+    fn from(executor: Executor) -> Self {
+        Self(Arc::new(Mutex::new(executor)))
+    }
+}
+
+impl SharedExecutor {
+    /// Waits until no task runs on it.
+    pub fn lock_executor(&self) -> MutexGuard<'_, Executor> {
+        // A panic has ended its task. The owner may still read the executor's counters.
+        self.0.lock().unwrap_or_else(|error| error.into_inner())
+    }
+}
+
+/// Aborting its executor ends all its tasks. Dropping it ends the further runners, and adds their
+/// CPU time to that of the executor.
+pub struct InlineBackend {
+    executor: SharedExecutor,
+    pub(crate) build: Build,
+    level: ContainmentLevel,
+    abort_handle: AbortHandle,
+    pool: LocalPool,
+}
+
+impl InlineBackend {
+    /// At most `spare_job_count` further runners execute tasks beside `executor`.
+    pub fn new(executor: SharedExecutor, spare_job_count: usize) -> Arc<Self> {
+        let guard = executor.lock_executor();
+        let build = guard.get_build().clone();
+        let level = guard.get_description().containment_level;
+        let abort_handle = guard.get_abort_handle();
+        drop(guard);
+        Arc::new(Self {
+            executor,
+            build,
+            level,
+            abort_handle,
+            pool: LocalPool::new(spare_job_count),
+        })
+    }
+
+    pub fn set_spare_job_count(&self, job_count: usize) {
+        self.pool.set_job_count(job_count);
+    }
+}
+
+impl Drop for InlineBackend {
+    fn drop(&mut self) {
+        let cpu_micros = self.pool.end_tasks();
+        self.executor.lock_executor().add_cpu_micros(cpu_micros);
+    }
+}
+
+impl QueueBackend for InlineBackend {
+    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
+        let ticket = self
+            .pool
+            .submit_task(&self.build, Some(self.level), task.clone());
+        let executor = self.executor.clone();
+        let abort_handle = self.abort_handle.clone();
+        Box::new(move |deadline| {
+            // The spare cores may be busy with predictions that were wrong, or be gone.
+            let guard = if ticket.has_jobs() {
+                executor.0.try_lock().ok()
+            } else {
+                Some(executor.lock_executor())
+            };
+            // A deadline can end a task only by aborting its executor, which is not ours to abort.
+            let guard = guard.filter(|_| deadline.is_none() || !ticket.has_jobs());
+            if let Some(mut executor) = guard
+                && ticket.withdraw_task()
+            {
+                return run_task(&mut executor, &task).into();
+            }
+            ticket.wait_for_output(deadline, Some(&abort_handle))
+        })
+    }
+
+    fn count_jobs(&self) -> JobCounts {
+        let counts = self.pool.count_jobs();
+        JobCounts {
+            total_count: counts.total_count.saturating_add(1),
+            idle_count: counts.idle_count.saturating_add(1),
+        }
+    }
+
+    fn lend_executor(&self) -> Option<MutexGuard<'_, Executor>> {
+        self.executor.0.try_lock().ok()
+    }
+}

@@ -1,0 +1,56 @@
+//! What a queue needs from the machines behind it.
+
+use std::sync::{Arc, MutexGuard};
+use std::time::Instant;
+
+use syncsim_executor::{Executor, ExecutorError};
+
+use crate::task::{PlanTask, TaskResult};
+
+/// How one submission of a task to a backend has ended.
+pub struct RoundOutput {
+    pub result: TaskResult,
+    /// More than 1 only if a farm's leader has given up after that many.
+    pub attempt_count: u32,
+    /// For a task that has run early, this precedes the call of its receiver.
+    pub end_time: Instant,
+}
+
+impl From<TaskResult> for RoundOutput {
+    fn from(result: TaskResult) -> Self {
+        Self {
+            result,
+            attempt_count: 1,
+            end_time: Instant::now(),
+        }
+    }
+}
+
+/// Calling it blocks until the task has ended, or until the given deadline ends it. Dropping it
+/// cancels the task.
+pub type OutputReceiver = Box<dyn FnOnce(Option<Instant>) -> RoundOutput + Send + Sync>;
+
+pub fn create_deadline_error() -> ExecutorError {
+    ExecutorError::Host("the timeout has ended before the execution".to_owned())
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct JobCounts {
+    /// How many tasks could run at once.
+    pub total_count: usize,
+    /// How many more would start without delaying other work.
+    pub idle_count: usize,
+}
+
+/// Where the tasks of one build run.
+pub trait QueueBackend: Send + Sync {
+    /// Each call is a new execution.
+    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver;
+
+    fn count_jobs(&self) -> JobCounts;
+
+    /// Returns an executor for the calling thread, if the backend has one that is free.
+    fn lend_executor(&self) -> Option<MutexGuard<'_, Executor>> {
+        None
+    }
+}

@@ -1,0 +1,117 @@
+//! A shrink whose candidates are tasks. Neither the backend nor its job count changes the outcome.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
+use syncsim_executor::PlanSource;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::retry::RetryScope;
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkState};
+
+use super::result::{ShrinkError, ShrinkResult, convert_result};
+use crate::candidates::CandidateRunner;
+use crate::event::TaskPurpose;
+use crate::queue::{RetryOutcome, TaskQueue};
+
+/// Called before each candidate, with the state from which a search continues and the best plan.
+type SaveProgress<'a> = &'a mut dyn FnMut(&ShrinkState, &Plan);
+
+/// Shrinks the plan of `source`, which must fail an oracle.
+pub fn shrink_plan(
+    queue: &TaskQueue,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+    options: ShrinkOptions,
+) -> ShrinkResult {
+    let plan = queue.resolve_plan(source)?;
+    let state = ShrinkState::default();
+    resume_shrink(queue, &plan, limits, options, state, &mut |_, _| {})
+}
+
+/// Like [`shrink_plan`], without repeating the executions that `state` has.
+pub fn resume_shrink(
+    queue: &TaskQueue,
+    plan: &Plan,
+    limits: ExecutionLimits,
+    options: ShrinkOptions,
+    state: ShrinkState,
+    save_progress: SaveProgress<'_>,
+) -> ShrinkResult {
+    let queue = queue.with_purpose(TaskPurpose::Shrink);
+    let mut candidates = Candidates {
+        contract: queue.describe_engine()?.contract,
+        runner: CandidateRunner::new(&queue, limits),
+        save_progress,
+    };
+    let result = syncsim_shrink::resume_shrink(&mut candidates, plan, options, state);
+    convert_result(result)
+}
+
+struct Candidates<'a> {
+    contract: Contract,
+    runner: CandidateRunner,
+    save_progress: SaveProgress<'a>,
+}
+
+impl CandidateExecutor for Candidates<'_> {
+    type Error = ShrinkError;
+
+    fn get_contract(&self) -> Contract {
+        self.contract.clone()
+    }
+
+    fn set_last_stage(&mut self, stage: Stage) {
+        self.runner.set_last_stage(Some(stage));
+    }
+
+    fn execute_candidate(
+        &mut self,
+        plan: &Plan,
+        recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, ShrinkError> {
+        // Only a plan that would be a harness error as a seed has no result. Rejecting one after a
+        // single timeout or a kill would make the shrunk plan depend on the host.
+        match self.runner.execute_plan(plan, recording)? {
+            Some(RetryOutcome::Completed(result)) => Ok(Some(*result)),
+            Some(RetryOutcome::Exhausted { last_attempt, .. })
+                if !last_attempt.cause.is_timeout() =>
+            {
+                Err(ShrinkError::FailedAttempt(last_attempt))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn execute_failing_plan(
+        &mut self,
+        plan: &Plan,
+    ) -> Result<Option<ExecutionResult>, ShrinkError> {
+        self.runner.cancel_plans();
+        // This plan has had a result within its limits, so an exceeded one is this machine's. A
+        // farm's leader then gives the whole shrink to another machine, with longer timeouts.
+        let mut runner = CandidateRunner::new(&self.runner.queue, self.runner.limits);
+        runner.queue = runner.queue.with_retry_scope(RetryScope::HostFaults);
+        match runner.execute_plan(plan, None)? {
+            Some(RetryOutcome::Completed(result)) => Ok(Some(*result)),
+            Some(
+                RetryOutcome::LimitExceeded(last_attempt)
+                | RetryOutcome::Exhausted { last_attempt, .. },
+            ) => Err(ShrinkError::FailedAttempt(last_attempt)),
+            None => Ok(None),
+        }
+    }
+
+    fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
+        self.runner.count_predictions(plan)
+    }
+
+    fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
+        self.runner.replace_predictions(&plans);
+    }
+
+    fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) -> Result<(), ShrinkError> {
+        (self.save_progress)(state, best_plan);
+        Ok(())
+    }
+}
