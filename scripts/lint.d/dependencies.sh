@@ -6,7 +6,7 @@ prefix=$PWD/target/cargo-deny
 PATH="$PATH:$prefix/bin"
 if ! command -v cargo-deny >/dev/null; then
   if command -v micromamba >/dev/null; then
-    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge cargo-deny=0.19.0
+    scripts/install-conda-packages "$prefix" cargo-deny=0.19.0
   else
     cargo install --locked --root "$prefix" cargo-deny@0.19.0
   fi

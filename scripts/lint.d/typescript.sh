@@ -3,20 +3,21 @@
 set -euo pipefail
 
 sdk=hosts/javascript
-projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$sdk/template" tests/conformance/typescript "$sdk/test/declared-faults" "$sdk/test/deployment" "$sdk/test/tabs" "$sdk/test/connections" "$sdk/test/local-storage" "$sdk/test/browser-defects" "$sdk/test/node-defects" examples/schema/typescript tests/audit/farm_audit/hosts/javascript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker)
+template=$sdk/target/template
+projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$template" tests/conformance/typescript "$sdk/test/declared-faults" "$sdk/test/deployment" "$sdk/test/tabs" "$sdk/test/connections" "$sdk/test/local-storage" "$sdk/test/browser-defects" "$sdk/test/node-defects" examples/schema/typescript tests/audit/farm_audit/hosts/javascript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker)
 scripts/install-npm-packages "$sdk" "$sdk/probes" adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 
-# The template is checked against the SDK at the path where a build would write it.
-mkdir -p "$sdk/template/.syncsim/sdk"
-trap 'rm -r "$sdk/template/.syncsim"' EXIT
-cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
+# The template is checked against the SDK at the path where a build would write it. That happens in a
+# copy, because the CLI embeds the template, and a write there would make Cargo compile it again.
+trap 'rm -r "$sdk/target"' EXIT
+mkdir -p "$template/.syncsim/sdk"
+cp -r "$sdk"/template/* "$template"
+cp -r "$sdk/src" "$template/.syncsim/sdk"
 
 sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce*.js)
-prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" adapters/pouchdb/server/*.js adapters/chromium.js tests/known-issues
-for project in "${projects[@]}"; do
-    tsc --project "$project"
-done
+prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" "$sdk/template/src" adapters/pouchdb/server/*.js adapters/chromium.js tests/known-issues
+printf '%s\0' "${projects[@]}" | xargs -0 -n 1 -P 4 tsc --project
 eslint --config "$sdk/eslint.config.js" --max-warnings 0 "${sources[@]}"
 
 if git grep -l '"resolved":' -- '*package-lock.json'; then

@@ -3,15 +3,14 @@
 # has its bug and pass on the one that fixed it, and so must the programs that do not use syncsim.
 set -euo pipefail
 syncsim="$PWD/target/release/syncsim"
-export CARGO_TARGET_DIR="$PWD/target/standalone"
+program_directory="$PWD/target/crdt-adapters/debug"
 output_directory=$(mktemp -d)
 trap 'rm -rf "$output_directory"' EXIT
 
-# Usage: build_project PROJECT PACKAGE. It sets $runner and $example.
-build_project() {
-  cargo build --locked --manifest-path "adapters/$1/Cargo.toml" --bins --examples
-  runner="$CARGO_TARGET_DIR/debug/$2"
-  example="$CARGO_TARGET_DIR/debug/examples/delivery_orders"
+# Usage: select_project PROJECT. It sets $runner and $example to programs of scripts/build-crdt-adapters.
+select_project() {
+  runner="$program_directory/syncsim-${1//[\/.]/-}"
+  example="$program_directory/examples/delivery_orders-${1//[\/.]/-}"
 }
 
 # Usage: assert_equal DESCRIPTION ACTUAL EXPECTED
@@ -49,14 +48,14 @@ list_loro_failures() {
   (ulimit -c 0 && "$example" cycle) 2>&1 | grep -o 'fatal runtime error: stack overflow' || true
 }
 
-build_project yrs syncsim-yrs
+select_project yrs
 assert_seeds_pass 20
 assert_plans fail yrs/regressions/0.28.2
 assert_plans pass yrs/regressions/0.27.4
 assert_plans pass yrs/regressions/relay
 assert_equal "yrs 0.28.2" "$(list_yrs_failures)" "two_authors: an update is never applied"
 
-build_project yrs/0.27.4 syncsim-yrs-0-27-4
+select_project yrs/0.27.4
 assert_plans fail yrs/regressions/0.27.4
 assert_equal "yrs 0.27.4" "$(list_yrs_failures)" "one_author: an update is never applied
 two_authors: an update is never applied
@@ -64,35 +63,35 @@ snapshot: a valid update is an error after loading the snapshot
 snapshot: an update is never applied
 snapshot: the snapshot is corrupt"
 
-build_project yrs/0.28.1 syncsim-yrs-0-28-1
+select_project yrs/0.28.1
 assert_plans pass yrs/regressions/0.27.4
 assert_equal "yrs 0.28.1" "$(list_yrs_failures)" "two_authors: an update is never applied"
 
-build_project loro syncsim-loro
+select_project loro
 assert_seeds_pass 10
 assert_plans pass loro/regressions/relay
 assert_plans pass loro/regressions/1.16.0
 assert_plans pass loro/regressions/1.13.7
 
-build_project loro/1.13.7 syncsim-loro-1-13-7
+select_project loro/1.13.7
 assert_plans fail loro/regressions/1.13.7
 assert_equal "Loro 1.13.7" "$(list_loro_failures)" "moves: the order [0, 2, 4, 1, 3] gives another document
 equal_values: the order [3, 0, 2, 1] gives another document
 fatal runtime error: stack overflow"
 
-build_project loro/1.13.9 syncsim-loro-1-13-9
+select_project loro/1.13.9
 assert_plans pass loro/regressions/1.13.7
 assert_equal "Loro 1.13.9" "$(list_loro_failures)" ""
 
-build_project loro/1.16.0 syncsim-loro-1-16-0
+select_project loro/1.16.0
 assert_plans fail loro/regressions/1.16.0
 
-build_project loro/1.16.2 syncsim-loro-1-16-2
+select_project loro/1.16.2
 assert_plans pass loro/regressions/1.16.0
 
-build_project automerge/0.11.0 syncsim-automerge-0-11-0
+select_project automerge/0.11.0
 assert_plans fail automerge/regressions/0.11.0
 
-build_project automerge syncsim-automerge
+select_project automerge
 assert_plans pass automerge/regressions/0.11.0
 assert_seeds_pass 6

@@ -113,9 +113,9 @@ test_http_runtimes() {
 test_conda_runtimes() {
   local scenario=tests/conformance/process/runtimes/power_loss.toml prefix="$PWD/target/process-host/conda"
   # The two need different versions of ICU.
-  [[ -x $prefix/bun/bin/bun ]] || micromamba create --quiet --yes --prefix "$prefix/bun" --channel conda-forge bun=1.3
+  [[ -x $prefix/bun/bin/bun ]] || scripts/install-conda-packages "$prefix/bun" bun=1.3
   [[ -x $prefix/dotnet/lib/dotnet/dotnet ]] ||
-    micromamba create --quiet --yes --prefix "$prefix/dotnet" --channel conda-forge dotnet-sdk=10.0 dotnet-aspnetcore=10.0
+    scripts/install-conda-packages "$prefix/dotnet" dotnet-sdk=10.0 dotnet-aspnetcore=10.0
   export PATH="$prefix/dotnet/lib/dotnet:$PATH:$prefix/bun/bin" DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_NOLOGO=1
   test_runtime bun
   test_runtime dotnet

@@ -2,7 +2,8 @@
 # Tests the SQLite example in process, and then through a local farm.
 set -euo pipefail
 syncsim="$PWD/target/release/syncsim"
-export CARGO_TARGET_DIR="$PWD/target/standalone"
+export CARGO_TARGET_DIR="$PWD/target/sqlite-rows"
+export CARGO_PROFILE_DEV_DEBUG=line-tables-only
 output_directory=$(mktemp -d)
 trap 'rm -rf "$output_directory"' EXIT
 

@@ -15,8 +15,7 @@ test_upgrade() {
     scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$1" &
     audit_process=$!
     trap 'kill "$audit_process" 2>/dev/null || true' EXIT
-    # conformance.sh runs at the same time. With other features it would replace the programs under test.
-    cargo nextest run --workspace --locked --features syncsim-cli/conformance --no-fail-fast --run-ignored only \
+    cargo nextest run --workspace --locked --no-fail-fast --run-ignored only \
         --filterset 'binary(end_to_end) & test(/^upgrade::/)'
     wait "$audit_process"
 }

@@ -9,8 +9,10 @@ use std::process::Command;
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn assert_script_passes(name: &str) {
-    let script = Path::new(REPOSITORY).join("scripts/test.d").join(name);
-    let status = Command::new(script).current_dir(REPOSITORY).status();
+    // The job of that name also builds and installs what the script needs.
+    let status = Command::new(Path::new(REPOSITORY).join("scripts/test"))
+        .arg(name.trim_end_matches(".sh"))
+        .status();
     assert!(status.unwrap().success(), "scripts/test.d/{name} failed");
 }
 
@@ -37,6 +39,7 @@ define_suites! {
     installation: "installation.sh",
     known_issues: "known-issues.sh",
     mutation: "mutation.sh",
+    node_versions: "node-versions.sh",
     process_host: "process-host.sh",
     released_engines: "released-engines.sh",
     report_browser: "report-browser.sh",
