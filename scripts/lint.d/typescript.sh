@@ -16,7 +16,7 @@ cp -r "$sdk"/template/* "$template"
 cp -r "$sdk/src" "$template/.syncsim/sdk"
 
 sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce*.js)
-prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" "$sdk/template/src" adapters/pouchdb/server/*.js adapters/chromium.js tests/known-issues
+prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" "$sdk/template/src" adapters/pouchdb/server/*.js adapters/chromium.js "$sdk/test/isolation/src" tests/known-issues
 printf '%s\0' "${projects[@]}" | xargs -0 -n 1 -P 4 tsc --project
 eslint --config "$sdk/eslint.config.js" --max-warnings 0 "${sources[@]}"
 

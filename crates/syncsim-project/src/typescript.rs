@@ -22,6 +22,9 @@ const LOCK_FILE: &str = include_str!("../../../hosts/javascript/package-lock.jso
 /// The name of the addon in a build, and its content, which is empty on a platform without it.
 const ADDON_FILE_NAME: &str = "huge-pages.so";
 const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/huge-pages.so"));
+/// The addon with which the host isolates the objects that all nodes share.
+const WRITE_TRACKER_FILE_NAME: &str = "write-tracker.node";
+const WRITE_TRACKER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/write-tracker.node"));
 
 /// The key of the metadata whose value is the full version of Node that made the build.
 const NODE_VERSION_KEY: &str = "node_version";
@@ -62,9 +65,13 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
     command.push(major_version.to_string());
     let mut metadata = BTreeMap::from([(NODE_VERSION_KEY.into(), node_version)]);
+    let write_file = |name: &str, content: &[u8]| {
+        fs::write(output_directory.path().join(name), content)
+            .map_err(|error| Host(format!("cannot write {name}: {error}")))
+    };
+    write_file(WRITE_TRACKER_FILE_NAME, WRITE_TRACKER)?;
     if !ADDON.is_empty() {
-        fs::write(output_directory.path().join(ADDON_FILE_NAME), ADDON)
-            .map_err(|error| Host(format!("cannot write {ADDON_FILE_NAME}: {error}")))?;
+        write_file(ADDON_FILE_NAME, ADDON)?;
         metadata.insert(PRELOAD_LIBRARY_KEY.into(), ADDON_FILE_NAME.into());
     }
     create_stdio_build(

@@ -14,6 +14,7 @@ import * as esbuild from "esbuild";
 
 import { writeCoverageMap } from "./coverage.js";
 import { addGlobalChecks } from "./global-checks.js";
+import { HOST_DEFINITIONS_BANNER, HOST_DEFINITIONS_PLUGIN } from "./host-definitions.js";
 import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, decodeUrlPath, isFile, LOCATION_MARKERS } from "./locations.js";
 import { createMissingImportPlugin } from "./missing-imports.js";
@@ -216,6 +217,8 @@ async function bundleHost(outputDirectory) {
     target: NODE_TARGET,
     external: WS_ADDONS,
     tsconfigRaw: { compilerOptions: { strict: true } },
+    banner: { js: HOST_DEFINITIONS_BANNER },
+    plugins: [HOST_DEFINITIONS_PLUGIN],
     logLevel: "error",
   });
 }

@@ -1,10 +1,11 @@
-//! Nothing of an earlier execution, of the host or of the parser reaches the result of an execution.
+//! Nothing of an earlier execution, of another node, of the host or of the parser reaches the result of an execution.
 
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
 
-use crate::project::{assert_contains, execute_seed};
-use crate::typescript::{SDK_TEST, execute_misuse};
+use crate::project::{Project, assert_contains, execute_seed};
+use crate::typescript::{SDK_TEST, execute_misuse, read_scenario_log};
 
 /// A runner that reused a process after its first executions would do so in the later ones of these.
 const EXECUTION_COUNT: usize = 8;
@@ -46,4 +47,52 @@ fn deep_state_passes_up_to_the_limit() {
     };
     assert_eq!(error.reason, HarnessErrorReason::Unsupported);
     assert_contains(&error.message, "more than 1000 nested");
+}
+
+static SIGNALS: Project = Project::new("hosts/javascript/test/isolation", BuildTarget::Native);
+
+const SIGNAL_CLIENT_COUNT: usize = 3;
+
+fn create_signal_scenario() -> Scenario {
+    let text = format!("client_count = {SIGNAL_CLIENT_COUNT}\nedit_count = 1\nduration = '1m'");
+    Scenario::parse(&text).unwrap()
+}
+
+/// Asserts that each client has checked at least `min_count` signals, and has neither seen another's nor
+/// lost its own. It writes them at its start, or `later`, when all clients are running.
+fn assert_private_signals(signal: &str, time: &str, min_count: usize) {
+    let options = [("signal", signal), ("time", time)];
+    let mut executor = SIGNALS.start_executor(&options).unwrap();
+    let log = read_scenario_log(&mut executor, &create_signal_scenario());
+    let is_complete = |line: &String| {
+        let count = line.strip_prefix("checked ");
+        count.is_some_and(|count| count.parse::<usize>().unwrap() >= min_count)
+    };
+    assert!(
+        log.len() >= SIGNAL_CLIENT_COUNT && log.iter().all(is_complete),
+        "{signal} at {time}: {log:#?}"
+    );
+}
+
+#[test]
+fn write_of_a_node_reaches_no_other_node() {
+    for time in ["start", "later"] {
+        assert_private_signals("reversible", time, 60);
+    }
+    for signal in ["prevent_extensions", "global_constant", "legacy_match"] {
+        assert_private_signals(signal, "later", 1);
+    }
+    assert_private_signals("reachable_objects", "later", 3000);
+}
+
+#[test]
+fn freezing_a_class_of_node_is_unsupported() {
+    let options = [("signal", "host_freeze")];
+    let mut executor = SIGNALS.start_executor(&options).unwrap();
+    let outcome = execute_seed(&mut executor, &create_signal_scenario(), 0).outcome;
+    let Outcome::HarnessError(error) = outcome else {
+        panic!("expected a harness error, but got {outcome:?}");
+    };
+    assert_eq!(error.reason, HarnessErrorReason::Unsupported);
+    assert_contains(&error.message, "irreversible change of `URL.prototype`");
 }

@@ -4,6 +4,8 @@ import { readFileSync } from "node:fs";
 import { SourceMap, type SourceMapPayload } from "node:module";
 import { Script } from "node:vm";
 
+import { changeHostObjects, guardHostObject } from "./isolation/host-objects.js";
+
 export type Platform = "browser" | "node";
 
 /** What the bundler writes to `bundles.json`, by the file name of each bundle. */
@@ -137,7 +139,11 @@ export function getEngineBundle(): Bundle {
 
 /** Returns an imported `.wasm` file. All nodes share its code, but not its instances. */
 export function getWasmModule(fileName: string): object {
-  const module = wasmModules.get(fileName) ?? new WebAssembly.Module(readFileSync(fileName));
+  const module =
+    wasmModules.get(fileName) ??
+    changeHostObjects(() =>
+      guardHostObject(new WebAssembly.Module(readFileSync(fileName)), fileName),
+    );
   wasmModules.set(fileName, module);
   return module;
 }

@@ -5,10 +5,12 @@
 
 /* eslint-disable @typescript-eslint/no-require-imports */
 
+import { changeHostObjects } from "./isolation/host-objects.js";
+
 /** Each `require` in the bundle copies all exports of its module. */
 function memoize<Module>(loadModule: () => Module): () => Module {
   let module: Module | undefined;
-  return () => (module ??= loadModule());
+  return () => (module ??= changeHostObjects(loadModule));
 }
 
 export const loadFileSystem = memoize(

@@ -30,6 +30,7 @@ import { Network, type ProcessIdentity } from "./network/network.js";
 import { createRequire, loadModule } from "./node/modules.js";
 import { createConsole, createProcess } from "./node/process.js";
 import type { Runtime } from "./runtime.js";
+import { enterProcess } from "./shared-classes.js";
 import { Disk } from "./storage.js";
 import { Timers } from "./timers.js";
 import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
@@ -54,7 +55,7 @@ interface BundleImports {
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
 
 export class Realm implements RealmServices {
-  readonly global = createContext();
+  readonly global: typeof globalThis;
   readonly lifetime = new Lifetime();
   readonly timers: Timers;
   readonly completionDelays: CompletionDelays;
@@ -71,6 +72,9 @@ export class Realm implements RealmServices {
     readonly identity: ProcessIdentity,
     page?: Realm,
   ) {
+    // The host must not set up this realm with another process's changes of the built-ins.
+    enterProcess(runtime.hostOverlay, runtime.pageGlobal);
+    this.global = createContext();
     this.page = page ?? this;
     if (!page) registerRealm(this);
     runtime.pageGlobal = this.page.global;

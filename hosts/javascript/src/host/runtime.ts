@@ -12,10 +12,12 @@ import { channel } from "./channel.js";
 import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
 import { type Handler, mapResponse } from "./handler.js";
 import { pendingRequestId } from "./hang.js";
+import { findIrreversibleHostChange } from "./isolation/host-objects.js";
+import { Overlay } from "./isolation/object-guard.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
-import { enterRealm } from "./shared-classes.js";
+import { enterProcess, enterRealm } from "./shared-classes.js";
 import { mapLoggedFrames, mapStack } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
 
@@ -63,6 +65,13 @@ function createWaitError({ subject }: Query): UnsupportedError {
   );
 }
 
+function createIrreversibleChangeError(objectName: string): UnsupportedError {
+  return new UnsupportedError(
+    `an earlier handler's irreversible change of \`${objectName}\`, which all nodes take from Node,`,
+    "do not freeze or seal that object",
+  );
+}
+
 export class Runtime implements Handler {
   monotonicMicros = 0;
   wallClockMicros = 0;
@@ -85,6 +94,8 @@ export class Runtime implements Handler {
   totalTaskCount = 0;
   /** The global object of the realm that the process started with. */
   pageGlobal = globalThis;
+  /** What this process has changed in the objects that all processes share. */
+  readonly hostOverlay = new Overlay();
   /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
   /** Each returns the targets of an `error` or `unhandledrejection` event if it is its worker's. */
@@ -150,7 +161,10 @@ export class Runtime implements Handler {
     this.handlerTaskCount = -1;
     this.#handlerSyncCount = 0;
     this.hasReadSocket = false;
-    this.#nextTask = { run: firstTask };
+    enterProcess(this.hostOverlay, this.pageGlobal);
+    const changedObject = findIrreversibleHostChange();
+    if (changedObject === undefined) this.#nextTask = { run: firstTask };
+    else this.fail(createIrreversibleChangeError(changedObject));
     return this;
   }
 

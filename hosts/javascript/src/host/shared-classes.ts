@@ -5,16 +5,17 @@
 
 import { types } from "node:util";
 
+import {
+  CLASS_NAMES,
+  collectHostChanges,
+  type Classes,
+  type ClassName,
+  enterHostOverlay,
+  setHostConstructors,
+} from "./isolation/host-objects.js";
+import type { Overlay } from "./isolation/object-guard.js";
+
 type Global = typeof globalThis;
-
-/** The classes of which the host creates instances for the engine. */
-const CLASS_NAMES = [
-  ...["Error", "TypeError", "RangeError", "SyntaxError", "URIError"],
-  ...["Object", "Array", "Function", "Promise"],
-] as const;
-
-type ClassName = (typeof CLASS_NAMES)[number];
-type Classes = Record<ClassName, { prototype: object }>;
 
 /** The original classes of each realm. An engine may replace its globals. */
 const realmClasses = new WeakMap<Global, Classes>();
@@ -29,8 +30,10 @@ function registerClasses(global: Global): Classes {
   return classes;
 }
 
+const hasInstance = Function.prototype[Symbol.hasInstance];
 const hostClasses = registerClasses(globalThis);
 let runningGlobal: Global = globalThis;
+let runningOverlay: Overlay | undefined;
 
 function isInstanceInAnyRealm(value: unknown, name: ClassName): boolean {
   if (Object(value) !== value) return false;
@@ -43,19 +46,20 @@ function isInstanceInAnyRealm(value: unknown, name: ClassName): boolean {
 /** Makes `instanceof`, `isPrototypeOf` and `getPrototypeOf` of the new realm `global` ignore the realm of a class. */
 export function acceptForeignInstances(global: Global): void {
   const classes = registerClasses(global);
-  const hasInstance = Function.prototype[Symbol.hasInstance];
+  const objectPrototype = global.Object.prototype;
+  const realIsPrototypeOf = Reflect.get(objectPrototype, "isPrototypeOf");
+  const isLocal = realIsPrototypeOf.bind(objectPrototype) as (value: unknown) => boolean;
   for (const name of CLASS_NAMES) {
     Object.defineProperty(classes[name], Symbol.hasInstance, {
       value(this: unknown, value: unknown): boolean {
         return (
           hasInstance.call(this, value) ||
-          (this === classes[name] && isInstanceInAnyRealm(value, name))
+          (this === classes[name] && !isLocal(value) && isInstanceInAnyRealm(value, name))
         );
       },
     });
   }
-  const objectPrototype = global.Object.prototype;
-  objectPrototype.isPrototypeOf = new Proxy(Reflect.get(objectPrototype, "isPrototypeOf"), {
+  objectPrototype.isPrototypeOf = new Proxy(realIsPrototypeOf, {
     apply(isPrototypeOf, prototype: object, [value]: [object]): boolean {
       const name = classNames.get(prototype);
       return name ? isInstanceInAnyRealm(value, name) : isPrototypeOf.call(prototype, value);
@@ -114,13 +118,25 @@ export function ignoreComparedRealms(owner: object, method: string): void {
   });
 }
 
-/** Makes `constructor` of the host's objects a class of `global`, whose code runs next. */
-export function enterRealm(global: Global): void {
+function adoptHostConstructors(global: Global): void {
   if (global === runningGlobal) return;
   runningGlobal = global;
-  const classes = realmClasses.get(global) ?? hostClasses;
-  for (const name of CLASS_NAMES)
-    Reflect.set(hostClasses[name].prototype, "constructor", classes[name]);
+  setHostConstructors(realmClasses.get(global) ?? hostClasses);
+}
+
+/** Call it before a process runs. `overlay` has its changes of the host's objects, and `global` is its page's. */
+export function enterProcess(overlay: Overlay, global: Global): void {
+  if (overlay === runningOverlay) return;
+  runningOverlay = overlay;
+  enterHostOverlay(overlay);
+  adoptHostConstructors(global);
+}
+
+/** Makes `constructor` of the host's objects a class of `global`, whose code runs next in the same process. */
+export function enterRealm(global: Global): void {
+  if (global === runningGlobal) return;
+  collectHostChanges();
+  adoptHostConstructors(global);
 }
 
 /** Returns the global object of the page or the worker whose code is running. */

@@ -3,6 +3,7 @@
 import * as http from "node:http";
 
 import { getActiveRealm } from "../active-realm.js";
+import { guardNodeExport } from "../isolation/host-objects.js";
 import { adoptClone } from "../web/language.js";
 import { allowCallWithoutNew } from "./callable-class.js";
 import { recordRequestHeaders, RequestTimeouts } from "./request-timeouts.js";
@@ -54,6 +55,7 @@ function patchHeaders(): void {
 
 patchDateHeader();
 patchHeaders();
+guardNodeExport(http.ClientRequest, "http.ClientRequest");
 
 /** Some versions of Node end it at the first byte of the next request, and others after its headers. */
 function endKeepAliveTimeout(server: http.Server, socket: HttpSocket): void {

@@ -11,12 +11,14 @@ import { parseArgs, type ParseArgsConfig, styleText } from "node:util";
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
 import { enableAsyncContexts } from "../async-context.js";
+import { changeHostObjects, guardNodeExport } from "../isolation/host-objects.js";
 import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
 import { ignoreComparedRealms } from "../shared-classes.js";
 import { adoptResults } from "../web/language.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
+import { createDiagnosticsExports } from "./diagnostics-channel.js";
 import { loadZlib } from "./lazy-zlib.js";
 import { createNodeError } from "./system-error.js";
 
@@ -24,7 +26,7 @@ import { createNodeError } from "./system-error.js";
 const PURE_MODULES = new Set([
   ...["assert", "assert/strict", "events", "path", "path/posix", "path/win32", "querystring"],
   ...["stream", "stream/consumers", "stream/promises", "string_decoder", "url"],
-  ...["constants", "diagnostics_channel", "punycode", "util/types"],
+  ...["constants", "punycode", "util/types"],
 ]);
 /** In the other modules, the functions whose results depend on their arguments only. */
 const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
@@ -32,6 +34,7 @@ const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
   buffer: /^(?!resolveObjectURL$)/,
   crypto:
     /^(create(Hash|Hmac|Cipheriv|Decipheriv|Verify|(Secret|Public|Private)Key)|Hash|Hmac|KeyObject|hash|getHashes|timingSafeEqual|(pbkdf2|scrypt|hkdf)Sync)$/,
+  diagnostics_channel: /^Channel$/,
   fs: /^(Dirent|Stats)$/,
   http: /^(validateHeader|(Incoming|Outgoing)Message$|ServerResponse$)/,
   http2: /^Http2Server(Request|Response)$/,
@@ -79,6 +82,8 @@ const COMPARISONS: Partial<Record<string, string[]>> = {
 };
 /** The modules whose functions are wrapped already. All realms share some. */
 const adoptingModules = new WeakSet<object>();
+/** By name, Node's own exports of each module that has been guarded. */
+const guardedModules = new Map<string, object>();
 
 const MEMORY_BYTES = 4 * 2 ** 30;
 /** Every node is the same machine, with one core. */
@@ -112,6 +117,7 @@ const styleTextForLog: typeof styleText = (format, text, options) => {
 const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object>> = {
   buffer: () => ({ Blob, Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
   crypto: createCryptoExports,
+  diagnostics_channel: createDiagnosticsExports,
   dns: (realm) => loadNet().createDnsExports(realm),
   fs: (realm) => loadFileSystem().createFileSystemExports(realm),
   http: () => loadHttp().createHttpExports("http"),
@@ -154,30 +160,66 @@ function mergeExports(runtime: Runtime, name: string, exports: object, simulated
   return merged;
 }
 
-function createModule(realm: RealmServices, name: string): object {
-  if (name === "process" || name === "console") return realm.global[name];
+/** Makes the functions of `exports` that return or compare plain data use the calling node's realm. */
+function adoptModule(name: string, exports: object): object {
+  if (adoptingModules.has(exports)) return exports;
+  adoptingModules.add(exports);
+  for (const key of DATA_FUNCTIONS[name] ?? []) adoptResults(exports, key);
+  for (const key of COMPARISONS[name] ?? []) ignoreComparedRealms(exports, key);
+  return exports;
+}
+
+/** Guards each member of `exports` that `mergeExports` passes on. Reading one may load it. */
+function guardExports(name: string, exports: object): void {
+  for (const key of Object.keys(exports)) {
+    if (OMITTED_EXPORTS[name]?.test(key)) continue;
+    const value: unknown = Reflect.get(exports, key);
+    if (key === "promises" && !PURE_MODULES.has(name)) guardExports(name, value as object);
+    else if (
+      typeof value !== "function" ||
+      PURE_MODULES.has(name) ||
+      PURE_FUNCTIONS[name]?.test(key)
+    )
+      guardNodeExport(value, `${name}.${key}`);
+  }
+}
+
+/** Returns Node's own module `name`, after guarding the parts of it that engines get. */
+function loadGuardedModule(name: string): object {
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};
   if (name === "async_hooks") enableAsyncContexts();
   if (/^(stream|crypto|fs|readline|zlib)/.test(name)) prepareStreams();
+  // That module is also `assert.strict`.
+  if (name === "assert")
+    adoptModule("assert/strict", process.getBuiltinModule("node:assert/strict"));
+  // Each of these is also a member of the others.
+  if (name.startsWith("path"))
+    for (const flavor of ["posix", "win32"] as const)
+      adoptModule("path", process.getBuiltinModule("node:path")[flavor]);
+  if (PURE_MODULES.has(name)) guardNodeExport(adoptModule(name, exports), name);
+  // `createCipheriv` leads to this class, but not to the module that defines it.
+  if (name === "crypto") guardNodeExport(Reflect.get(exports, "Cipheriv"), "crypto.Cipheriv");
+  guardExports(name, exports);
+  return exports;
+}
+
+function createModule(realm: RealmServices, name: string): object {
+  if (name === "process" || name === "console") return realm.global[name];
+  const exports = guardedModules.get(name) ?? changeHostObjects(() => loadGuardedModule(name));
+  guardedModules.set(name, exports);
   if (PURE_MODULES.has(name)) return exports;
   const [parent = "", child] = name.split("/");
   if (child === "promises" && SIMULATED_EXPORTS[parent]) {
     return (loadModule(realm, parent) as { promises: object }).promises;
   }
-  return mergeExports(realm.runtime, name, exports, SIMULATED_EXPORTS[name]?.(realm));
+  const simulated = SIMULATED_EXPORTS[name]?.(realm);
+  return adoptModule(name, mergeExports(realm.runtime, name, exports, simulated));
 }
 
 /** `name` is a built-in module without the `node:` prefix. */
 export function loadModule(realm: RealmServices, name: string): object {
   const modules = loadedModules.get(realm) ?? new Map<string, object>();
   const exports = modules.get(name) ?? createModule(realm, name);
-  if (!adoptingModules.has(exports)) {
-    for (const key of DATA_FUNCTIONS[name] ?? []) adoptResults(exports, key);
-    for (const key of COMPARISONS[name] ?? []) ignoreComparedRealms(exports, key);
-    // That module is also `assert.strict`.
-    if (name === "assert") loadModule(realm, "assert/strict");
-  }
-  adoptingModules.add(exports);
   loadedModules.set(realm, modules.set(name, exports));
   return exports;
 }

@@ -42,6 +42,8 @@ const PKCS8_PREFIXES: Partial<Record<string, string>> = {
 
 /** Loading it takes milliseconds, which most executions do not need to spend. */
 function loadNodeCrypto(): typeof NodeCrypto {
+  // The first use of this global guards the classes of the keys that `subtle` returns.
+  Reflect.get(globalThis, "CryptoKey");
   return process.getBuiltinModule("node:crypto");
 }
 

@@ -7,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { setFlagsFromString } from "node:v8";
 import { Script } from "node:vm";
 
+import { changeHostObjects, isHostObject } from "../isolation/host-objects.js";
 import { BASE64_FAST_PATHS } from "./base64.js";
 import POLYFILLS from "./polyfills.json";
 
@@ -45,12 +46,19 @@ function createModuleLoader(global: Global): (modules: string) => void {
   };
 }
 
+/** A polyfill in a class of the host is loaded once, so it must apply to all processes. */
+function changeOwner<Value>(owner: object, callback: () => Value): Value {
+  return isHostObject(owner) ? changeHostObjects(callback) : callback();
+}
+
 function definePolyfill(owner: object, name: string, loadPolyfill: () => void): void {
   Object.defineProperty(owner, name, {
     configurable: true,
     get(this: unknown): unknown {
-      Reflect.deleteProperty(owner, name);
-      loadPolyfill();
+      changeOwner(owner, () => {
+        Reflect.deleteProperty(owner, name);
+        loadPolyfill();
+      });
       return Reflect.get(owner, name, this);
     },
     set(this: object, value: unknown) {
@@ -79,7 +87,11 @@ function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => v
   function value(this: unknown, ...parameters: unknown[]): unknown {
     return (
       fastPath?.(this, parameters) ??
-      Reflect.apply((polyfill ??= findPolyfill()) as () => unknown, this, parameters)
+      Reflect.apply(
+        (polyfill ??= changeOwner(owner, findPolyfill)) as () => unknown,
+        this,
+        parameters,
+      )
     );
   }
   Object.defineProperty(owner, name, { value, writable: true, configurable: true });

@@ -3,10 +3,18 @@
  * methods that read a real clock or use a thread are replaced here, once for the process.
  */
 
+import { EventEmitter } from "node:events";
 import querystring from "node:querystring";
 import { inspect, type InspectOptions } from "node:util";
 
 import { getActiveRealm } from "../active-realm.js";
+import {
+  changeHostObjects,
+  guardHostObject,
+  guardHostSetting,
+  guardNodeExport,
+  guardPrototype,
+} from "../isolation/host-objects.js";
 import { getActiveRuntime } from "../runtime.js";
 import { MAX_DELAY_MILLIS } from "../timers.js";
 import { blobReadChecks, inheritReadChecks } from "./blob-read-checks.js";
@@ -32,6 +40,32 @@ const LAZY_GLOBALS = [
   ...["ReadableStreamDefaultController", "ReadableStreamDefaultReader", "ReadableStreamBYOBReader"],
   ...["WritableStreamDefaultWriter", "TransformStreamDefaultController"],
 ];
+/** The host loads these at its start, and creates their instances without reading the global again. */
+const PRELOADED_GLOBALS = ["Event", "EventTarget", "Blob", "DOMException", "WebAssembly"];
+/** For each global, the classes to which its instances lead, and which no property of it names. */
+const RELATED_GLOBALS: Partial<Record<string, string[]>> = {
+  AbortController: ["AbortSignal"],
+  FormData: ["File"],
+  ReadableStream: [
+    ...["ReadableStreamDefaultController", "ReadableStreamDefaultReader"],
+    ...["ReadableByteStreamController", "ReadableStreamBYOBReader", "ReadableStreamBYOBRequest"],
+  ],
+  WritableStream: ["WritableStreamDefaultController", "WritableStreamDefaultWriter", "AbortSignal"],
+  TransformStream: ["ReadableStream", "WritableStream", "TransformStreamDefaultController"],
+  TextEncoderStream: ["TransformStream"],
+  TextDecoderStream: ["TransformStream"],
+};
+/** For each global, an instance of a class that has no name in Node. */
+const HIDDEN_INSTANCES: Partial<Record<string, () => unknown>> = {
+  Blob: () => {
+    const blob = new Blob([]);
+    const handleKey = Reflect.ownKeys(blob).find((key) => String(key) === "Symbol(kHandle)");
+    return handleKey && (Reflect.get(blob, handleKey) as unknown);
+  },
+  FormData: () => new FormData().entries(),
+  ReadableStream: () => new ReadableStream().values(),
+  URLSearchParams: () => new URLSearchParams().entries(),
+};
 
 /** Replaces `AbortSignal.any`, which follows its sources through weak references. */
 export function followSignals(signals: AbortSignal[]): AbortSignal {
@@ -142,18 +176,56 @@ const pendingPatches = new Map<() => void, string[]>([
   [patchFile, ["File", "FormData"]],
   [patchFormData, ["FormData"]],
 ]);
+let areStreamsPrepared = false;
 let pooledBufferClass: object | undefined;
 
 /** Returns the global `name` of Node, with its nondeterministic methods replaced. */
 export function loadSharedGlobal(name: string): unknown {
-  for (const [applyPatch, names] of pendingPatches) {
-    if (names.includes(name) && pendingPatches.delete(applyPatch)) applyPatch();
-  }
   return name === "Buffer" ? pooledBufferClass : Reflect.get(globalThis, name);
 }
 
-/** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
+function guardGlobal(name: string): void {
+  for (const [applyPatch, names] of pendingPatches) {
+    if (names.includes(name) && pendingPatches.delete(applyPatch)) applyPatch();
+  }
+  for (const shared of [name, ...(RELATED_GLOBALS[name] ?? [])])
+    guardNodeExport(loadSharedGlobal(shared), shared);
+  const instance = HIDDEN_INSTANCES[name]?.();
+  if (instance) guardPrototype(instance);
+}
+
+/** The host too hands out instances, so its own first use of the global `name` must patch and guard it. */
+function guardGlobalOnFirstUse(name: string): void {
+  const descriptor = Object.getOwnPropertyDescriptor(globalThis, name) ?? {};
+  defineLazily(globalThis, name, () =>
+    changeHostObjects(() => {
+      Object.defineProperty(globalThis, name, descriptor);
+      guardGlobal(name);
+      return loadSharedGlobal(name);
+    }),
+  );
+}
+
+/** Patches and guards what all nodes take from Node. Call it once, before the first realm is created. */
 export function prepareSharedGlobals(): void {
+  patchSharedGlobals();
+  for (const name of LAZY_GLOBALS)
+    if (!PRELOADED_GLOBALS.includes(name)) guardGlobalOnFirstUse(name);
+  changeHostObjects(() => {
+    for (const name of [...BINARY_CLASSES, ...EAGER_GLOBALS, ...PRELOADED_GLOBALS])
+      guardGlobal(name);
+    // `process` is an instance.
+    guardNodeExport(EventEmitter, "EventEmitter");
+    guardHostSetting({
+      getValue: () => EventEmitter.defaultMaxListeners,
+      setValue: (count) => (EventEmitter.defaultMaxListeners = count as number),
+    });
+    guardHostObject(inspect.defaultOptions, "inspect.defaultOptions");
+  });
+}
+
+/** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
+function patchSharedGlobals(): void {
   pooledBufferClass = createPooledBufferClass();
   Math.random = () => getActiveRuntime().random.generateFloat();
   // `path.resolve` and `url.pathToFileURL` call it.
@@ -187,6 +259,17 @@ export function installSharedGlobals(global: object): void {
 
 /** Call it before the first use of Node's streams, which an execution loads only if it needs them. */
 export function prepareStreams(): void {
-  // Node 20 has 16 KiB, and the limit decides when a write reports backpressure.
-  process.getBuiltinModule("node:stream").setDefaultHighWaterMark(false, 64 << 10);
+  if (areStreamsPrepared) return;
+  areStreamsPrepared = true;
+  changeHostObjects(() => {
+    const stream = guardNodeExport(process.getBuiltinModule("node:stream"), "stream");
+    // Node 20 has 16 KiB, and the limit decides when a write reports backpressure.
+    stream.setDefaultHighWaterMark(false, 64 << 10);
+    for (const isObjectMode of [false, true]) {
+      guardHostSetting({
+        getValue: () => stream.getDefaultHighWaterMark(isObjectMode),
+        setValue: (limit) => stream.setDefaultHighWaterMark(isObjectMode, limit as number),
+      });
+    }
+  });
 }

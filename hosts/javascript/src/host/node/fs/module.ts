@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 
 import type { RealmServices } from "../../active-realm.js";
 import { moveToPool } from "../../web/buffer.js";
+import { guardNodeExport } from "../../isolation/host-objects.js";
 import { adoptClone } from "../../web/language.js";
 import { createNodeError } from "../system-error.js";
 import { Descriptors } from "./descriptors.js";
@@ -117,6 +118,9 @@ function createCallbackFunction(
     });
   return Object.assign(runOperation, { [promisify.custom]: runWithPromise });
 }
+
+guardNodeExport(nodeFs.ReadStream, "fs.ReadStream");
+guardNodeExport(nodeFs.WriteStream, "fs.WriteStream");
 
 /** Returns Node's `ReadStream` or `WriteStream` on `fs`. Libraries also call it on their own objects. */
 function createStreamClass(fs: FileFunctions, Base: { prototype: object }): FileFunction {

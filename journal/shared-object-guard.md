@@ -1,0 +1,45 @@
+# Isolating the objects that all JavaScript nodes take from Node
+
+**Problem.** Each node has its own V8 context, but `Uint8Array`, `Buffer`, `URL`, Node's modules and the classes of the simulated APIs exist once, in the host's realm.
+So one node saw another's write to `Uint8Array.prototype`, to the host's `Object.prototype`, to `EventEmitter.defaultMaxListeners` or to a module's exports, and the write outlived a crash.
+A context cannot load Node's modules again, so these objects cannot be copied.
+
+## Options
+
+An earlier prototype compared five designs on 47 ways of writing to a shared object.
+
+| Design | Result |
+| --- | --- |
+| Freeze the objects | Silently loses sloppy and `Reflect.set` writes. An assignment that shadows a frozen member throws, which stops Hocuspocus. |
+| Accessors in place of data properties | Lose the same writes. |
+| Instrument the bundle's stores | Misses `push.call`, `captureStackTrace`, `new Function` and Node's own modules. |
+| Compare V8's maps and protectors | Misses an overwritten value. |
+| **Compare the objects' words at each switch of the process** | Sees every write. The prototype took 15 to 26 µs for each switch. |
+
+## Design
+
+A write matters only once another process runs. At that switch, `ObjectGuard` asks the addon `write-tracker` which objects have other words than in their snapshot.
+It compares those in JavaScript with their baseline, reverts the differences, and applies them again when their process returns.
+
+- **Protected pages.** A scan of all 3,000 objects would cost a small handler as much as its own work. After a scavenge, the addon makes the 4 KiB pages of old objects read-only. A write to one
+  raises SIGSEGV, whose handler makes it writable and adds its objects to the scan. A page that keeps being written is protected again after exponentially more scavenges.
+  In `release` seed 9002 of the template and of Yjs, 400 to 900 of 3,000 to 3,200 objects stayed in the scan, because they share pages with V8's feedback vectors and with live data.
+- **Which objects.** The graph of properties and prototypes from each global and export, as it is first used. The host's own definitions register themselves through the bundler.
+- **Non-configurable properties.** `Object.defineProperty` creates them by default, so a usual polyfill could not be reverted. The addon clears that one bit, if the object shares its attributes with no other.
+- **State behind accessors,** such as the default high-water mark of streams, is a `Setting` that is read at each switch. `node:diagnostics_channel` has a registry for each realm.
+- **The host's own changes,** such as a lazily loaded polyfill, run without any process's changes and become the baseline of all.
+- **Freezing** cannot be reverted, so it ends the execution as `unsupported`.
+
+The addon reads V8's object layout. The host tests that on sample objects at its start, and exits if a write goes unnoticed.
+
+## Wrong guesses
+
+- *The graph from the exports has every class.* A test that marks each object that a node can reach from 28 kinds of instances found over 60 more: the class of each error code, `SecretKeyObject`, the streams
+  inside a `TransformStream`, default listeners. Node keeps them in the variables of its modules. The addon now lists the functions in the scopes of each exported function, which left two native handles to be named by hand.
+- *Recomputing the scanned set after each fault is cheap.* With about 600 faults in an execution, and one list of words for each object, the addon had 3.6% of the samples of the template's `release` seed 9002.
+  An index by page and one flat list of words brought that to 1.7%.
+
+## Limits
+
+An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
+The test `write_of_a_node_reaches_no_other_node` has 63 signals and the marking of about 4,300 objects.
