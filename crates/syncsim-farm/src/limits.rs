@@ -31,3 +31,5 @@ pub const MAX_ATTEMPT_COUNT: usize = 3;
 /// The largest input or output of a queue's task, compressed and uncompressed.
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 pub const MAX_PAYLOAD_CONTENT_BYTES: usize = 128 << 20;
+/// The least memory that a worker may be configured with.
+pub const MIN_WORKER_MEMORY_BYTES: u64 = 64 << 20;

@@ -28,13 +28,27 @@ pub trait Backend: Send + Sync {
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput>;
 
-    /// Returns how many more jobs the host has memory for. Only that many run beside long jobs.
+    /// Returns how many more jobs may run beside long ones, if the worker's memory has room for them.
     fn count_spare_jobs(&self) -> u32 {
         u32::MAX
     }
 
+    /// Is called while jobs run, if the worker's options state its memory.
+    fn measure_memory(&self) -> BoxFuture<'_, Option<MemorySample>> {
+        Box::pin(std::future::ready(None))
+    }
+
     /// Is told what the worker sends and what the farm confirms.
     fn observe_exchange(&self, _event: ExchangeEvent<'_>) {}
+}
+
+/// The worker's memory at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemorySample {
+    /// What the worker and its jobs use.
+    pub used_bytes: u64,
+    /// What the host can still give them, without the reserve that it needs itself.
+    pub available_bytes: u64,
 }
 
 /// Some seeds of one lease, to run in order. A slot has one job at a time.
@@ -76,19 +90,17 @@ pub struct JobOutput {
     pub host_error: Option<String>,
     /// The build starts, but this host lacks something that the job's campaign needs, such as its memory limit.
     pub campaign_error: Option<String>,
+    /// Whether the host's kernel has killed a process for lack of memory while the job ran.
+    pub has_kernel_kill: bool,
 }
 
 impl JobOutput {
     /// The duration of an interrupted job says nothing about its seeds. A host that kills each
     /// execution at once would otherwise make the leases of all others too large.
     pub(crate) fn was_interrupted(&self) -> bool {
-        let is_killed = |(_, outcome): &(Seed, TaskOutcome)| {
-            matches!(outcome, TaskOutcome::Attempt(Attempt::Failed(attempt))
-                if attempt.cause == AttemptFailureCause::Killed)
-        };
         self.host_error.is_some()
             || self.campaign_error.is_some()
-            || self.outcomes.iter().any(is_killed)
+            || self.outcomes.iter().any(|(_, outcome)| outcome.is_killed())
     }
 }
 
@@ -99,6 +111,13 @@ pub enum TaskOutcome {
     Shrink(ShrinkResult),
     /// The output of a queue's task.
     Output(Payload),
+}
+
+impl TaskOutcome {
+    pub(crate) fn is_killed(&self) -> bool {
+        matches!(self, Self::Attempt(Attempt::Failed(attempt))
+            if attempt.cause == AttemptFailureCause::Killed)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -118,12 +118,13 @@ fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bo
         job_count,
         peer_address: None,
         random_seed: world.random.draw_u64(),
+        ..WorkerOptions::default()
     };
     let history = world.history.clone();
     let handle = process.clone();
     tokio::spawn(async move {
         let worker = run_worker_logic(options, backend.client.clone(), &backend);
-        if let Some(error) = handle.run_task(worker).await {
+        if let Some(Err(error)) = handle.run_task(worker).await {
             history.report_violation(format!("a worker stopped: {error}"));
         }
     });

@@ -125,6 +125,7 @@ pub async fn run_workers(arguments: Arguments) -> Result<()> {
             job_count: 1,
             peer_address: None,
             random_seed: fastrand::u64(..),
+            ..WorkerOptions::default()
         };
         let backend = SyntheticBackend {
             execution_time: Duration::from_micros(arguments.execution_micros),
@@ -141,6 +142,6 @@ pub async fn run_workers(arguments: Arguments) -> Result<()> {
     };
     tokio::select! {
         () = read_parent_commands(drop_connections) => Ok(()),
-        Some(error) = workers.join_next() => Err(error?.into()),
+        Some(result) = workers.join_next() => Ok(result??),
     }
 }

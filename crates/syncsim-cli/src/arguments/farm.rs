@@ -6,9 +6,9 @@ use std::time::Duration;
 use clap::{Args, Subcommand, value_parser};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
-use syncsim_farm::limits::MAX_JOB_COUNT;
+use syncsim_farm::limits::{MAX_JOB_COUNT, MIN_WORKER_MEMORY_BYTES};
 
-use super::value::{parse_duration, parse_store_count, parse_validity};
+use super::value::{parse_duration, parse_duration_or_zero, parse_store_count, parse_validity};
 
 pub const FARM_EXAMPLES: &str = "\
 Examples:
@@ -240,6 +240,15 @@ pub struct WorkerArguments {
     /// The number of concurrent executions [default: the configuration's, or the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=i64::from(MAX_JOB_COUNT)))]
     pub jobs: Option<u32>,
+    /// The memory of the worker and all its executions, in MiB [default: the configuration's, or what the machine and the worker's cgroups allow]
+    #[arg(long, value_name = "MIB", value_parser = value_parser!(u64).range(MIN_WORKER_MEMORY_BYTES >> 20..=u64::MAX >> 20))]
+    pub memory: Option<u64>,
+    /// After SIGTERM, how long running executions get to end. The others are returned to the farm
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_or_zero, default_value = "25s")]
+    pub drain_timeout: Duration,
+    /// Exit with 0 once the farm has had no work for this worker for DURATION [default without a value: 1m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, num_args = 0..=1, default_missing_value = "1m")]
+    pub exit_when_idle: Option<Duration>,
     /// Where downloaded builds are kept [default: the configuration's]
     #[arg(long, value_name = "DIRECTORY")]
     pub cache_directory: Option<PathBuf>,

@@ -41,6 +41,10 @@ pub fn parse_duration(text: &str) -> Result<Duration, ValueError> {
     parse_bounded_duration(text, Duration::from_millis(1)..=MAX_DURATION, "1ms to 365d")
 }
 
+pub fn parse_duration_or_zero(text: &str) -> Result<Duration, ValueError> {
+    parse_bounded_duration(text, Duration::ZERO..=MAX_DURATION, "0s to 365d")
+}
+
 /// Parses how long a certificate is valid.
 pub fn parse_validity(text: &str) -> Result<Duration, ValueError> {
     parse_bounded_duration(text, Duration::from_secs(1)..=MAX_VALIDITY, "1s to 36500d")

@@ -1,13 +1,16 @@
 //! `syncsim store` and `syncsim worker`: one farm node in the foreground.
 
+use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 use anstream::ColorChoice;
 use rustix::process::Signal;
 use syncsim_executor::tolerate_listing;
 use syncsim_farm::config::{ConfigFile, StoreConfig, WorkerConfig};
+use syncsim_worker::{DrainTrigger, run_worker};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -47,6 +50,10 @@ pub fn run_worker_node(arguments: WorkerArguments) -> CliResult<ExitStatus> {
     }
     let config = WorkerConfig {
         job_count: arguments.jobs.or(config.job_count),
+        memory_bytes: arguments
+            .memory
+            .map(|mebibytes| mebibytes << 20)
+            .or(config.memory_bytes),
         cache_directory: arguments.cache_directory.unwrap_or(config.cache_directory),
         listen_address: arguments.listen_address.or(config.listen_address),
         advertised_host: arguments.advertised_host.or(config.advertised_host),
@@ -58,14 +65,30 @@ pub fn run_worker_node(arguments: WorkerArguments) -> CliResult<ExitStatus> {
         let mut signals = SignalListener::install()?;
         // With a handler, a write beyond `ulimit -f` fails instead of ending the worker.
         let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
+        let drain_trigger = DrainTrigger::default();
+        let worker = run_worker(config, drain_trigger.clone(), arguments.exit_when_idle);
         tokio::select! {
-            result = syncsim_worker::run_worker(config) => {
-                let Err(error) = result;
-                Err(CliError::InvalidInput(error.to_string()))
-            }
-            _ = signals.wait_for_signal() => Ok(ExitStatus::Success),
+            // A signal must be seen before the end of an execution that it has killed.
+            biased;
+            never = forward_signals(&mut signals, &drain_trigger, arguments.drain_timeout) => match never {},
+            result = worker => result.map_err(|error| CliError::InvalidInput(error.to_string()))?,
         }
+        Ok(ExitStatus::Success)
     })
+}
+
+/// Only the first SIGTERM waits for executions. Whoever sends SIGINT or a second signal is waiting.
+async fn forward_signals(
+    signals: &mut SignalListener,
+    drain_trigger: &DrainTrigger,
+    mut timeout: Duration,
+) -> Infallible {
+    loop {
+        if signals.wait_for_signal().await != "SIGTERM" {
+            timeout = Duration::ZERO;
+        }
+        drain_trigger.request_drain(std::mem::take(&mut timeout));
+    }
 }
 
 fn prepare_process(arguments: &NodeArguments) -> CliResult<Option<ProcessIdFile>> {

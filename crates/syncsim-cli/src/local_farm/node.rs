@@ -104,6 +104,8 @@ pub fn list_worker_nodes(directory: &Path, counts: &WorkerCountArguments) -> Vec
                     config.clone().into(),
                     "--jobs".into(),
                     job_count.into(),
+                    // Its store nodes usually stop with it.
+                    "--drain-timeout=0s".into(),
                 ],
             }
         })

@@ -22,6 +22,8 @@ mod nondeterminism;
 mod operations_page;
 mod output_directory;
 mod overload;
+#[cfg(target_os = "linux")]
+mod preemptible_workers;
 mod problems;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod released_data;

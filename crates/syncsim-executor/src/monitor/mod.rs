@@ -19,6 +19,8 @@ use syncsim_runner::ExecutionLimits;
 use syncsim_runner::watchdog::WALL_TIME_FACTOR;
 
 #[cfg(target_os = "linux")]
+pub use self::process_table::ProcessTable;
+#[cfg(target_os = "linux")]
 pub use self::sampler::unpin_thread;
 use self::stall_history::StallHistory;
 

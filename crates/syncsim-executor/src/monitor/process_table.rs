@@ -6,7 +6,7 @@ use procfs::process::{Process, Stat};
 
 /// The parent of each process of the machine when it was first seen.
 #[derive(Default)]
-pub(super) struct ProcessTable {
+pub struct ProcessTable {
     parents: BTreeMap<i32, i32>,
     /// Each pair is a parent and its child.
     edges: BTreeSet<(i32, i32)>,

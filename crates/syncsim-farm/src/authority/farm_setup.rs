@@ -76,6 +76,7 @@ impl FarmDirectory {
         let config = WorkerConfig {
             version: CONFIG_VERSION,
             job_count: None,
+            memory_bytes: None,
             cache_directory: "cache".into(),
             max_cache_bytes: None,
             listen_address: Some(format!("{host}:{port}")),

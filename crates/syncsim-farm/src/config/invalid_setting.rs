@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::CONFIG_VERSION;
 use crate::id::StoreId;
-use crate::limits::MAX_JOB_COUNT;
+use crate::limits::{MAX_JOB_COUNT, MIN_WORKER_MEMORY_BYTES};
 
 /// The first invalid value of a configuration.
 #[derive(Debug, thiserror::Error)]
@@ -23,4 +23,6 @@ pub enum InvalidSetting {
     LeaseTimeout { lease_timeout: Duration },
     #[error("job_count is {count}, but must be 1 to {MAX_JOB_COUNT}")]
     JobCount { count: u32 },
+    #[error("memory_bytes is {memory_bytes}, but must be at least {MIN_WORKER_MEMORY_BYTES}")]
+    MemoryBytes { memory_bytes: u64 },
 }

@@ -22,7 +22,7 @@ pub use self::generate::{FarmDirectory, FarmOptions};
 pub use self::invalid_setting::InvalidSetting;
 pub use self::loopback::find_free_loopback_addresses;
 use crate::id::{ClusterId, StoreId};
-use crate::limits::MAX_JOB_COUNT;
+use crate::limits::{MAX_JOB_COUNT, MIN_WORKER_MEMORY_BYTES};
 
 pub const CONFIG_VERSION: u32 = 1;
 pub(crate) const AUTHORITY_CERTIFICATE_FILE_NAME: &str = "ca.pem";
@@ -159,6 +159,9 @@ pub struct WorkerConfig {
     pub version: u32,
     /// The number of concurrent executions. The default is the number of available cores.
     pub job_count: Option<u32>,
+    /// The memory of the worker and all its executions. It can only lower the default, which is what
+    /// the machine and the worker's cgroups allow.
+    pub memory_bytes: Option<u64>,
     /// Where builds are kept and extracted. Workers may share it, and it may be deleted at any time.
     pub cache_directory: PathBuf,
     /// Beyond this size, the cache drops builds that no worker holds. The default is 8 GiB.
@@ -250,6 +253,9 @@ impl WorkerConfig {
 impl ConfigFile for WorkerConfig {
     fn validate(&self) -> Result<(), InvalidSetting> {
         validate_access(self.version, &self.farm)?;
+        if let Some(memory_bytes @ ..MIN_WORKER_MEMORY_BYTES) = self.memory_bytes {
+            return Err(InvalidSetting::MemoryBytes { memory_bytes });
+        }
         match self.job_count {
             Some(count) if !(1..=MAX_JOB_COUNT).contains(&count) => {
                 Err(InvalidSetting::JobCount { count })

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
 use syncsim_runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload};
-use crate::encoding::{ProtocolVersion, since_version_2, since_version_3, since_version_4};
+use crate::encoding::{
+    ProtocolVersion, since_version_2, since_version_3, since_version_4, since_version_5,
+};
 use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{
     MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_MESSAGE_BYTES, MAX_NAME_BYTES,
@@ -63,6 +66,36 @@ pub struct WorkerState {
     /// It forgets them after a while.
     #[serde(default, with = "since_version_4")]
     pub rejected_campaigns: Vec<(CampaignId, String)>,
+    /// If the worker is draining, the time until it cancels its running jobs. It takes no lease.
+    #[serde(default, with = "since_version_5")]
+    pub drain_millis: Option<u32>,
+    /// The memory that the worker and its jobs may use in all, if it is known.
+    #[serde(default, with = "since_version_5")]
+    pub memory_bytes: Option<u64>,
+    /// The part of `memory_bytes` that its leases leave for further ones.
+    #[serde(default, with = "since_version_5")]
+    pub free_memory_bytes: Option<u64>,
+    /// The tasks that ran alone and did not fit into the worker's memory. It has released them.
+    #[serde(default, with = "since_version_5")]
+    pub memory_shortages: Vec<MemoryShortage>,
+    /// The long jobs beside which it offers no shared slot, for lack of memory.
+    #[serde(default, with = "since_version_5")]
+    pub displaceable_job_count: u32,
+}
+
+impl WorkerState {
+    /// Returns whether the worker exits once this request is answered.
+    pub fn has_left(&self) -> bool {
+        self.drain_millis.is_some() && self.leases.is_empty()
+    }
+}
+
+/// A task that needs a worker with more memory. That counts as no attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryShortage {
+    pub campaign: CampaignId,
+    pub task: TaskKind,
+    pub seed: Seed,
 }
 
 impl ExchangeRequest {
@@ -77,6 +110,7 @@ impl ExchangeRequest {
             .len()
             .max(worker.builds.len())
             .max(worker.rejected_campaigns.len())
+            .max(worker.memory_shortages.len())
             .max(worker.known_campaigns.len());
         let message = if !(1..=MAX_JOB_COUNT).contains(&worker.job_count) {
             format!(
@@ -203,6 +237,9 @@ pub struct Lease {
     pub timeout_count: u8,
     /// The worker runs this lease while it runs nothing else, so that its loss counts as an attempt.
     pub is_isolated: bool,
+    /// The highest predicted peak memory of its tasks, or 0 without a prediction.
+    #[serde(default, with = "since_version_5")]
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

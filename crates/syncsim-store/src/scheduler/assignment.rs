@@ -188,6 +188,7 @@ impl Scheduler {
             attempt_count: run.class.attempts.total_count,
             timeout_count: run.class.attempts.cpu_timeout_count,
             is_isolated: run.class.is_isolated(),
+            memory_bytes: 0,
         };
         if !worker.state.known_campaigns.contains(&id) {
             worker.state.known_campaigns.push(id);

@@ -15,8 +15,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::chunk_server::ChunkServer;
-use super::download::Download;
+use super::download::{Download, Peer};
 use super::metrics::WorkerMetrics;
+use super::peer_probe::PeerProber;
 use crate::build_error::BuildError;
 
 /// The subdirectory of the cache with an empty file for the address of each worker that uses it.
@@ -34,6 +35,7 @@ pub(super) struct BuildFetcher {
     pub metrics: WorkerMetrics,
     /// Where this worker serves chunks.
     pub peer_address: Option<String>,
+    pub peer_prober: PeerProber,
 }
 
 /// A build that stays in the cache while this value exists.
@@ -91,17 +93,23 @@ impl BuildFetcher {
         root: BlobId,
         peer_addresses: &[String],
     ) -> Result<CachedBuild, BuildError> {
-        let connect = |address: String| {
-            let connection = Connection::new(&self.tls, &address, Identity::Worker);
-            (address, connection)
+        let create_peer = |(address, probe): (String, _)| Peer {
+            connection: Connection::new(&self.tls, &address, Identity::Worker),
+            address,
+            probe: Some(probe),
         };
         let peer_addresses = self.select_peers(peer_addresses.to_vec()).await?;
+        let probes = self.peer_prober.start_probes(&peer_addresses);
         let mut download = Download {
             cache: &self.cache,
             client: &self.client,
             metrics: &self.metrics,
             publisher: self.chunk_server.start_download(),
-            peers: peer_addresses.into_iter().map(connect).collect(),
+            peers: peer_addresses
+                .into_iter()
+                .zip(probes)
+                .map(create_peer)
+                .collect(),
         };
         let mut build = self.fetch_blobs([root].into(), &mut download).await?;
         if self.delete_damaged_blobs(&build).await? {

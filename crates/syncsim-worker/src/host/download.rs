@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use super::chunk_server::{CHUNK_WAIT, ChunkPublisher};
 use super::metrics::WorkerMetrics;
+use super::peer_probe::PeerProbe;
 use crate::build_error::BuildError;
 
 /// Enough to keep a 1 Gbit/s link busy at a round trip of 15 ms, with chunks that compress to half.
@@ -36,16 +37,38 @@ pub(super) struct Download<'a> {
     pub client: &'a FarmClient,
     pub metrics: &'a WorkerMetrics,
     pub publisher: ChunkPublisher,
-    /// The ancestors that have not failed, with their addresses.
-    pub peers: VecDeque<(String, Connection)>,
+    /// The ancestors that have not failed.
+    pub peers: VecDeque<Peer>,
+}
+
+pub(super) struct Peer {
+    pub address: String,
+    pub connection: Connection,
+    /// `None` once it has succeeded.
+    pub probe: Option<PeerProbe>,
 }
 
 impl Download<'_> {
     /// Returns once the cache has `blobs`. A new source starts with the blob that is incomplete.
     pub async fn download_blobs(&mut self, blobs: Vec<BlobId>) -> Result<(), BuildError> {
         let mut blobs = VecDeque::from(blobs);
-        while let Some((address, peer)) = self.peers.front() {
-            let fetch = |blob, index| fetch_from_peer(peer, blob, index);
+        while let Some(peer) = self.peers.front_mut() {
+            if let Some(probe) = peer.probe.take()
+                && !probe.wait_for_answer().await
+            {
+                tracing::info!(
+                    peer.address,
+                    "skipping an unreachable parent in the chunk tree"
+                );
+                self.peers.pop_front();
+                continue;
+            }
+            let Peer {
+                address,
+                connection,
+                ..
+            } = &self.peers[0];
+            let fetch = |blob, index| fetch_from_peer(connection, blob, index);
             let counter = &self.metrics.peer_download_bytes;
             match self.fetch_remaining(&mut blobs, fetch, counter).await {
                 result @ (Ok(()) | Err(BuildError::Cache(_))) => return result,

@@ -7,9 +7,11 @@ mod disk_probe;
 mod download;
 mod history;
 mod known_hangs;
+#[cfg_attr(not(target_os = "linux"), path = "memory_unmeasured.rs")]
 mod memory;
 mod metrics;
 mod native_backend;
+mod peer_probe;
 mod protection;
 mod queue_task;
 mod shrink_task;
@@ -17,7 +19,6 @@ mod slot;
 #[cfg(test)]
 mod tests;
 
-use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -43,12 +44,13 @@ use self::build_fetcher::BuildFetcher;
 use self::chunk_server::ChunkServer;
 use self::disk_probe::DiskProbe;
 use self::history::HistoryFile;
+use self::memory::MemoryMeter;
 use self::metrics::WorkerMetrics;
 use self::native_backend::NativeBackend;
 pub use self::protection::protect_farm_files;
 use self::shrink_task::ShrinkHost;
 use self::slot::Slot;
-use crate::logic::{WorkerOptions, run_worker_logic};
+use crate::logic::{DrainTrigger, WorkerOptions, run_worker_logic};
 
 /// The mean time between checks that every store node is connected.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(4);
@@ -69,8 +71,13 @@ fn describe_io(operation: String) -> impl FnOnce(io::Error) -> WorkerError {
     |error| WorkerError::Io { operation, error }
 }
 
-/// Runs a worker until the future is dropped. It outlasts any outage of the store.
-pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError> {
+/// Runs a worker until it has drained: after a request to `drain_trigger`, or after `idle_timeout`
+/// without work. It outlasts any outage of the store.
+pub async fn run_worker(
+    config: WorkerConfig,
+    drain_trigger: DrainTrigger,
+    idle_timeout: Option<Duration>,
+) -> Result<(), WorkerError> {
     config.validate().map_err(WorkerError::InvalidConfig)?;
     let farm = &config.farm;
     protect_farm_files(farm);
@@ -127,7 +134,14 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         .machine_name
         .clone()
         .unwrap_or_else(read_machine_name);
-    tracing::info!(machine_name, job_count, peer_address, "worker started");
+    let memory_bytes = backend.memory.get_capacity_bytes();
+    tracing::info!(
+        machine_name,
+        job_count,
+        memory_bytes,
+        peer_address,
+        "worker started"
+    );
     let machine = MachineId::from_name(&machine_name);
     let options = WorkerOptions {
         machine,
@@ -136,8 +150,11 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         peer_address,
         confinement_problem,
         random_seed: generate_random_u64(),
+        memory_bytes,
+        drain_trigger,
+        idle_timeout,
     };
-    Err(run_worker_logic(options, client, &backend).await.into())
+    Ok(run_worker_logic(options, client, &backend).await?)
 }
 
 /// Returns the configured cache, or one in a temporary directory if builds cannot run from that.
@@ -182,7 +199,9 @@ fn create_backend(
             cache,
             metrics: metrics.clone(),
             peer_address: None,
+            peer_prober: Default::default(),
         },
+        memory: Arc::new(MemoryMeter::new(config.memory_bytes)),
         metrics,
         history: config
             .history_file

@@ -1,7 +1,7 @@
 //! The [`Backend`] that runs real builds.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use syncsim_executor::{Build, Executor};
@@ -12,18 +12,16 @@ use super::build_fetcher::{BuildFetcher, CachedBuild};
 use super::disk_probe::DiskProbe;
 use super::history::HistoryFile;
 use super::known_hangs::BuildHangs;
-use super::memory::read_available_bytes;
+use super::memory::MemoryMeter;
 use super::metrics::WorkerMetrics;
 use super::slot::{Slot, start_executor};
-use crate::backend::{Backend, ExchangeEvent, Job, JobOutput};
+use crate::backend::{Backend, ExchangeEvent, Job, JobOutput, MemorySample};
 use crate::build_error::BuildError;
-
-/// The available memory that a job beside a long one needs, for itself and for the other's growth.
-const SHARED_JOB_BYTES: u64 = 1 << 30;
 
 pub(super) struct NativeBackend {
     pub disk_probe: DiskProbe,
     pub fetcher: BuildFetcher,
+    pub memory: Arc<MemoryMeter>,
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
     pub slots: Vec<Slot>,
@@ -128,14 +126,28 @@ impl Backend for NativeBackend {
         let (build, hangs) = build.expect("a job starts only while its build is ready");
         let output = self.run_job_with_repair(job, build, hangs);
         Box::pin(async {
-            let output = output.await;
+            let kill_count = self.memory.count_kernel_kills();
+            let mut output = output.await;
+            output.has_kernel_kill =
+                output.was_interrupted() && self.memory.count_kernel_kills() > kill_count;
             self.metrics.record_job(&output);
             output
         })
     }
 
+    /// Where memory is not measured, a job beside a long one could get that one killed.
     fn count_spare_jobs(&self) -> u32 {
-        (read_available_bytes().unwrap_or(0) / SHARED_JOB_BYTES) as u32
+        if cfg!(target_os = "linux") {
+            u32::MAX
+        } else {
+            0
+        }
+    }
+
+    fn measure_memory(&self) -> BoxFuture<'_, Option<MemorySample>> {
+        let meter = self.memory.clone();
+        let measurement = tokio::task::spawn_blocking(move || meter.measure_memory());
+        Box::pin(async { measurement.await.ok().flatten() })
     }
 
     fn observe_exchange(&self, event: ExchangeEvent<'_>) {

@@ -113,6 +113,7 @@ impl Fleet {
             cache,
             metrics: WorkerMetrics::default(),
             peer_address: Some(listener.local_addr().unwrap().to_string()),
+            peer_prober: Default::default(),
         };
         fetcher.register_address().await.unwrap();
         let chunk_server = fetcher.chunk_server.clone();

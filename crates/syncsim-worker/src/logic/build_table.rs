@@ -128,6 +128,12 @@ impl BuildTable {
         evicted
     }
 
+    pub fn is_preparing(&self) -> bool {
+        self.entries
+            .values()
+            .any(|entry| entry.state == BuildState::Preparing)
+    }
+
     pub fn list_builds(&self) -> Vec<HeldBuild> {
         let describe = |(key, entry): (&BuildKey, &BuildEntry)| HeldBuild {
             key: key.clone(),

@@ -1,8 +1,13 @@
 //! The worker's logic. It uses only `tokio::time`, a [`FarmClient`] and a [`Backend`], so it runs
 //! deterministically under paused time. This file is the asynchronous shell.
 
+mod admission;
 mod build_table;
+mod departure;
 mod downgrade;
+mod drain;
+mod local_lease;
+mod memory_budget;
 mod outbox;
 mod state;
 
@@ -17,11 +22,13 @@ use syncsim_farm::id::MachineId;
 use syncsim_farm::message::{
     BuildKey, ExchangeRequest, ExchangeResponse, FarmError, Request, Response,
 };
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::drain::DrainTrigger;
 pub(crate) use self::outbox::encode_shrunk_failure;
 use self::state::{Command, WorkerLogic};
-use crate::backend::{Backend, ExchangeEvent, JobOutput};
+use crate::backend::{Backend, ExchangeEvent, JobOutput, MemorySample};
 use crate::build_error::BuildError;
 
 /// How often a worker that needs nothing renews its leases and reports its records.
@@ -33,7 +40,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After this many failures in a row, about a second, the outage is logged.
 const LOGGED_FAILURE_COUNT: u32 = 24;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct WorkerOptions {
     pub machine: MachineId,
     /// The name under which the farm lists the results of `machine`.
@@ -44,33 +51,46 @@ pub struct WorkerOptions {
     pub confinement_problem: Option<String>,
     /// The source of the worker's ID, its execution IDs and its jitter. It must differ for each start.
     pub random_seed: u64,
+    /// The memory of the worker and all its jobs. Without it, every job is admitted.
+    pub memory_bytes: Option<u64>,
+    pub drain_trigger: DrainTrigger,
+    /// The worker leaves once the farm has had no work for it for this long.
+    pub idle_timeout: Option<Duration>,
 }
 
-/// Runs a worker until the future is dropped, or until the farm gives an error that no retry cures.
+/// Runs a worker until it has drained, the future is dropped, or the farm gives an error that no
+/// retry cures.
 pub async fn run_worker_logic(
     options: WorkerOptions,
     client: FarmClient,
     backend: &dyn Backend,
-) -> ClientError {
+) -> Result<(), ClientError> {
     let mut random = fastrand::Rng::with_seed(options.random_seed);
     let mut shell = Shell {
-        logic: WorkerLogic::new(options, random.fork()),
+        drain_requests: options.drain_trigger.subscribe(),
+        logic: WorkerLogic::new(options, random.fork(), Instant::now()),
         random,
         backend,
         tasks: FuturesUnordered::new(),
         job_handles: BTreeMap::new(),
         failure_count: 0,
+        has_left: false,
     };
-    loop {
-        if let Err(error) = shell.run_exchange(&client).await {
-            return error;
+    while !shell.has_left {
+        if shell.logic.has_drain_expired(Instant::now()) {
+            let has_lost_records = !shell.logic.outbox.is_empty();
+            tracing::warn!(has_lost_records, "no leader has confirmed the drain");
+            break;
         }
+        shell.run_exchange(&client).await?;
     }
+    Ok(())
 }
 
 enum Completion {
     Build(BuildKey, Result<(), BuildError>),
     Job(usize, JobOutput),
+    Memory(Option<MemorySample>),
     Canceled,
 }
 
@@ -81,6 +101,9 @@ struct Shell<'a> {
     tasks: FuturesUnordered<BoxFuture<'a, Completion>>,
     job_handles: BTreeMap<usize, AbortHandle>,
     failure_count: u32,
+    drain_requests: watch::Receiver<Option<Duration>>,
+    /// Whether the leader has confirmed the last records, and the return of every lease.
+    has_left: bool,
 }
 
 impl Shell<'_> {
@@ -121,6 +144,11 @@ impl Shell<'_> {
         let was_empty_poll = is_poll && response.is_empty();
         self.logic
             .handle_response(exchange.batches.len(), response, Instant::now());
+        if exchange.worker.has_left() && self.logic.outbox.is_empty() {
+            self.has_left = true;
+            return Ok(());
+        }
+        self.logic.drain_if_idle(Instant::now());
         let interval = match self.logic.count_idle_jobs() {
             0 if self.logic.is_sharing_slots(Instant::now()) => SHARING_INTERVAL,
             0 => HEARTBEAT_INTERVAL,
@@ -154,6 +182,7 @@ impl Shell<'_> {
             _ if self.failure_count == LOGGED_FAILURE_COUNT => tracing::warn!(%error, "retrying"),
             _ => {}
         }
+        self.logic.active_at = Instant::now();
         let jitter_percent = self.random.u32(50..150);
         let delay = compute_retry_delay(self.failure_count) * jitter_percent / 100;
         self.failure_count = self.failure_count.saturating_add(1);
@@ -163,7 +192,8 @@ impl Shell<'_> {
     }
 
     /// Runs jobs and downloads until `future` completes. With `stops_on_urgent_update`, it returns
-    /// `None` as soon as there is something to tell the leader.
+    /// `None` as soon as there is something to tell the leader. It always does so once a drain has
+    /// expired.
     async fn run_tasks_until<T>(
         &mut self,
         future: impl Future<Output = T>,
@@ -171,14 +201,26 @@ impl Shell<'_> {
     ) -> Option<T> {
         let mut future = std::pin::pin!(future);
         loop {
+            let now = Instant::now();
+            self.logic.advance_time(now);
             self.run_commands();
-            if stops_on_urgent_update && self.logic.has_urgent_update() {
+            if (stops_on_urgent_update && self.logic.has_urgent_update)
+                || self.logic.has_drain_expired(now)
+            {
                 return None;
             }
+            let deadline = self.logic.get_next_deadline(now);
             tokio::select! {
                 biased;
+                // It precedes the jobs, because the signal that requests it may have killed them.
+                Ok(()) = self.drain_requests.changed() => {
+                    if let Some(timeout) = *self.drain_requests.borrow() {
+                        self.logic.start_drain(timeout, Instant::now());
+                    }
+                }
                 output = &mut future => return Some(output),
                 Some(completion) = self.tasks.next() => self.handle_completion(completion),
+                () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
             }
         }
     }
@@ -195,6 +237,7 @@ impl Shell<'_> {
             Completion::Job(slot_index, output) => {
                 self.logic.handle_job_output(slot_index, output, now)
             }
+            Completion::Memory(sample) => self.logic.handle_memory_sample(sample, now),
             Completion::Canceled => {}
         }
     }
@@ -220,6 +263,10 @@ impl Shell<'_> {
                             Completion::Job(slot_index, output)
                         })
                     })));
+                }
+                Command::MeasureMemory => {
+                    self.tasks
+                        .push(backend.measure_memory().map(Completion::Memory).boxed());
                 }
                 Command::CancelJob { slot_index } => {
                     self.job_handles

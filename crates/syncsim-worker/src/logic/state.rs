@@ -4,20 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use syncsim_core::id::Seed;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
-use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
+use syncsim_farm::limits::{MAX_HELD_LEASE_COUNT, MAX_PAYLOAD_BYTES};
 use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
-    Payload, Task, Timing, WorkerState,
+    MemoryShortage, Payload, Task, Timing, WorkerState,
 };
+use syncsim_runner::Attempt;
 use tokio::time::Instant;
 
 use super::WorkerOptions;
 use super::build_table::BuildTable;
 use super::downgrade::{downgrade_outcome, get_campaign_limits};
+use super::drain::Drain;
+use super::local_lease::{KillHandling, LeaseProgress, LocalLease};
+use super::memory_budget::MemoryBudget;
 use super::outbox::Outbox;
-use crate::backend::{Job, JobOutput, JobProgress};
+use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
 
 /// How long the leader may hold the request of a worker without leases, and of one with leases.
@@ -30,31 +35,10 @@ const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Specifications without a lease are forgotten beyond this count.
 const MAX_CAMPAIGN_COUNT: usize = 64;
 
-struct LocalLease {
-    lease: Lease,
-    input: Option<Payload>,
-    job_progress: JobProgress,
-    spec: Arc<CampaignSpec>,
-    build_key: BuildKey,
-    progress: LeaseProgress,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LeaseProgress {
-    /// An isolated lease that waits for all others to end.
-    Deferred,
-    /// An isolated lease whose start the latest request has announced.
-    Announced,
-    Runnable,
-    Running {
-        slot_index: usize,
-    },
-}
-
 #[derive(Clone, Default)]
-struct Slot {
+pub(super) struct Slot {
     /// When the current job started.
-    busy_since: Option<Instant>,
+    pub busy_since: Option<Instant>,
     /// The build that the slot's executor has started.
     build_key: Option<BuildKey>,
 }
@@ -65,30 +49,40 @@ pub(super) enum Command {
     ReleaseBuild(BuildKey),
     RunJob(Job),
     CancelJob { slot_index: usize },
+    MeasureMemory,
 }
 
 pub(super) struct WorkerLogic {
-    options: WorkerOptions,
+    pub options: WorkerOptions,
     id: WorkerId,
     sequence: u64,
     /// In the order of their grants.
-    leases: Vec<LocalLease>,
+    pub leases: Vec<LocalLease>,
     /// Twice the job count. The upper half gets an executor only while the lower is busy.
-    slots: Vec<Slot>,
+    pub slots: Vec<Slot>,
     /// How many jobs may run beyond the job count, by the host's memory.
-    max_shared_job_count: usize,
+    pub max_shared_job_count: usize,
     last_shared_at: Option<Instant>,
     campaigns: BTreeMap<CampaignId, Arc<CampaignSpec>>,
     timings: BTreeMap<CampaignId, Timing>,
     pub builds: BuildTable,
-    outbox: Outbox,
+    pub outbox: Outbox,
     /// Whether something has happened that the leader should learn at once.
-    has_urgent_update: bool,
+    pub has_urgent_update: bool,
     pub commands: Vec<Command>,
+    pub memory: MemoryBudget,
+    /// Whether a job has a slot, but not the memory, to start.
+    pub is_waiting_for_memory: bool,
+    /// Those that the leader has not confirmed, and how many of them the latest request has.
+    pub memory_shortages: Vec<MemoryShortage>,
+    sent_shortage_count: usize,
+    pub drain: Option<Drain>,
+    /// When the worker last had work, or a reason to expect some.
+    pub active_at: Instant,
 }
 
 impl WorkerLogic {
-    pub fn new(options: WorkerOptions, mut random: fastrand::Rng) -> Self {
+    pub fn new(options: WorkerOptions, mut random: fastrand::Rng, now: Instant) -> Self {
         Self {
             id: WorkerId(random.u64(..)),
             sequence: 0,
@@ -102,16 +96,37 @@ impl WorkerLogic {
             outbox: Outbox::new(options.machine, options.machine_name.clone(), random),
             has_urgent_update: false,
             commands: Vec::new(),
+            memory: MemoryBudget::new(options.memory_bytes),
+            is_waiting_for_memory: false,
+            memory_shortages: Vec::new(),
+            sent_shortage_count: 0,
+            drain: None,
+            active_at: now,
             options,
         }
     }
 
-    pub fn has_urgent_update(&self) -> bool {
-        self.has_urgent_update
+    /// Returns when `advance_time` next has something to do.
+    pub fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+        let deadlines = [self.get_drain_deadline(), self.get_next_sample_time(now)];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        self.advance_drain(now);
+        self.measure_memory_if_due(now);
+    }
+
+    /// Returns whether the worker takes no lease, whichever slots are free.
+    fn refuses_leases(&self) -> bool {
+        self.drain.is_some() || self.leases.iter().any(|local| local.is_exclusive)
     }
 
     pub fn count_idle_jobs(&self) -> u32 {
-        if self.leases.iter().any(|local| local.lease.is_isolated) {
+        if self.refuses_leases()
+            || self.is_waiting_for_memory
+            || self.leases.iter().any(|local| local.lease.is_isolated)
+        {
             return 0;
         }
         self.options
@@ -129,18 +144,11 @@ impl WorkerLogic {
         self.leases.iter().filter(is_long).count()
     }
 
-    /// `spare_job_count` is how many jobs the host has memory for besides the running ones.
-    pub fn set_spare_job_count(&mut self, spare_job_count: u32) {
-        let job_count = self.options.job_count as usize;
-        let shared_count = self.count_running_jobs().saturating_sub(job_count);
-        self.max_shared_job_count = job_count.min(shared_count + spare_job_count as usize);
-    }
-
     pub fn is_sharing_slots(&self, now: Instant) -> bool {
         (self.last_shared_at).is_some_and(|time| now < time + SHARING_TIMEOUT)
     }
 
-    fn count_running_jobs(&self) -> usize {
+    pub fn count_running_jobs(&self) -> usize {
         let slots = self.slots.iter();
         slots.filter(|slot| slot.busy_since.is_some()).count()
     }
@@ -172,7 +180,17 @@ impl WorkerLogic {
         let lease_count = self.leases.len() as u32;
         // A prefetched lease must not wait for a long job.
         let short_job_count = job_count.saturating_sub(self.count_long_jobs(None, now) as u32);
-        let worker = WorkerState {
+        let shared_count = self.count_usable_slots(None, now) as u32 - job_count;
+        let free_bytes = self.options.memory_bytes.map(|capacity_bytes| {
+            // The latest sample is from while a job ran.
+            if self.leases.is_empty() {
+                capacity_bytes
+            } else {
+                self.count_free_bytes()
+            }
+        });
+        self.sent_shortage_count = self.memory_shortages.len().min(MAX_HELD_LEASE_COUNT);
+        let mut worker = WorkerState {
             id: self.id,
             sequence: self.sequence,
             machine: self.options.machine,
@@ -186,15 +204,32 @@ impl WorkerLogic {
             prefetch_count: (job_count + short_job_count)
                 .saturating_sub(lease_count)
                 .min(short_job_count),
-            shared_job_count: (self.count_usable_slots(None, now) as u32)
-                .saturating_sub(lease_count.max(job_count)),
+            shared_job_count: (job_count + shared_count).saturating_sub(lease_count.max(job_count)),
             wait_millis: wait.as_millis() as u32,
             protocol_version: ProtocolVersion::CURRENT,
             machine_name: self.outbox.get_machine_name(),
             confinement_problem: self.options.confinement_problem.clone(),
             shrink_states: self.take_shrink_states(),
             rejected_campaigns: self.builds.list_rejected_campaigns(now),
+            drain_millis: self.drain.map(|drain| {
+                let millis = drain
+                    .job_deadline
+                    .saturating_duration_since(now)
+                    .as_millis();
+                millis.try_into().unwrap_or(u32::MAX)
+            }),
+            memory_bytes: self.options.memory_bytes,
+            free_memory_bytes: free_bytes,
+            memory_shortages: self.memory_shortages[..self.sent_shortage_count].to_vec(),
+            displaceable_job_count: (job_count - short_job_count).saturating_sub(shared_count),
         };
+        if self.refuses_leases() || self.is_waiting_for_memory {
+            worker.prefetch_count = 0;
+            worker.shared_job_count = 0;
+        }
+        if self.refuses_leases() {
+            worker.displaceable_job_count = 0;
+        }
         ExchangeRequest {
             batches: self.outbox.list_next_batches(),
             worker,
@@ -221,13 +256,26 @@ impl WorkerLogic {
         now: Instant,
     ) {
         self.outbox.remove_batches(batch_count);
+        self.memory_shortages
+            .drain(..std::mem::take(&mut self.sent_shortage_count));
         self.has_urgent_update |= self.outbox.has_sealed_batch();
         for local in &mut self.leases {
             if local.progress == LeaseProgress::Announced {
                 local.progress = LeaseProgress::Runnable;
             }
         }
-        self.remove_leases(|local| response.revoked_leases.contains(&local.lease.id));
+        if !response.revoked_leases.is_empty() {
+            self.active_at = now;
+        }
+        self.remove_leases(
+            |local| response.revoked_leases.contains(&local.lease.id),
+            now,
+        );
+        if self.drain.is_some() {
+            // The reply may be to a request from before the drain. The next one releases its leases.
+            self.has_urgent_update |= !response.leases.is_empty();
+            return self.advance_drain(now);
+        }
         let campaigns = response.campaigns.into_iter();
         self.campaigns
             .extend(campaigns.map(|(id, spec)| (id, Arc::new(spec))));
@@ -250,19 +298,24 @@ impl WorkerLogic {
         result: Result<(), BuildError>,
         now: Instant,
     ) {
+        if result.is_ok() {
+            self.active_at = now;
+        }
         self.builds.set_result(key, result, now);
         self.has_urgent_update = true;
     }
 
     pub fn handle_job_output(&mut self, slot_index: usize, output: JobOutput, now: Instant) {
         let running = LeaseProgress::Running { slot_index };
-        let Some(local) = self
+        let Some(index) = self
             .leases
-            .iter_mut()
-            .find(|local| local.progress == running)
+            .iter()
+            .position(|local| local.progress == running)
         else {
             return;
         };
+        let local = &mut self.leases[index];
+        self.memory.record_job_end(local.has_run_beside_others, now);
         let started_at = self.slots[slot_index].busy_since.take().unwrap_or(now);
         local.progress = LeaseProgress::Runnable;
         if matches!(local.lease.task, Task::Execute { .. }) && !output.was_interrupted() {
@@ -274,31 +327,57 @@ impl WorkerLogic {
                     wall_micros: (now - started_at).as_micros() as u64,
                 });
         }
-        for (seed, mut outcome) in output.outcomes {
-            assert_eq!(
-                local.lease.seeds.get_index(seed),
-                Some(0),
-                "a job runs its seeds in order"
-            );
-            downgrade_outcome(&mut outcome, local.spec.protocol_version);
-            self.outbox.add_outcome(&local.lease, seed, outcome);
-            local.lease.seeds.first.0 = seed.0.wrapping_add(1);
-            local.lease.seeds.count -= 1;
-        }
         let build_key = local.build_key.clone();
         let campaign = local.lease.campaign;
+        self.record_outcomes(index, output.outcomes, output.has_kernel_kill, now);
         self.builds.use_build(&build_key, now);
-        self.remove_leases(|local| local.lease.seeds.count == 0);
+        self.remove_finished_leases(now);
         if let Some(reason) = output.campaign_error {
             self.builds.reject_campaign(campaign, reason, now);
-            self.remove_leases(|local| local.lease.campaign == campaign);
+            self.remove_leases(|local| local.lease.campaign == campaign, now);
         }
         if let Some(reason) = output.host_error {
             self.builds
                 .set_result(&build_key, Err(BuildError::Restart { reason }), now);
-            self.remove_leases(|local| local.build_key == build_key);
+            self.remove_leases(|local| local.build_key == build_key, now);
         }
         self.start_jobs(now);
+    }
+
+    /// Moves the first seeds of the lease at `index` into the outbox, up to one that must run again.
+    fn record_outcomes(
+        &mut self,
+        index: usize,
+        outcomes: Vec<(Seed, TaskOutcome)>,
+        has_kernel_kill: bool,
+        now: Instant,
+    ) {
+        for (seed, mut outcome) in outcomes {
+            assert_eq!(
+                self.leases[index].lease.seeds.get_index(seed),
+                Some(0),
+                "a job runs its seeds in order"
+            );
+            self.active_at = now;
+            if outcome.is_killed() {
+                match self.handle_kill(index, has_kernel_kill, now) {
+                    KillHandling::CountAttempt => {}
+                    KillHandling::RunAgain => return,
+                    KillHandling::ReportShortage => {
+                        self.report_shortage(index);
+                        continue;
+                    }
+                }
+            }
+            let local = &mut self.leases[index];
+            if let TaskOutcome::Attempt(Attempt::Completed(report)) = &outcome {
+                self.memory
+                    .record_peak(local.lease.campaign, report.peak_memory_bytes);
+            }
+            downgrade_outcome(&mut outcome, local.spec.protocol_version);
+            self.outbox.add_outcome(&local.lease, seed, outcome);
+            local.remove_first_seed();
+        }
     }
 
     /// A lease that cannot be run is dropped, which the next request tells the leader.
@@ -314,19 +393,7 @@ impl WorkerLogic {
             self.has_urgent_update = true;
             return;
         }
-        let progress = if lease.is_isolated {
-            LeaseProgress::Deferred
-        } else {
-            LeaseProgress::Runnable
-        };
-        self.leases.push(LocalLease {
-            lease,
-            input,
-            job_progress: JobProgress::default(),
-            spec,
-            build_key,
-            progress,
-        });
+        self.leases.push(LocalLease::new(lease, input, spec));
         self.has_urgent_update |= self.find_next_isolated_lease().is_some();
     }
 
@@ -343,23 +410,51 @@ impl WorkerLogic {
         self.leases.first_mut().filter(|_| is_drained)
     }
 
-    fn remove_leases(&mut self, predicate: impl Fn(&LocalLease) -> bool) {
-        for local in self.leases.extract_if(.., |local| predicate(local)) {
-            self.has_urgent_update = true;
-            if let LeaseProgress::Running { slot_index } = local.progress {
-                self.slots[slot_index].busy_since = None;
-                self.commands.push(Command::CancelJob { slot_index });
+    pub fn remove_finished_leases(&mut self, now: Instant) {
+        self.remove_leases(|local| local.lease.seeds.count == 0, now);
+    }
+
+    pub fn remove_leases(&mut self, predicate: impl Fn(&LocalLease) -> bool, now: Instant) {
+        for index in (0..self.leases.len()).rev() {
+            if predicate(&self.leases[index]) {
+                self.cancel_job(index, now);
+                self.leases.remove(index);
+                self.has_urgent_update = true;
             }
         }
     }
 
-    fn start_jobs(&mut self, now: Instant) {
-        if self.outbox.is_full() {
-            return;
+    /// Cancels the job of the lease at `index`, if it has one.
+    pub fn cancel_job(&mut self, index: usize, now: Instant) {
+        let local = &mut self.leases[index];
+        if let LeaseProgress::Running { slot_index } = local.progress {
+            local.progress = LeaseProgress::Runnable;
+            self.slots[slot_index].busy_since = None;
+            self.memory.record_job_end(true, now);
+            self.commands.push(Command::CancelJob { slot_index });
         }
+    }
+
+    pub fn start_jobs(&mut self, now: Instant) {
+        let was_waiting_for_memory = std::mem::take(&mut self.is_waiting_for_memory);
+        if self.drain.is_some() {
+            self.advance_drain(now);
+        } else if !self.outbox.is_full() {
+            self.fill_slots(now);
+        }
+        self.has_urgent_update |= was_waiting_for_memory && !self.is_waiting_for_memory;
+    }
+
+    fn fill_slots(&mut self, now: Instant) {
         let job_count = self.options.job_count as usize;
         let mut running_count = self.count_running_jobs();
-        for index in 0..self.leases.len() {
+        // While a task waits to run alone, no other job starts.
+        let indexes = match self.leases.iter().position(|local| local.is_exclusive) {
+            Some(index) if running_count == 0 => index..index + 1,
+            Some(_) => return,
+            None => 0..self.leases.len(),
+        };
+        for index in indexes {
             let local = &self.leases[index];
             let is_shared = running_count >= job_count;
             if local.progress != LeaseProgress::Runnable
@@ -368,7 +463,16 @@ impl WorkerLogic {
             {
                 continue;
             }
+            // A job always starts on an idle worker, because its prediction may be too high.
+            if running_count > 0 && self.predict_job_bytes(local) > self.count_free_bytes() {
+                self.is_waiting_for_memory = true;
+                continue;
+            }
+            for other in self.leases.iter_mut().filter(|other| other.is_running()) {
+                other.has_run_beside_others = true;
+            }
             let local = &mut self.leases[index];
+            local.has_run_beside_others = running_count > 0;
             let idle_slots = self
                 .slots
                 .iter_mut()
@@ -393,20 +497,14 @@ impl WorkerLogic {
                 build_key: Some(local.build_key.clone()),
             };
             local.progress = LeaseProgress::Running { slot_index };
-            let Lease {
-                task,
-                seeds,
-                timeout_count,
-                ..
-            } = local.lease;
-            let timeout_factor = 2u64.saturating_pow(timeout_count.into());
+            let timeout_factor = 2u64.saturating_pow(local.lease.timeout_count.into());
             let limits = get_campaign_limits(&local.spec).multiply_timeouts(timeout_factor);
             let spec = local.spec.clone();
             self.commands.push(Command::RunJob(Job {
                 slot_index,
                 spec,
-                task,
-                seeds,
+                task: local.lease.task,
+                seeds: local.select_job_seeds(),
                 limits,
                 input: local.input.clone(),
                 progress: local.job_progress.clone(),
@@ -424,6 +522,8 @@ impl WorkerLogic {
         if self.campaigns.len() > MAX_CAMPAIGN_COUNT {
             self.campaigns
                 .retain(|id, _| self.leases.iter().any(|local| local.lease.campaign == *id));
+            self.memory
+                .retain_campaigns(|id| self.campaigns.contains_key(&id));
         }
     }
 }

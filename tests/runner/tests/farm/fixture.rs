@@ -49,7 +49,8 @@ impl TestFarm {
         let mut nodes = JoinSet::new();
         let store_node = syncsim_store::run_store(store, Some(listener), std::future::pending());
         nodes.spawn(async { store_node.await.unwrap() });
-        nodes.spawn(async { match syncsim_worker::run_worker(worker).await.unwrap() {} });
+        let worker_node = syncsim_worker::run_worker(worker, Default::default(), None);
+        nodes.spawn(async { worker_node.await.unwrap() });
 
         let config = ClientConfig::load(&directory.get_client_config_path(&team)).unwrap();
         let client = FarmClient::from_config(&config)

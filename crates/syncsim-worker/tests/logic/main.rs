@@ -1,5 +1,8 @@
 //! The worker's logic against a leader that each test plays, under paused time.
 
+mod departure;
+mod memory;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,6 +17,8 @@ use syncsim_farm::message::*;
 use syncsim_runner::*;
 use syncsim_worker::*;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 const CAMPAIGN: CampaignId = CampaignId(1);
 /// What the fake executor does with these seeds. It passes all others after 100 ms.
@@ -22,10 +27,38 @@ const TIMEOUT_SEED: u64 = 200;
 const VERBOSE_SEED: u64 = 300;
 const HOST_ERROR_SEED: u64 = 400;
 const KILLED_SEED: u64 = 500;
+const KERNEL_KILLED_SEED: u64 = 501;
+/// It is killed only if another job is running.
+const FRAGILE_SEED: u64 = 502;
+/// These take `SLOW_DURATION`, and as many GiB as their tens digit.
+const SLOW_SEEDS: std::ops::Range<u64> = 600..700;
+const SLOW_DURATION: Duration = Duration::from_secs(20);
+const GIB: u64 = 1 << 30;
+
+fn get_peak_bytes(seed: u64) -> u64 {
+    if SLOW_SEEDS.contains(&seed) {
+        seed / 10 % 10 * GIB
+    } else {
+        1
+    }
+}
 
 #[derive(Default)]
 struct FakeBackend {
     started_seeds: Mutex<Vec<u64>>,
+    /// The peak of each running job, which holds the only strong reference to it.
+    jobs: Mutex<Vec<std::sync::Weak<u64>>>,
+    /// What the host has for the worker, if that is scarce.
+    host_bytes: Mutex<Option<u64>>,
+}
+
+impl FakeBackend {
+    fn list_job_sizes(&self) -> Vec<u64> {
+        let jobs = self.jobs.lock().unwrap();
+        jobs.iter()
+            .filter_map(|job| Some(*job.upgrade()?))
+            .collect()
+    }
 }
 
 impl Backend for FakeBackend {
@@ -35,12 +68,28 @@ impl Backend for FakeBackend {
 
     fn release_build(&self, _: &BuildKey) {}
 
+    fn measure_memory(&self) -> BoxFuture<'_, Option<MemorySample>> {
+        let used_bytes = self.list_job_sizes().iter().sum();
+        let host_bytes = self.host_bytes.lock().unwrap().unwrap_or(u64::MAX);
+        Box::pin(std::future::ready(Some(MemorySample {
+            used_bytes,
+            available_bytes: host_bytes.saturating_sub(used_bytes),
+        })))
+    }
+
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
         let seed = job.seeds.first;
         self.started_seeds.lock().unwrap().push(seed.0);
+        let peak_bytes = Arc::new(get_peak_bytes(seed.0));
+        self.jobs.lock().unwrap().push(Arc::downgrade(&peak_bytes));
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(100)).await;
             let attempt = match seed.0 {
+                seed if SLOW_SEEDS.contains(&seed) => {
+                    tokio::time::sleep(SLOW_DURATION).await;
+                    create_result(Outcome::Pass, *peak_bytes)
+                }
+                FRAGILE_SEED if self.list_job_sizes().len() == 1 => create_result(Outcome::Pass, 1),
                 ENDLESS_SEED => std::future::pending().await,
                 HOST_ERROR_SEED => {
                     return JobOutput {
@@ -54,7 +103,7 @@ impl Backend for FakeBackend {
                     message: job.limits.cpu_timeout_millis.to_string(),
                     cpu_micros: 0,
                 }),
-                KILLED_SEED => Attempt::Failed(FailedAttempt {
+                KILLED_SEED | KERNEL_KILLED_SEED | FRAGILE_SEED => Attempt::Failed(FailedAttempt {
                     hang: None,
                     cause: AttemptFailureCause::Killed,
                     message: String::new(),
@@ -64,19 +113,20 @@ impl Backend for FakeBackend {
                     let text = "é".repeat(10 << 20);
                     let mut violation = Violation::new(Oracle::Model, &text, &text);
                     violation.details = vec!["line".to_owned(); 1 << 20];
-                    create_result(Outcome::Fail(violation))
+                    create_result(Outcome::Fail(violation), 1)
                 }
-                _ => create_result(Outcome::Pass),
+                _ => create_result(Outcome::Pass, 1),
             };
             JobOutput {
                 outcomes: vec![(seed, TaskOutcome::Attempt(attempt))],
+                has_kernel_kill: seed.0 == KERNEL_KILLED_SEED,
                 ..JobOutput::default()
             }
         })
     }
 }
 
-fn create_result(outcome: Outcome) -> Attempt {
+fn create_result(outcome: Outcome, peak_memory_bytes: u64) -> Attempt {
     let result = ExecutionResult {
         outcome,
         trace_hash: Default::default(),
@@ -90,7 +140,7 @@ fn create_result(outcome: Outcome) -> Attempt {
         result,
         checkpoints,
         cpu_micros: 1,
-        peak_memory_bytes: 1,
+        peak_memory_bytes,
     }))
 }
 
@@ -106,7 +156,9 @@ impl Transport for ChannelTransport {
         request: &'a Request,
     ) -> BoxFuture<'a, Result<Reply, TransportError>> {
         let Request::Exchange(request) = request else {
-            panic!("{request:?}")
+            // The client probes for another leader while an exchange has no answer.
+            assert_eq!(*request, Request::GetNodeStatus);
+            return Box::pin(std::future::pending());
         };
         let (sender, receiver) = oneshot::channel();
         _ = self.0.send(((**request).clone(), sender));
@@ -126,27 +178,32 @@ impl Transport for ChannelTransport {
 struct Leader {
     requests: mpsc::UnboundedReceiver<PendingRequest>,
     backend: Arc<FakeBackend>,
+    drain_trigger: DrainTrigger,
+    worker: JoinHandle<Result<(), ClientError>>,
 }
 
 impl Leader {
     /// Starts a worker with two job slots, and grants it `leases`.
     async fn start(leases: &[Lease]) -> Self {
+        Self::start_with_options(WorkerOptions::default(), leases).await
+    }
+
+    async fn start_with_options(options: WorkerOptions, leases: &[Lease]) -> Self {
         let (sender, requests) = mpsc::unbounded_channel();
         let client = FarmClient::new(Arc::new(ChannelTransport(sender)), ClusterId(1), 1);
         let options = WorkerOptions {
-            confinement_problem: None,
             machine: MachineId(1),
-            machine_name: None,
             job_count: 2,
-            peer_address: None,
             random_seed: 1,
+            ..options
         };
+        let backend = Arc::new(FakeBackend::default());
         let mut leader = Self {
             requests,
-            backend: Arc::default(),
+            backend: backend.clone(),
+            drain_trigger: options.drain_trigger.clone(),
+            worker: tokio::spawn(async move { run_worker_logic(options, client, &*backend).await }),
         };
-        let backend = leader.backend.clone();
-        tokio::spawn(async move { run_worker_logic(options, client, &*backend).await });
 
         let manifest = BuildManifest::from_content(b"build");
         let environment = Environment {
@@ -202,7 +259,7 @@ impl Leader {
         &mut self,
         predicate: impl Fn(&ExchangeRequest) -> bool,
     ) -> PendingRequest {
-        for _ in 0..1000 {
+        for _ in 0..2000 {
             let (request, reply) = self.requests.recv().await.unwrap();
             if predicate(&request) {
                 return (request, reply);
@@ -210,6 +267,21 @@ impl Leader {
             _ = reply.send(ExchangeResponse::default());
         }
         panic!("no request matched");
+    }
+
+    /// Confirms requests until the worker holds no lease, and returns them all.
+    async fn confirm_until_idle(&mut self) -> Vec<ExchangeRequest> {
+        let mut requests = Vec::new();
+        while requests.len() < 5000 {
+            let (request, reply) = self.receive_until(|_| true).await;
+            _ = reply.send(ExchangeResponse::default());
+            let is_idle = request.worker.leases.is_empty();
+            requests.push(request);
+            if is_idle {
+                return requests;
+            }
+        }
+        panic!("the worker keeps its leases");
     }
 
     fn list_started_seeds(&self) -> Vec<u64> {
@@ -229,7 +301,19 @@ fn create_lease(id: u64, first: u64, count: u64) -> Lease {
         attempt_count: 0,
         timeout_count: 0,
         is_isolated: false,
+        memory_bytes: 0,
     }
+}
+
+/// Returns the seeds of the results and of the failed attempts in `requests`.
+fn list_reported_seeds(requests: &[ExchangeRequest]) -> (Vec<u64>, Vec<u64>) {
+    let batches = requests.iter().flat_map(|request| &request.batches);
+    let results = batches.clone().flat_map(|batch| &batch.results);
+    let attempts = batches.flat_map(|batch| &batch.attempts);
+    (
+        results.map(|result| result.seed.0).collect(),
+        attempts.map(|attempt| attempt.seed.0).collect(),
+    )
 }
 
 fn has_batch(request: &ExchangeRequest) -> bool {

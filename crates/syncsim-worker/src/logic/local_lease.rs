@@ -1,0 +1,92 @@
+//! A lease as its worker holds it.
+
+use std::sync::Arc;
+
+use syncsim_farm::id::SeedRange;
+use syncsim_farm::message::{BuildKey, CampaignSpec, Lease, Payload};
+
+use crate::backend::JobProgress;
+
+pub(super) struct LocalLease {
+    /// Its seeds are those without a record.
+    pub lease: Lease,
+    pub input: Option<Payload>,
+    pub job_progress: JobProgress,
+    pub spec: Arc<CampaignSpec>,
+    pub build_key: BuildKey,
+    pub progress: LeaseProgress,
+    /// Whether another job ran at any time during its latest one.
+    pub has_run_beside_others: bool,
+    /// Whether an execution of its first seed was killed beside other jobs.
+    pub was_killed: bool,
+    /// Whether its first seed runs while no other job does.
+    pub is_exclusive: bool,
+    /// Whether each of its jobs has one seed.
+    pub runs_single_seeds: bool,
+    /// The least memory to reserve, after a job of it was stopped for lack of memory.
+    pub min_memory_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LeaseProgress {
+    /// An isolated lease that waits for all others to end.
+    Deferred,
+    /// An isolated lease whose start the latest request has announced.
+    Announced,
+    Runnable,
+    Running {
+        slot_index: usize,
+    },
+}
+
+/// What becomes of a task whose execution was killed.
+pub(super) enum KillHandling {
+    CountAttempt,
+    /// The task stays in its lease.
+    RunAgain,
+    ReportShortage,
+}
+
+impl LocalLease {
+    pub fn new(lease: Lease, input: Option<Payload>, spec: Arc<CampaignSpec>) -> Self {
+        let progress = if lease.is_isolated {
+            LeaseProgress::Deferred
+        } else {
+            LeaseProgress::Runnable
+        };
+        Self {
+            lease,
+            input,
+            job_progress: JobProgress::default(),
+            build_key: BuildKey::from(&*spec),
+            spec,
+            progress,
+            has_run_beside_others: false,
+            was_killed: false,
+            is_exclusive: false,
+            runs_single_seeds: false,
+            min_memory_bytes: 0,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.progress, LeaseProgress::Running { .. })
+    }
+
+    /// Returns the seeds of its current or next job.
+    pub fn select_job_seeds(&self) -> SeedRange {
+        if self.is_exclusive || self.runs_single_seeds {
+            SeedRange::from_seed(self.lease.seeds.first)
+        } else {
+            self.lease.seeds
+        }
+    }
+
+    pub fn remove_first_seed(&mut self) {
+        let seeds = &mut self.lease.seeds;
+        seeds.first.0 = seeds.first.0.wrapping_add(1);
+        seeds.count -= 1;
+        self.was_killed = false;
+        self.is_exclusive = false;
+    }
+}
