@@ -273,7 +273,12 @@ impl Queue {
     fn add_attempt(&mut self, id: CampaignId, attempt: AttemptRecord) -> Option<SchedulerEvent> {
         let index = TaskIndex::try_from(attempt.seed.0).ok()?;
         let task = self.pending_tasks.get_mut(&index)?;
-        if task.attempt_ids.contains(&attempt.execution_id) {
+        // An earlier leader may have granted the lease after attempts that this one has not seen.
+        // Counting it would use up the ID of a later attempt, which then could never count.
+        let is_premature = attempt
+            .get_earlier_attempt_count()
+            .is_some_and(|count| usize::from(count) > task.attempt_ids.len());
+        if is_premature || task.attempt_ids.contains(&attempt.execution_id) {
             return None;
         }
         task.attempt_ids.push(attempt.execution_id);
