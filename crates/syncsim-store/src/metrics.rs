@@ -11,6 +11,7 @@ pub(crate) struct Metrics {
     pub saved_results: Counter,
     pub leaderships: Counter,
     pub snapshot_downloads: Counter,
+    pub estimated_campaigns: Counter,
     pub commit_seconds: Histogram,
     requests: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -21,6 +22,7 @@ impl Default for Metrics {
             saved_results: Counter::default(),
             leaderships: Counter::default(),
             snapshot_downloads: Counter::default(),
+            estimated_campaigns: Counter::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             requests: Family::default(),
         }
@@ -56,6 +58,11 @@ impl Metrics {
                 "snapshot_downloads",
                 "Snapshots copied from peers",
                 &self.snapshot_downloads,
+            ),
+            (
+                "estimated_campaigns",
+                "Campaigns whose plan sizes this process has estimated",
+                &self.estimated_campaigns,
             ),
         ] {
             registry.register(name, help, counter.clone());

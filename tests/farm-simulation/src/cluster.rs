@@ -239,6 +239,7 @@ impl Machine {
             }),
             wall_clock: Arc::new(read_wall_clock),
             random_seed: world.random.draw_u64(),
+            raft_runtime: tokio::runtime::Handle::current(),
         };
         let node = Node::open(options).await?;
         let server = Server {

@@ -105,6 +105,7 @@ pub async fn open_node(
         transport,
         wall_clock: Arc::new(move || unix_millis),
         random_seed: node_id,
+        raft_runtime: tokio::runtime::Handle::current(),
     };
     Node::open(options).await.expect("the disk is empty")
 }

@@ -14,7 +14,7 @@ mod verifier;
 pub use self::connection::{Connection, HttpTransport};
 pub use self::policy::Rejection;
 pub use self::registry_exchange::{ExchangeError, fetch_peer_registries, notify_replaced_machines};
-pub use self::server::{bind_listener, create_rpc_router, serve_router};
+pub use self::server::{bind_listener, create_rpc_router, serve_router, serve_store_router};
 pub use self::tls::TlsContext;
 
 /// In every response: the tag of the server's registry.

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -15,6 +15,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -61,6 +62,17 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 /// peer's verified [`Identity`] as an extension. A connection is closed as soon as the peer's
 /// certificate expires or is revoked.
 pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
+    serve_store_router(listener, tls, router, Handle::current()).await;
+}
+
+/// Like [`serve_router`], but serves the connections of store nodes on `store_runtime`, so that
+/// those of workers and clients cannot delay them.
+pub async fn serve_store_router(
+    listener: TcpListener,
+    tls: TlsContext,
+    router: Router,
+    store_runtime: Handle,
+) {
     let router = router.merge(create_registry_router(tls.clone()));
     let limiter = matches!(tls.get_identity(), Identity::Store(_)).then(ChunkLimiter::new);
     let mut connections = JoinSet::new();
@@ -80,8 +92,13 @@ pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router
         }
         match listener.accept().await {
             Ok((stream, peer_address)) => {
-                let connection =
-                    serve_connection(stream, tls.clone(), router.clone(), limiter.clone());
+                let connection = serve_connection(
+                    stream,
+                    tls.clone(),
+                    router.clone(),
+                    limiter.clone(),
+                    store_runtime.clone(),
+                );
                 connections.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer_address, %error, "connection ended");
@@ -107,19 +124,37 @@ async fn serve_connection(
     tls: TlsContext,
     router: Router,
     limiter: Option<ChunkLimiter>,
+    store_runtime: Handle,
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(tls.get_server_config());
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     match tls.admit_peer(chain) {
         Ok(mut peer) => {
             let identity = peer.get_identity().clone();
-            tokio::select! {
-                biased;
-                rejection = peer.wait_for_rejection() => Err(rejection.into()),
-                result = serve_requests(stream, tls, router, Some(identity), limiter) => result,
+            let is_store = matches!(identity, Identity::Store(_));
+            if is_store {
+                // A socket is polled by the runtime that has registered it.
+                let socket = stream.get_mut().0;
+                let duplicate = socket.as_fd().try_clone_to_owned()?;
+                let _guard = store_runtime.enter();
+                *socket = TcpStream::from_std(duplicate.into())?;
             }
+            let serve = async move {
+                tokio::select! {
+                    biased;
+                    rejection = peer.wait_for_rejection() => Err(rejection.into()),
+                    result = serve_requests(stream, tls, router, Some(identity), limiter) => result,
+                }
+            };
+            if !is_store {
+                return serve.await;
+            }
+            // Dropping the set closes the connection.
+            let mut task = JoinSet::new();
+            task.spawn_on(serve, &store_runtime);
+            task.join_next().await.expect("the set has a task")?
         }
         Err(rejection) => {
             let router = create_rejection_router(tls.get_cluster_id(), &rejection);

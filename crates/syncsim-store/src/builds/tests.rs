@@ -226,6 +226,7 @@ async fn an_upload_takes_at_most_half_of_the_free_space() {
         transport: Arc::new(NoPeers),
         wall_clock: Arc::new(|| 0),
         random_seed: 1,
+        raft_runtime: tokio::runtime::Handle::current(),
     });
     let node = node.await.unwrap();
     let upload_blobs = async {

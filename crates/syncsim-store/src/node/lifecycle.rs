@@ -17,6 +17,7 @@ use crate::raft::network::NetworkFactory;
 use crate::raft::state_machine::{Raft, StateMachine};
 use crate::recovery::{RecoveryPath, recover};
 use crate::service::leader_duties::run_leadership;
+use crate::service::plan_size_estimation::run_plan_size_estimation;
 
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,7 +28,8 @@ impl Node {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), StoreError> {
         let start = self.clone().start_services();
-        self.spawn_service(raft::Runtime::scope(self.draw_random(), start));
+        let start = raft::Runtime::scope(self.draw_random(), start);
+        self.spawn_service(&self.raft_runtime, start);
         let result = tokio::select! {
             biased;
             error = self.fatal_error.wait() => Err(error),
@@ -65,14 +67,23 @@ impl Node {
         if path == RecoveryPath::AllPeers && node_id == 1 {
             raft.trigger().elect(true).await?;
         }
+        self.spawn_service(&self.request_runtime, self.clone().run_duties(raft.clone()));
         futures_util::try_join!(
-            run_leadership(&self, &raft),
             run_compaction(&self, &raft),
             run_election_backoff(&self, &raft),
-            run_repair(&self),
             self.run_space_reclamation(),
             // From now on, a missing log must not look like a new farm.
             self.end_disk_phase(DiskPhase::Bootstrap),
+        )?;
+        Ok(())
+    }
+
+    /// The services that Raft never waits for.
+    async fn run_duties(self: Arc<Self>, raft: Raft) -> Result<(), StoreError> {
+        futures_util::try_join!(
+            run_leadership(&self, &raft),
+            run_repair(&self),
+            run_plan_size_estimation(&self),
         )?;
         Ok(())
     }

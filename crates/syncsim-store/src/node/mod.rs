@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::FutureExt;
 use openraft::LogIdOptionExt;
 use syncsim_farm::config::{AdmissionConfig, SchedulerConfig};
+use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
 use crate::builds::BuildFiles;
@@ -22,6 +23,7 @@ use crate::raft::log::Log;
 use crate::raft::log_writer::Change;
 use crate::raft::state_machine::Raft;
 use crate::service::leadership::CurrentLeadership;
+use crate::service::plan_size_cache::PlanSizeCache;
 use crate::settings::Settings;
 use crate::state::State;
 use crate::state::rows::Rows;
@@ -41,6 +43,9 @@ pub struct NodeOptions {
     pub wall_clock: WallClock,
     /// Must differ at every start.
     pub random_seed: u64,
+    /// Runs Raft, its log and recovery. The leader's duties run on the runtime that opens the node.
+    /// If the two differ, no number of requests delays a heartbeat.
+    pub raft_runtime: Handle,
 }
 
 /// What does not change while a node runs.
@@ -64,7 +69,10 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) transfers: Transfers,
     pub(crate) leadership: CurrentLeadership,
+    pub(crate) plan_sizes: Arc<PlanSizeCache>,
     pub(crate) metrics: Metrics,
+    raft_runtime: Handle,
+    request_runtime: Handle,
     /// Set when recovery has ended.
     raft: SetOnce<Raft>,
     fatal_error: Arc<FatalError>,
@@ -121,11 +129,14 @@ impl Node {
             transfers: Transfers::default(),
             raft: SetOnce::new(),
             leadership: CurrentLeadership::default(),
+            plan_sizes: Arc::default(),
             metrics,
+            raft_runtime: options.raft_runtime,
+            request_runtime: Handle::current(),
             fatal_error,
             random: Mutex::new(random),
         });
-        node.spawn_service(log_writer.run());
+        node.spawn_service(&node.raft_runtime, log_writer.run());
         if phase == DiskPhase::Bootstrap && node.log.get_last_log_id().is_none() {
             let entry = raft::create_bootstrap_entry(identity.node_count);
             drop(node.log.write(Change::Append(vec![entry])));
@@ -185,8 +196,10 @@ impl Node {
     /// Runs a task whose failure stops the node.
     fn spawn_service(
         &self,
+        runtime: &Handle,
         service: impl Future<Output = Result<(), StoreError>> + Send + 'static,
     ) {
+        let _guard = runtime.enter();
         let fatal_error = self.fatal_error.clone();
         drop(self.spawn_task(async move {
             if let Err(error) = service.await {

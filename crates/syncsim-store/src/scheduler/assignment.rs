@@ -4,15 +4,20 @@ use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::limits::MAX_HELD_LEASE_COUNT;
-use syncsim_farm::message::{BuildState, ExchangeResponse, Lease};
+use syncsim_farm::message::{ExchangeResponse, Lease, Task};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
-use super::campaign::TaskSelection;
+use super::backlog::Position;
+use super::campaign_fleet::CampaignFleet;
 use super::lease::ActiveLease;
-use super::ranking::JobSlot;
-use super::state::{Scheduler, Worker};
-use super::task_table::Requester;
+use super::machine_health::MachineDirectory;
+use super::ranking::{MAX_SKIPPED_CAMPAIGN_COUNT, Search};
+use super::slot::JobSlot;
+use super::state::Scheduler;
+use super::task_table::{Requester, TaskRun};
+use super::work_kind::get_work_policy;
+use super::worker::Worker;
 
 /// A reply whose specifications have this size gets no further lease. So one more specification and
 /// one task input of the largest size still fit.
@@ -21,6 +26,10 @@ const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
 /// The client of a queue mostly derives its next task from the latest output. If the slot went to a campaign in between,
 /// each of a search's hundreds of tasks would wait for the end of a lease. So one slot stays idle for this long.
 const NEXT_TASK_TIMEOUT: Duration = Duration::from_millis(50);
+/// A machine that has started no second execution for this long, plus [`AWAITED_TASK_COUNT`] times
+/// the duration of one, must not stall the campaign.
+const OTHER_MACHINE_TIMEOUT: Duration = Duration::from_secs(60);
+const AWAITED_TASK_COUNT: u32 = 4;
 
 impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
@@ -29,13 +38,14 @@ impl Scheduler {
         if self.is_leasing_paused {
             return response;
         }
-        let Some(mut worker) = self.workers.remove(&id) else {
+        let Some(mut worker) = self.fleet.workers.remove(&id) else {
             return response;
         };
+        self.campaigns.update_backlog(now);
         let job_count = worker.state.job_count;
         let expects_task = (worker.last_queue_lease_at)
             .is_some_and(|time| now < time + NEXT_TASK_TIMEOUT)
-            && !self.has_unleased_queue_task();
+            && self.campaigns.get_backlog().unleased_queue_task_count == 0;
         let idle_job_count =
             (worker.state.idle_job_count.min(job_count)).saturating_sub(expects_task.into());
         self.fill_slots(
@@ -45,14 +55,14 @@ impl Scheduler {
             &mut response,
             now,
         );
-        self.preempt_shrinks(&mut worker, &mut response, now);
+        self.preempt_tasks(&mut worker, &mut response, now);
         let shared_job_count = worker.state.shared_job_count.min(job_count);
         // A prefetched lease would take the slot of a queue's task as soon as that ends.
-        let prefetch_count =
-            match (worker.leases.values()).any(|active| active.lease.campaign.is_queue()) {
-                true => 0,
-                false => worker.state.prefetch_count.min(job_count),
-            };
+        let prefetch_count = if worker.list_leases().any(|lease| lease.campaign.is_queue()) {
+            0
+        } else {
+            worker.state.prefetch_count.min(job_count)
+        };
         if worker.leases.len() >= job_count as usize {
             self.fill_slots(
                 &mut worker,
@@ -69,13 +79,8 @@ impl Scheduler {
                 now,
             );
         }
-        self.workers.insert(id, worker);
+        self.fleet.workers.insert(id, worker);
         response
-    }
-
-    fn has_unleased_queue_task(&self) -> bool {
-        let mut queues = (self.campaigns.iter().rev()).take_while(|(id, _)| id.is_queue());
-        queues.any(|(_, queue)| queue.count_unleased_tasks() > 0)
     }
 
     fn fill_slots(
@@ -88,10 +93,9 @@ impl Scheduler {
     ) {
         for _ in 0..slot_count {
             // A prefetched lease would wait for a shrink task if those took all slots.
-            let is_blocked = worker.has_isolated_lease(TaskKind::Execute)
-                || worker.has_isolated_lease(TaskKind::Shrink)
+            let is_blocked = worker.has_isolated_lease()
                 || (slot != JobSlot::Shared
-                    && worker.list_shrink_leases().count() >= worker.state.job_count as usize);
+                    && worker.list_preemptible_leases().count() >= worker.state.job_count as usize);
             if is_blocked || !self.assign_lease(worker, slot, response, now) {
                 return;
             }
@@ -111,64 +115,84 @@ impl Scheduler {
         {
             return false;
         }
-        let is_prefetch = slot == JobSlot::Prefetch;
-        let mut missing_builds = Vec::new();
+        self.campaigns.update_backlog(now);
+        let mut rank = None;
         let mut has_granted = false;
-        for (selection, id) in self.rank_campaigns(worker, slot, now) {
-            let campaign = &self.campaigns[&id];
-            let holders = self.builds.get(&campaign.build_key);
-            let allows_prefetch = selection != TaskSelection::Shrinks
-                && campaign.allows_prefetch(self.count_build_jobs(campaign));
-            match holders.and_then(|holders| holders.get_state(worker.state.id)) {
-                // Granting a lease of a lower rank instead would keep every job slot busy, and a
-                // campaign that cannot be prefetched would starve.
-                Some(BuildState::Ready) if is_prefetch && !allows_prefetch => break,
-                Some(BuildState::Ready) => {
-                    has_granted = self.grant_lease(worker, id, selection, response, now);
-                    if has_granted {
-                        break;
-                    }
-                }
-                Some(BuildState::Preparing | BuildState::Rejected(_)) => {}
-                None => missing_builds.push(id),
+        for _ in 0..MAX_SKIPPED_CAMPAIGN_COUNT {
+            rank = self.find_next_rank(Search { worker, slot, now }, rank);
+            let Some(position) = rank.map(|rank| rank.position) else {
+                break;
+            };
+            // Granting a lease of a lower rank instead would keep every job slot busy, and a
+            // campaign that cannot be prefetched would starve.
+            if slot == JobSlot::Prefetch && !self.allows_prefetch(position) {
+                break;
+            }
+            if let Some(grant) = self.take_tasks(worker, slot, position, now) {
+                // Offers compare their ranks with that of the lease, which the grant changes.
+                self.offer_builds(worker, slot, rank, response, now);
+                self.grant_lease(worker, position.campaign, grant, response, now);
+                has_granted = true;
+                break;
             }
         }
-        self.offer_needed_builds(worker, &missing_builds, response, now);
-        if !has_granted && !matches!(slot, JobSlot::Prefetch | JobSlot::Shared) {
-            self.offer_spare_build(worker, &missing_builds, response, now);
+        if !has_granted {
+            self.offer_builds(worker, slot, rank, response, now);
         }
         has_granted
+    }
+
+    fn allows_prefetch(&self, position: Position) -> bool {
+        let campaign = &self.campaigns[&position.campaign];
+        !get_work_policy(position.kind).is_preemptible
+            && campaign.allows_prefetch(self.count_build_jobs(campaign))
+    }
+
+    /// Removes the tasks at `position` that `worker` runs next from their queue, if it may take any.
+    fn take_tasks(
+        &mut self,
+        worker: &Worker,
+        slot: JobSlot,
+        position: Position,
+        now: Instant,
+    ) -> Option<(Task, TaskRun)> {
+        let id = position.campaign;
+        let campaign = &self.campaigns[&id];
+        let machine = worker.state.machine;
+        let requirements = self.get_requirements(id, campaign);
+        let fleet =
+            CampaignFleet::new(&self.fleet, requirements, &campaign.build_key, Some(worker));
+        let has_other_machine = fleet.has_eligible_machine(&|other| {
+            other != machine && !campaign.machines.is_failing(other)
+        });
+        let task_duration = campaign.timing.get_mean().unwrap_or_default();
+        let requester = Requester {
+            worker: worker.state.id,
+            machine,
+            fleet: &fleet,
+            build_job_count: self.count_build_jobs(campaign),
+            has_discard: self.fleet.has_discard(requirements),
+            other_machine_timeout: has_other_machine
+                .then(|| OTHER_MACHINE_TIMEOUT + task_duration * AWAITED_TASK_COUNT),
+            now,
+        };
+        let allows_early_shrink = matches!(slot, JobSlot::Idle | JobSlot::Prefetch);
+        let campaign = self.campaigns.get_mut(&id)?;
+        campaign.take_run(&requester, position.kind, allows_early_shrink)
     }
 
     fn grant_lease(
         &mut self,
         worker: &mut Worker,
         id: CampaignId,
-        selection: TaskSelection,
+        (task, run): (Task, TaskRun),
         response: &mut ExchangeResponse,
         now: Instant,
-    ) -> bool {
-        self.renew_survey(id, now);
+    ) {
+        let campaign = self.campaigns.get_mut(&id).expect("it has given the tasks");
         let machine = worker.state.machine;
-        let other_machine_timeout = self.find_other_machine_timeout(id, machine);
-        let Some(campaign) = self.campaigns.get_mut(&id) else {
-            return false;
-        };
-        let holders = &self.builds[&campaign.build_key];
-        let requester = Requester {
-            worker: worker.state.id,
-            machine,
-            holders,
-            survey: &campaign.survey.clone(),
-            has_discard: !campaign.discarded_machines.is_empty(),
-            other_machine_timeout,
-            now,
-        };
-        let Some((task, run)) = campaign.take_run(&requester, selection) else {
-            return false;
-        };
         self.grant_count += 1;
-        if let Some(team) = self.teams.get_mut(&campaign.definition.team) {
+        if let Some(team) = self.team_usages.get_mut(&campaign.definition.team) {
             let task_duration = campaign
                 .timing
                 .get_mean()
@@ -200,6 +224,5 @@ impl Scheduler {
         worker.leases.insert(lease.id, active);
         response.leases.push(lease);
         self.mark_blocked_campaigns(id);
-        true
     }
 }

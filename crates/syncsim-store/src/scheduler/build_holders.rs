@@ -21,6 +21,8 @@ struct Holder {
 #[derive(Default)]
 pub(super) struct BuildHolders {
     holders: BTreeMap<WorkerId, Holder>,
+    /// The holders that have started the build and whose request is held, by its number.
+    pub waiting_workers: BTreeMap<u64, WorkerId>,
     /// The number of holders on each machine that have not rejected the build.
     machines: BTreeMap<MachineId, u64>,
     /// The machines that have rejected the build, and not started it since. A worker forgets its

@@ -3,132 +3,195 @@
 //! A worker forgets a rejection after a while. The leader remembers it, and offers such a build after
 //! all others, and only one of them at a time. Teams take turns with their new builds.
 
-use std::collections::BTreeMap;
+use std::ops::Bound;
 
-use syncsim_farm::id::{CampaignId, WorkerId};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, ExchangeResponse, HeldBuild};
 use tokio::time::Instant;
 
+use super::backlog::{Group, LANES, Lane, TeamBacklog};
 use super::build_holders::SETTLING_TIME;
-use super::campaign::Campaign;
-use super::state::{Scheduler, Team, Worker};
+use super::ranking::{Rank, Search};
+use super::slot::JobSlot;
+use super::state::Scheduler;
+use super::worker::Worker;
 
 /// With two, a small build does not wait behind a large one.
 const MAX_PREPARING_BUILD_COUNT: usize = 2;
+/// The teams share this many visits of the leading builds of a lane. Only builds that the worker
+/// cannot take, or that have few tasks, make a search go that far.
+const MAX_VISITED_BUILD_COUNT: usize = 256;
+const MIN_VISITED_TEAM_BUILD_COUNT: usize = 8;
+
+/// Why a worker gets a build.
+#[derive(Clone, Copy)]
+enum Demand {
+    /// The build has too few holders, and ranks before the tasks that the slot got, if any.
+    Needed { before: Option<Rank> },
+    /// The worker would otherwise be idle. Affinity yields only for this.
+    Spare,
+}
+
+/// The fields are in the order of their precedence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct OfferRank {
+    rejected_at: Option<Instant>,
+    team_rejection_count: usize,
+    rank: Rank,
+}
 
 impl Scheduler {
-    /// Offers the builds of those `candidates` that need more holders. They are in the order of their ranks.
-    pub(super) fn offer_needed_builds(
+    /// Offers builds after the search for `slot`, which has ended at `last_rank`, or found no task.
+    pub(super) fn offer_builds(
         &mut self,
         worker: &mut Worker,
-        candidates: &[CampaignId],
+        slot: JobSlot,
+        last_rank: Option<Rank>,
         response: &mut ExchangeResponse,
         now: Instant,
     ) {
-        while let Some(id) = self.select_build(worker, candidates, |campaign| {
-            self.needs_holder(campaign, worker, now)
-        }) {
+        let needed = Demand::Needed { before: last_rank };
+        while let Some(id) = self.select_build(Search { worker, slot, now }, needed) {
             self.offer_build(worker, id, response, now);
         }
-    }
-
-    /// Offers one build of `candidates` to a worker that would otherwise be idle. Affinity yields only for it.
-    pub(super) fn offer_spare_build(
-        &mut self,
-        worker: &mut Worker,
-        candidates: &[CampaignId],
-        response: &mut ExchangeResponse,
-        now: Instant,
-    ) {
-        let has_spare_tasks = |campaign: &Campaign| {
-            let holders = self.builds.get(&campaign.build_key);
-            holders.map_or(0, |holders| holders.count_preparing_jobs())
-                < campaign.count_unleased_tasks()
-        };
-        if list_preparing_builds(worker).all(|key| self.find_rejection_time(worker, key).is_some())
-            && let Some(id) = self.select_build(worker, candidates, has_spare_tasks)
+        if last_rank.is_none()
+            && matches!(slot, JobSlot::Idle | JobSlot::Preempted(_))
+            && worker
+                .list_builds(BuildState::Preparing)
+                .all(|key| self.find_rejection_time(worker, key).is_some())
+            && let Some(id) = self.select_build(Search { worker, slot, now }, Demand::Spare)
         {
             self.offer_build(worker, id, response, now);
         }
     }
 
-    /// Returns whether `worker` should fetch the campaign's build although it may have other work.
-    fn needs_holder(&self, campaign: &Campaign, worker: &Worker, now: Instant) -> bool {
-        let Some(holders) = self.builds.get(&campaign.build_key) else {
+    /// Returns the campaign whose build the worker prepares next, if it has a free preparation slot.
+    fn select_build(&self, search: Search<'_>, demand: Demand) -> Option<CampaignId> {
+        if search.worker.list_builds(BuildState::Preparing).count() >= MAX_PREPARING_BUILD_COUNT {
+            return None;
+        }
+        let mut best: Option<OfferRank> = None;
+        for (name, team) in &self.campaigns.get_backlog().teams {
+            if team.heads.get_positions(Lane::Oldest).is_empty() {
+                continue;
+            }
+            let team_rank = self.rank_team(name);
+            let is_too_late = match demand {
+                Demand::Needed { before } => before.is_some_and(|rank| rank.team < team_rank),
+                Demand::Spare => false,
+            };
+            let is_outranked = best.is_some_and(|best| {
+                best.rejected_at.is_none()
+                    && best.team_rejection_count == 0
+                    && best.rank.team < team_rank
+            });
+            if !is_too_late && !is_outranked {
+                let rank = self.select_team_build(search, demand, name, team);
+                best = best.into_iter().chain(rank).min();
+            }
+        }
+        best.map(|best| best.rank.position.campaign)
+    }
+
+    /// Visits the team's builds in its order of service, until their tasks fill its share of the fleet.
+    fn select_team_build(
+        &self,
+        search: Search<'_>,
+        demand: Demand,
+        name: &TeamName,
+        team: &TeamBacklog,
+    ) -> Option<OfferRank> {
+        let worker = search.worker;
+        let backlog = self.campaigns.get_backlog();
+        let standing = self.get_standing(name, search.now);
+        let is_retrying = worker
+            .list_builds(BuildState::Preparing)
+            .any(|key| self.find_rejection_time(worker, key).is_some());
+        let window_size =
+            (MAX_VISITED_BUILD_COUNT / backlog.teams.len()).max(MIN_VISITED_TEAM_BUILD_COUNT);
+        let mut team_rejection_count = 0;
+        let mut best = None;
+        for lane in LANES {
+            // A second window moves with each request, so that builds which this worker cannot
+            // take hide no later one forever.
+            let window_count = team.heads.get_positions(lane).len().div_ceil(window_size);
+            let window_index = 1 + worker.state.sequence as usize % window_count.max(1);
+            let list_heads = || standing.list_positions(&team.heads, lane, Bound::Unbounded);
+            let later_heads = list_heads().skip(window_index * window_size);
+            let heads = list_heads()
+                .take(window_size)
+                .chain(later_heads.take(window_size));
+            let mut task_count = 0;
+            for head in heads {
+                let key = &self.campaigns[&head.campaign].build_key;
+                let rejected_at = self.find_rejection_time(worker, key);
+                team_rejection_count += usize::from(rejected_at.is_some() && lane == Lane::Oldest);
+                if (is_retrying && rejected_at.is_some())
+                    || worker.state.builds.iter().any(|held| held.key == *key)
+                {
+                    continue;
+                }
+                let group = &backlog.groups[key][name];
+                let Some(rank) = self.rank_group(search, standing, group, None) else {
+                    continue;
+                };
+                let is_offered = match demand {
+                    Demand::Needed { before } => {
+                        before.is_none_or(|before| rank < before)
+                            && self.needs_holder(search, key, group)
+                    }
+                    Demand::Spare => self.has_spare_tasks(key),
+                };
+                if is_offered {
+                    best = best.into_iter().chain([(rejected_at, rank)]).min();
+                }
+                if rejected_at.is_some() {
+                    continue;
+                }
+                task_count += group.unleased_task_count + group.lease_count;
+                let is_share_full = task_count >= self.count_fair_jobs();
+                if is_offered || (is_share_full && matches!(demand, Demand::Needed { .. })) {
+                    break;
+                }
+            }
+        }
+        best.map(|(rejected_at, rank)| OfferRank {
+            rejected_at,
+            team_rejection_count,
+            rank,
+        })
+    }
+
+    fn count_fair_jobs(&self) -> u64 {
+        self.fleet.job_count.div_ceil(self.team_usages.len() as u64)
+    }
+
+    /// Returns whether the worker should fetch the build of `group` although it may have other work.
+    fn needs_holder(&self, search: Search<'_>, key: &BuildKey, group: &Group) -> bool {
+        let Search { worker, now, .. } = search;
+        let Some(holders) = self.fleet.builds.get(key) else {
             return true;
         };
-        let fair_job_count = self.job_count.div_ceil(self.teams.len() as u64);
-        let target_job_count = fair_job_count.min(campaign.count_unleased_tasks());
+        let target_job_count = self.count_fair_jobs().min(group.unleased_task_count);
         // Two new builds on the same workers would each get half of their share.
         let is_settled = worker
             .last_offer_at
             .is_none_or(|time| now >= time + SETTLING_TIME);
         holders.lacks_machine(worker.state.machine)
-            || (is_settled && holders.is_short_of(target_job_count, campaign.lease_count, now))
+            || (is_settled && holders.is_short_of(target_job_count, group.lease_count, now))
     }
 
-    /// Returns the campaign whose build `worker` prepares next, if it has a free preparation slot.
-    fn select_build(
-        &self,
-        worker: &Worker,
-        candidates: &[CampaignId],
-        predicate: impl Fn(&Campaign) -> bool,
-    ) -> Option<CampaignId> {
-        if list_preparing_builds(worker).count() >= MAX_PREPARING_BUILD_COUNT {
-            return None;
-        }
-        let is_retrying = list_preparing_builds(worker)
-            .any(|key| self.find_rejection_time(worker, key).is_some());
-        let mut rejection_counts = BTreeMap::new();
-        let rank_candidate = |(index, &id): (usize, &CampaignId)| {
-            let campaign = &self.campaigns[&id];
-            let key = &campaign.build_key;
-            let rejected_at = self.find_rejection_time(worker, key);
-            if (is_retrying && rejected_at.is_some())
-                || worker.state.builds.iter().any(|held| held.key == *key)
-                || !predicate(campaign)
-            {
-                return None;
-            }
-            let team = &campaign.definition.team;
-            let rejection_count = *(rejection_counts.entry(team))
-                .or_insert_with(|| self.count_rejected_campaigns(worker, &self.teams[team]));
-            Some((rejected_at, rejection_count, index, id))
-        };
-        let ranks = candidates.iter().enumerate().filter_map(rank_candidate);
-        ranks.min().map(|(.., id)| id)
+    /// Returns whether the build `key` has more unleased tasks than job slots that are preparing it.
+    pub(super) fn has_spare_tasks(&self, key: &BuildKey) -> bool {
+        let holders = self.fleet.builds.get(key);
+        holders.map_or(0, |holders| holders.count_preparing_jobs())
+            < self.campaigns.get_backlog().count_unleased_build_tasks(key)
     }
 
     fn find_rejection_time(&self, worker: &Worker, key: &BuildKey) -> Option<Instant> {
-        let rejections = self.rejections.get(key)?;
+        let rejections = self.fleet.rejections.get(key)?;
         rejections.times.get(&worker.state.id).copied()
-    }
-
-    fn count_rejected_campaigns(&self, worker: &Worker, team: &Team) -> usize {
-        let campaigns = self.list_running_campaigns(team);
-        let find_time =
-            |(_, campaign): (_, &Campaign)| self.find_rejection_time(worker, &campaign.build_key);
-        campaigns.filter_map(find_time).count()
-    }
-
-    /// Records that `build` has just entered its state on `worker`.
-    pub(super) fn record_build_state(&mut self, worker: WorkerId, build: &HeldBuild, now: Instant) {
-        match &build.state {
-            BuildState::Rejected(reason) if self.has_campaign_of(&build.key) => {
-                let rejections = self.rejections.entry(build.key.clone()).or_default();
-                rejections
-                    .times
-                    .retain(|id, _| self.workers.contains_key(id));
-                rejections.times.insert(worker, now);
-                rejections.reason.clone_from(reason);
-            }
-            BuildState::Ready => {
-                if let Some(rejections) = self.rejections.get_mut(&build.key) {
-                    rejections.times.remove(&worker);
-                }
-            }
-            BuildState::Preparing | BuildState::Rejected(_) => {}
-        }
     }
 
     fn offer_build(
@@ -144,7 +207,7 @@ impl Scheduler {
             worker.last_offer_at = Some(now);
         }
         let fanout = self.config.chunk_tree_fanout as usize;
-        let holders = self.builds.entry(key.clone()).or_default();
+        let holders = self.fleet.builds.entry(key.clone()).or_default();
         response.build_offers.push(BuildOffer {
             manifest: campaign.definition.manifest.clone(),
             environment: key.environment.clone(),
@@ -155,9 +218,4 @@ impl Scheduler {
             state: BuildState::Preparing,
         });
     }
-}
-
-fn list_preparing_builds(worker: &Worker) -> impl Iterator<Item = &BuildKey> {
-    let builds = worker.state.builds.iter();
-    (builds.filter(|build| build.state == BuildState::Preparing)).map(|build| &build.key)
 }

@@ -1,24 +1,28 @@
 //! The work of one campaign: which tasks are left, and which of them the next lease gets.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
 use syncsim_farm::id::{MachineId, SeedRange};
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
 use syncsim_farm::message::{BuildKey, Task, Timing};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
 use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
+use super::backlog::Summary;
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
-use super::machine_health::{FleetSurvey, MachineTable};
+use super::machine_health::{MachineDirectory, MachineTable};
+use super::plan_sizes::PlanSizes;
 use super::seed_costs::SeedCosts;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
 use super::untouched_seeds::UntouchedSeeds;
+use super::work_kind::{TASK_KINDS, get_work_policy};
 
 /// The measured work in a lease, unless a single execution takes longer.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
@@ -37,17 +41,9 @@ const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
 const MAX_UNORDERED_TIMING: (u64, Duration) = (1_000, Duration::from_millis(20));
 /// What a task is presumed to take before one has ended.
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(20);
-/// A shrink task is presumed to take as long as this many executions.
-const EXECUTION_COUNT_PER_SHRINK: u64 = 50;
 
-/// The tasks that a lease may get.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum TaskSelection {
-    /// See [`Campaign::count_early_shrink_slots`].
-    EarlyShrinksAndExecutions,
-    Executions,
-    Shrinks,
-}
+const EXECUTIONS: usize = get_work_policy(TaskKind::Execute).index;
+const SHRINKS: usize = get_work_policy(TaskKind::Shrink).index;
 
 pub(super) struct Campaign {
     pub definition: CampaignDefinition,
@@ -61,15 +57,12 @@ pub(super) struct Campaign {
     /// Whether a later campaign of its team got a lease while it had none, and it has had none since.
     pub is_blocked: bool,
     pub machines: MachineTable,
-    pub survey: FleetSurvey,
-    /// These get no lease, because the store would ignore their records.
-    pub discarded_machines: BTreeSet<MachineId>,
     /// The indexes of the seeds that have had neither a lease nor a record.
     untouched: UntouchedSeeds,
-    /// Created for the first new seed, and dropped once the seeds prove short.
-    costs: OnceCell<Option<SeedCosts>>,
-    executions: TaskTable,
-    shrinks: TaskTable,
+    /// `None` until the plan sizes have arrived, and once the seeds prove short.
+    costs: Option<SeedCosts>,
+    /// In the order of [`TASK_KINDS`].
+    tables: [TaskTable; TASK_KINDS.len()],
     failure_counts: BTreeMap<(Oracle, String), u64>,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
@@ -94,11 +87,8 @@ impl Campaign {
             early_lease_count: 0,
             is_blocked: false,
             machines: MachineTable::default(),
-            survey: FleetSurvey::default(),
-            discarded_machines: BTreeSet::new(),
-            costs: OnceCell::new(),
-            executions: TaskTable::default(),
-            shrinks: TaskTable::default(),
+            costs: None,
+            tables: Default::default(),
             failure_counts: BTreeMap::new(),
             added_at: now,
             is_resumed: false,
@@ -122,10 +112,29 @@ impl Campaign {
     }
 
     pub fn get_table(&mut self, kind: TaskKind) -> &mut TaskTable {
-        match kind {
-            TaskKind::Execute => &mut self.executions,
-            TaskKind::Shrink => &mut self.shrinks,
+        &mut self.tables[get_work_policy(kind).index]
+    }
+
+    pub fn get_group(&self) -> (&TeamName, &BuildKey) {
+        (&self.definition.team, &self.build_key)
+    }
+
+    pub fn get_priority(&self) -> i32 {
+        0
+    }
+
+    pub fn create_summary(&self, now: Instant) -> Summary {
+        Summary {
+            priority: self.get_priority(),
+            remaining_work: self.estimate_remaining_work(now),
+            lease_count: self.lease_count,
+            unleased_counts: TASK_KINDS.map(|kind| self.count_unleased_tasks(kind)),
+            is_blocked: self.is_blocked,
         }
+    }
+
+    pub fn set_plan_sizes(&mut self, sizes: Arc<PlanSizes>) {
+        self.costs.get_or_insert_with(|| SeedCosts::new(sizes));
     }
 
     pub fn add_lease(&mut self, machine: MachineId, task: Task, now: Instant) {
@@ -147,7 +156,7 @@ impl Campaign {
         &mut self,
         attempt: &AttemptRecord,
         machine: MachineId,
-        has_build: impl Fn(MachineId) -> bool,
+        fleet: &dyn MachineDirectory,
         now: Instant,
     ) -> bool {
         let index = self.get_indexes(SeedRange::from_seed(attempt.seed)).start;
@@ -159,16 +168,10 @@ impl Campaign {
         self.machines.record_failure(machine);
         // A healthy machine may not have contacted a new leader yet.
         let is_reannouncing = self.is_inherited && self.is_reannouncing(now);
-        let Self {
-            machines, survey, ..
-        } = self;
-        let table = match attempt.task {
-            TaskKind::Execute => &mut self.executions,
-            TaskKind::Shrink => &mut self.shrinks,
-        };
+        let machines = &self.machines;
+        let table = &mut self.tables[get_work_policy(attempt.task).index];
         table.count_attempt(index, cause, |failed_machines| {
-            is_reannouncing
-                || machines.has_untried_healthy_machine(cause, failed_machines, survey, has_build)
+            is_reannouncing || machines.has_untried_healthy_machine(cause, failed_machines, fleet)
         })
     }
 
@@ -180,12 +183,8 @@ impl Campaign {
         let untouched_index = self.untouched.get_lowest(1).map(|indexes| indexes.start);
         (untouched_index
             .into_iter()
-            .chain(self.executions.get_first_index()))
+            .chain(self.tables[EXECUTIONS].get_first_index()))
         .min()
-    }
-
-    pub fn has_reruns(&self) -> bool {
-        self.executions.has_reruns() || self.shrinks.has_reruns()
     }
 
     /// Returns how many of `job_count` slots may shrink the first failures of each kind although
@@ -198,17 +197,17 @@ impl Campaign {
         }
     }
 
-    pub fn count_unleased_shrinks(&self) -> u64 {
-        self.shrinks.count_queued()
+    fn count_unleased_tasks(&self, kind: TaskKind) -> u64 {
+        let untouched_count = if kind == TaskKind::Execute {
+            self.untouched.count_indexes() * u64::from(self.definition.spec.execution_count)
+        } else {
+            0
+        };
+        untouched_count + self.tables[get_work_policy(kind).index].count_queued()
     }
 
     pub fn count_unleased_executions(&self) -> u64 {
-        let execution_count = u64::from(self.definition.spec.execution_count);
-        self.untouched.count_indexes() * execution_count + self.executions.count_queued()
-    }
-
-    pub fn count_unleased_tasks(&self) -> u64 {
-        self.count_unleased_executions() + self.count_unleased_shrinks()
+        self.count_unleased_tasks(TaskKind::Execute)
     }
 
     pub fn is_measured(&self) -> bool {
@@ -226,9 +225,12 @@ impl Campaign {
 
     /// Returns the slot time of all tasks that have not ended.
     pub fn estimate_remaining_work(&self, now: Instant) -> Duration {
-        let task_count = self.count_unleased_executions()
-            + self.lease_count
-            + self.shrinks.count_tasks() * EXECUTION_COUNT_PER_SHRINK;
+        let policies = TASK_KINDS.map(get_work_policy).into_iter();
+        let later_count: u64 = policies
+            .filter(|policy| policy.index != EXECUTIONS)
+            .map(|policy| self.tables[policy.index].count_tasks() * policy.execution_count)
+            .sum();
+        let task_count = self.count_unleased_executions() + self.lease_count + later_count;
         (self.estimate_task_duration(now)).saturating_mul(task_count.try_into().unwrap_or(u32::MAX))
     }
 
@@ -244,38 +246,37 @@ impl Campaign {
     pub fn decide_seeds(&mut self, seeds: SeedRange) {
         let indexes = self.get_indexes(seeds);
         self.is_resumed |= !self.remove_untouched(indexes.clone()).is_empty();
-        self.executions.remove_tasks(indexes);
+        self.tables[EXECUTIONS].remove_tasks(indexes);
     }
 
     pub fn set_progress(&mut self, seed: Seed, progress: SeedProgress, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         self.resume_seeds(indexes.clone());
-        if !self.executions.has_task_in(indexes.clone()) {
+        if !self.tables[EXECUTIONS].has_task_in(indexes.clone()) {
             // A discard has taken the seed's verdict.
             let mut state = TaskState::new(progress.missing_result_count);
             state.may_have_unknown_lease = self.is_inherited;
-            self.executions.insert_tasks(indexes.clone(), state);
+            self.tables[EXECUTIONS].insert_tasks(indexes.clone(), state);
         }
         let exclusion = Exclusion {
             machine: progress.result_machine,
             hedged_worker: None,
         };
-        self.executions
-            .update_tasks(indexes, exclusion, now, |task| {
-                if progress.missing_result_count < task.missing_count {
-                    // A result ends a succession of lost workers.
-                    task.class.loss_count = 0;
-                }
-                task.missing_count = progress.missing_result_count.max(1);
-                task.class.attempts = progress.attempts;
-                task.has_coverage = progress.has_coverage;
-                task.result_machine = progress.result_machine;
-            });
+        self.tables[EXECUTIONS].update_tasks(indexes, exclusion, now, |task| {
+            if progress.missing_result_count < task.missing_count {
+                // A result ends a succession of lost workers.
+                task.class.loss_count = 0;
+            }
+            task.missing_count = progress.missing_result_count.max(1);
+            task.class.attempts = progress.attempts;
+            task.has_coverage = progress.has_coverage;
+            task.result_machine = progress.result_machine;
+        });
     }
 
     pub fn set_shrink_pending(&mut self, seed: Seed, shrink: PendingShrink, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
-        if self.shrinks.get_task(indexes.start).is_none() {
+        if self.tables[SHRINKS].get_task(indexes.start).is_none() {
             let failure_count = self
                 .failure_counts
                 .entry((shrink.oracle, shrink.kind))
@@ -283,18 +284,16 @@ impl Campaign {
             *failure_count += 1;
             let mut state = TaskState::new(1);
             state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
-            self.shrinks.insert_tasks(indexes.clone(), state);
+            self.tables[SHRINKS].insert_tasks(indexes.clone(), state);
         }
-        self.shrinks
-            .update_tasks(indexes, Exclusion::default(), now, |task| {
-                task.class.attempts = shrink.attempts;
-                task.class.is_hang = shrink.is_hang;
-            });
+        self.tables[SHRINKS].update_tasks(indexes, Exclusion::default(), now, |task| {
+            task.class.attempts = shrink.attempts;
+            task.class.is_hang = shrink.is_hang;
+        });
     }
 
     pub fn end_shrink(&mut self, seed: Seed) {
-        self.shrinks
-            .remove_tasks(self.get_indexes(SeedRange::from_seed(seed)));
+        self.tables[SHRINKS].remove_tasks(self.get_indexes(SeedRange::from_seed(seed)));
     }
 
     /// Creates the tasks of seeds that an earlier leader has leased.
@@ -302,14 +301,55 @@ impl Campaign {
         self.is_resumed |= self.create_tasks(indexes);
     }
 
-    /// Returns the next tasks of `selection` for `requester`. Executions go in this order: reruns,
-    /// second executions, new seeds. The caller must claim them.
+    /// Returns the next tasks of `kind` for `requester`. Executions go in this order: reruns, second
+    /// executions, new seeds. With `allows_early_shrink`, see [`Self::count_early_shrink_slots`].
+    /// The caller must claim the tasks.
     pub fn take_run(
         &mut self,
         requester: &Requester<'_>,
-        selection: TaskSelection,
+        kind: TaskKind,
+        allows_early_shrink: bool,
     ) -> Option<(Task, TaskRun)> {
-        let job_count = requester.holders.count_jobs();
+        let is_reannouncing = self.is_reannouncing(requester.now);
+        let early_slot_count = self.count_early_shrink_slots(requester.build_job_count);
+        let mut take_single_task = |kind, is_urgent_only| {
+            let table = &mut self.tables[get_work_policy(kind).index];
+            let run = table.take_run(requester, &self.machines, 1, is_urgent_only)?;
+            Some((kind, run))
+        };
+        let (kind, run) = if kind != TaskKind::Execute {
+            // Another worker may be about to announce the task's lease.
+            if is_reannouncing {
+                return None;
+            }
+            take_single_task(kind, false)?
+        } else if allows_early_shrink
+            && !is_reannouncing
+            && self.early_lease_count < early_slot_count
+            && let Some(early_shrink) = take_single_task(TaskKind::Shrink, true)
+        {
+            early_shrink
+        } else {
+            (kind, self.take_executions(requester)?)
+        };
+        Some((self.create_task(kind, &run), run))
+    }
+
+    fn create_task(&self, kind: TaskKind, run: &TaskRun) -> Task {
+        match kind {
+            TaskKind::Execute if self.definition.spec.is_queue() => Task::Batch,
+            TaskKind::Execute => Task::Execute {
+                is_first: run.is_first,
+            },
+            TaskKind::Shrink if run.class.is_hang => Task::ShrinkHang,
+            TaskKind::Shrink => Task::Shrink {
+                is_early: run.class.is_urgent,
+            },
+        }
+    }
+
+    fn take_executions(&mut self, requester: &Requester<'_>) -> Option<TaskRun> {
+        let job_count = requester.build_job_count;
         // With equal leases, a fleet that starts together would keep reporting in bursts.
         let duration_percent = 100 - (requester.worker.0 >> 32) as u32 % MAX_LEASE_JITTER_PERCENT;
         let duration = LEASE_DURATION * duration_percent / 100;
@@ -320,57 +360,29 @@ impl Campaign {
                     .div_ceil(2 * job_count.max(1)),
             )
             .clamp(1, MAX_LEASE_SEED_COUNT);
-        let as_shrink = |run: TaskRun| {
-            let is_early = run.class.is_urgent;
-            match run.class.is_hang {
-                true => (Task::ShrinkHang, run),
-                false => (Task::Shrink { is_early }, run),
-            }
-        };
-        let is_queue = self.definition.spec.is_queue();
-        let as_execution = |run: TaskRun| {
-            let is_first = run.is_first;
-            match is_queue {
-                true => (Task::Batch, run),
-                false => (Task::Execute { is_first }, run),
-            }
-        };
-        let is_reannouncing = self.is_reannouncing(requester.now);
-        let machines = &self.machines;
-        if selection == TaskSelection::Shrinks {
-            let run =
-                (!is_reannouncing).then(|| self.shrinks.take_run(requester, machines, 1, false));
-            return run.flatten().map(as_shrink);
-        }
-        if is_reannouncing {
+        if self.is_reannouncing(requester.now) {
             // The earlier leader granted the lowest seeds, which may still be running.
             let indexes = self.untouched.get_highest(max_count)?;
-            return Some(as_execution(self.create_run(indexes)));
+            return Some(self.create_run(indexes));
         }
-        if selection == TaskSelection::EarlyShrinksAndExecutions
-            && self.early_lease_count < self.count_early_shrink_slots(job_count)
-            && let Some(run) = self.shrinks.take_run(requester, machines, 1, true)
+        let table = &mut self.tables[EXECUTIONS];
+        if let Some(run) = table.take_run(requester, &self.machines, max_count, false) {
+            return Some(run);
+        }
+        if self.tables[EXECUTIONS].count_deferred()
+            > MAX_DEFERRED_LEASE_COUNT * max_count * job_count
         {
-            return Some(as_shrink(run));
-        }
-        if let Some(run) = self
-            .executions
-            .take_run(requester, machines, max_count, false)
-        {
-            return Some(as_execution(run));
-        }
-        if self.executions.count_deferred() > MAX_DEFERRED_LEASE_COUNT * max_count * job_count {
             return None;
         }
         let lowest = self.untouched.get_lowest(max_count)?;
         let urgent = self.find_urgent_seed(job_count);
         let indexes = urgent.map_or(lowest, |index| index..index + 1);
-        Some(as_execution(self.create_run(indexes)))
+        Some(self.create_run(indexes))
     }
 
     pub fn observe_results(&mut self, batch: &RecordBatch) {
-        if let Some(Some(costs)) = self.costs.get_mut() {
-            costs.observe_results(batch);
+        if let Some(costs) = &mut self.costs {
+            costs.observe_results(batch, self.definition.spec.seeds.first);
         }
     }
 
@@ -378,7 +390,7 @@ impl Campaign {
     pub fn predict_duration(&self, indexes: Range<u64>) -> Option<Duration> {
         let seed_count = (indexes.end - indexes.start) as u32;
         let by_mean = self.timing.get_mean()?.saturating_mul(seed_count);
-        let costs = (self.costs.get().and_then(Option::as_ref)).filter(|_| seed_count == 1);
+        let costs = self.costs.as_ref().filter(|_| seed_count == 1);
         let by_size = costs.and_then(|costs| costs.predict_duration(indexes.start));
         Some(by_mean.max(by_size.unwrap_or_default()))
     }
@@ -386,18 +398,19 @@ impl Campaign {
     fn find_urgent_seed(&mut self, job_count: u64) -> Option<u64> {
         let (min_count, max_mean) = MAX_UNORDERED_TIMING;
         if self.timing.execution_count >= min_count && self.timing.get_mean() <= Some(max_mean) {
-            self.costs = OnceCell::from(None);
+            self.costs = None;
         }
         let spec = &self.definition.spec;
-        self.costs.get_or_init(|| SeedCosts::new(spec));
         let concurrent_count = job_count as f64 / f64::from(spec.execution_count);
-        (self.costs.get_mut()?.as_mut()?).find_urgent_seed(&self.untouched, concurrent_count)
+        self.costs
+            .as_mut()?
+            .find_urgent_seed(&self.untouched, concurrent_count)
     }
 
     /// Returns the parts of `indexes` that were untouched.
     fn remove_untouched(&mut self, indexes: Range<u64>) -> Vec<Range<u64>> {
         let ranges = self.untouched.remove(indexes);
-        if let Some(Some(costs)) = self.costs.get_mut() {
+        if let Some(costs) = &mut self.costs {
             ranges.iter().for_each(|range| costs.remove_seeds(range));
         }
         ranges
@@ -419,7 +432,7 @@ impl Campaign {
         for range in &ranges {
             let mut state = TaskState::new(self.definition.spec.execution_count);
             state.may_have_unknown_lease = self.is_inherited;
-            self.executions.insert_tasks(range.clone(), state);
+            self.tables[EXECUTIONS].insert_tasks(range.clone(), state);
         }
         !ranges.is_empty()
     }

@@ -14,27 +14,34 @@ const PRIOR_EXECUTION_COUNT: f64 = 4.0;
 const FIT_ITERATION_COUNT: usize = 100;
 const MAX_OBSERVATION_COUNT: usize = 2048;
 
-/// The sizes of one plan, or the sums of several.
+/// The sizes of one plan, or the sums of several. A store node keeps millions of them.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Features([f64; FEATURE_COUNT]);
+pub(super) struct Features([f32; FEATURE_COUNT]);
+
+impl Features {
+    fn get_values(self) -> [f64; FEATURE_COUNT] {
+        self.0.map(f64::from)
+    }
+}
 
 impl From<PlanSize> for Features {
     fn from(size: PlanSize) -> Self {
         Self([
             1.0,
-            size.edit_count as f64,
-            size.client_count.into(),
-            size.delivery_count as f64,
-            size.device_time.0 as f64,
+            size.edit_count as f32,
+            size.client_count as f32,
+            size.delivery_count as f32,
+            size.device_time.0 as f32,
         ])
     }
 }
 
 impl std::iter::Sum for Features {
     fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
-        items.fold(Self::default(), |sum, item| {
-            Self(array::from_fn(|index| sum.0[index] + item.0[index]))
-        })
+        let sums = items.fold([0.0; FEATURE_COUNT], |sums, item| {
+            array::from_fn(|index| sums[index] + item.get_values()[index])
+        });
+        Self(sums.map(|sum| sum as f32))
     }
 }
 
@@ -48,7 +55,7 @@ pub(super) struct CostModel {
 }
 
 fn multiply_features(weights: &[f64; FEATURE_COUNT], features: Features) -> f64 {
-    std::iter::zip(weights, features.0)
+    std::iter::zip(weights, features.get_values())
         .map(|(weight, value)| weight * value)
         .sum()
 }
@@ -56,7 +63,8 @@ fn multiply_features(weights: &[f64; FEATURE_COUNT], features: Features) -> f64 
 impl CostModel {
     /// `total` is the sum over a sample of the campaign's plans.
     pub fn new(total: Features) -> Self {
-        let means = total.0.map(|sum| (sum / total.0[0]).max(1.0));
+        let sums = total.get_values();
+        let means = sums.map(|sum| (sum / sums[0]).max(1.0));
         Self {
             means,
             weights: array::from_fn(|index| PRIOR_SHARES[index] / means[index]),
@@ -111,11 +119,12 @@ impl CostModel {
             for &(features, cpu_seconds) in &self.observations {
                 let ratio = cpu_seconds / self.predict_cost(features);
                 for (index, sum) in seconds.iter_mut().enumerate() {
-                    *sum += ratio * self.weights[index] * features.0[index];
+                    *sum += ratio * self.weights[index] * features.get_values()[index];
                 }
             }
             self.weights = array::from_fn(|index| {
-                seconds[index] / (total.0[index] + self.means[index] * PRIOR_EXECUTION_COUNT)
+                seconds[index]
+                    / (total.get_values()[index] + self.means[index] * PRIOR_EXECUTION_COUNT)
             });
         }
     }
@@ -137,7 +146,8 @@ mod tests {
         for feature_index in 2..FEATURE_COUNT {
             let mut model = CostModel::new(plans.iter().copied().sum());
             let mean = model.means[feature_index];
-            let compute_seconds = |plan: &Features| 1.0 + 30.0 * plan.0[feature_index] / mean;
+            let compute_seconds =
+                |plan: &Features| 1.0 + 30.0 * plan.get_values()[feature_index] / mean;
             for batch in plans[..512].chunks(2) {
                 let seconds = batch.iter().map(compute_seconds).sum();
                 model.add_observation(batch.iter().copied().sum(), seconds);

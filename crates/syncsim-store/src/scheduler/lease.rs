@@ -133,13 +133,8 @@ impl ActiveLease {
         });
     }
 
-    /// Queues the tasks for other workers if the lease is a straggler. Returns whether it did.
-    pub fn hedge_if_late(
-        &mut self,
-        holder: WorkerId,
-        campaign: &mut Campaign,
-        now: Instant,
-    ) -> bool {
+    /// Returns whether the lease is a straggler that may be hedged.
+    pub fn is_late(&self, campaign: &Campaign, now: Instant) -> bool {
         let is_eligible = self.hedging == Hedging::Allowed
             && matches!(self.lease.task, Task::Execute { .. })
             && !self.lease.is_isolated
@@ -149,12 +144,13 @@ impl ActiveLease {
         let Some(duration) = is_eligible.then(predict_duration).flatten() else {
             return false;
         };
-        if self.get_age(now).saturating_sub(HEDGE_DELAY) <= duration.saturating_mul(HEDGE_FACTOR) {
-            return false;
-        }
+        self.get_age(now).saturating_sub(HEDGE_DELAY) > duration.saturating_mul(HEDGE_FACTOR)
+    }
+
+    /// Queues the tasks for workers other than `holder`.
+    pub fn hedge(&mut self, holder: WorkerId, campaign: &mut Campaign, now: Instant) {
         self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |_| {});
         self.hedging = Hedging::Hedged;
-        true
     }
 
     /// Releases tasks of which this lease gives no further record.

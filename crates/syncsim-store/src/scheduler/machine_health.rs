@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_farm::id::MachineId;
 use syncsim_runner::AttemptFailureCause;
-use tokio::time::Instant;
 
 /// The score of a machine whose first lease has not ended. A result sets it to 0.
 const INITIAL_SCORE: u8 = 2;
@@ -30,14 +29,15 @@ const MAX_FAILED_MACHINE_COUNT: usize = 32;
 /// The same for every cause but `Killed`, because each further attempt takes long or costs a worker.
 const MAX_COSTLY_FAILURE_MACHINE_COUNT: usize = 6;
 
-/// What one campaign knows of the connected workers.
-#[derive(Clone, Default)]
-pub(super) struct FleetSurvey {
-    /// Whether a machine may run the campaign, and has reported neither a result nor a failure.
-    pub has_untested_machine: bool,
-    /// The machines that cannot run the campaign, even if they have its build.
-    pub excluded_machines: BTreeSet<MachineId>,
-    pub time: Option<Instant>,
+/// What one campaign can ask about the connected machines.
+pub(super) trait MachineDirectory {
+    /// Returns whether `machine` has the campaign's build or is preparing it, and may run the campaign.
+    fn is_usable_holder(&self, machine: MachineId) -> bool;
+
+    fn has_other_usable_holder(&self, machine: MachineId) -> bool;
+
+    /// Returns whether `predicate` accepts a machine that may run the campaign, with or without its build.
+    fn has_eligible_machine(&self, predicate: &dyn Fn(MachineId) -> bool) -> bool;
 }
 
 /// The machines that have held a lease of one campaign.
@@ -67,7 +67,7 @@ impl MachineTable {
         }
     }
 
-    pub fn is_tested(&self, machine: MachineId) -> bool {
+    fn is_tested(&self, machine: MachineId) -> bool {
         self.scores.contains_key(&machine)
     }
 
@@ -116,29 +116,28 @@ impl MachineTable {
     }
 
     /// Returns whether a task that has failed on `failed_machines` may still succeed on a machine
-    /// that is untested, or whose latest execution has not failed and that holds a lease or `has_build`.
+    /// that is untested, or whose latest execution has not failed and that holds a lease or the build.
     pub fn has_untried_healthy_machine(
         &self,
         cause: AttemptFailureCause,
         failed_machines: &[MachineId],
-        survey: &FleetSurvey,
-        has_build: impl Fn(MachineId) -> bool,
+        fleet: &dyn MachineDirectory,
     ) -> bool {
         let max_machine_count = match cause {
             AttemptFailureCause::Killed => MAX_FAILED_MACHINE_COUNT,
             _ => MAX_COSTLY_FAILURE_MACHINE_COUNT,
         };
-        let is_available = |machine| {
-            self.lease_counts.contains_key(&machine)
-                || (has_build(machine) && !survey.excluded_machines.contains(&machine))
-        };
+        let is_available =
+            |machine| self.lease_counts.contains_key(&machine) || fleet.is_usable_holder(machine);
+        let mut healthy_machines = self
+            .ranking
+            .iter()
+            .take_while(|&&(score, _)| score < FAILURE_SCORE)
+            .map(|&(_, machine)| machine);
         failed_machines.len() < max_machine_count
-            && (survey.has_untested_machine
-                || (self.ranking.iter())
-                    .take_while(|&&(score, _)| score < FAILURE_SCORE)
-                    .any(|&(_, machine)| {
-                        !failed_machines.contains(&machine) && is_available(machine)
-                    }))
+            && (healthy_machines
+                .any(|machine| !failed_machines.contains(&machine) && is_available(machine))
+                || fleet.has_eligible_machine(&|machine| !self.is_tested(machine)))
     }
 
     /// Returns whether `machine` must leave every rerun to another, whichever machines it failed on.

@@ -1,40 +1,42 @@
-//! Takes job slots back from shrink tasks, so that no execution waits for one.
+//! Takes job slots back from preemptible tasks, so that no execution waits for one.
 //!
 //! A preempted task counts no attempt, and starts again when a slot is idle.
 
 use syncsim_farm::id::LeaseId;
 use syncsim_farm::message::{ExchangeResponse, Lease};
-use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
-use super::ranking::JobSlot;
-use super::state::{Scheduler, Worker};
-
-impl Worker {
-    pub fn list_shrink_leases(&self) -> impl DoubleEndedIterator<Item = &Lease> {
-        let leases = self.leases.values().map(|active| &active.lease);
-        leases.filter(|lease| lease.task.get_kind() == TaskKind::Shrink)
-    }
-}
+use super::slot::JobSlot;
+use super::state::Scheduler;
+use super::work_kind::get_work_policy;
+use super::worker::Worker;
 
 impl Scheduler {
-    /// Replaces shrink leases that `worker` held before `response` with waiting executions, newest first.
-    pub(super) fn preempt_shrinks(
+    /// Replaces preemptible leases that `worker` held before `response` with waiting executions,
+    /// newest first.
+    pub(super) fn preempt_tasks(
         &mut self,
         worker: &mut Worker,
         response: &mut ExchangeResponse,
         now: Instant,
     ) {
-        let shrink_leases: Vec<Lease> = (worker.list_shrink_leases().rev())
+        let leases: Vec<Lease> = worker
+            .list_preemptible_leases()
+            .rev()
             .filter(|lease| !response.leases.contains(lease))
             .cloned()
             .collect();
-        for lease in shrink_leases {
+        for lease in leases {
+            self.campaigns.update_backlog(now);
             // An isolated execution starts only when its worker runs nothing else.
-            if worker.has_isolated_lease(TaskKind::Execute)
+            let has_isolated_execution = worker.list_leases().any(|lease| {
+                lease.is_isolated && !get_work_policy(lease.task.get_kind()).is_preemptible
+            });
+            let slot = JobSlot::Preempted(lease.campaign);
+            if has_isolated_execution
                 || (!self.is_protected(&lease)
                     && !self.is_expedited(lease.campaign, now)
-                    && self.assign_lease(worker, JobSlot::Shrinking(lease.campaign), response, now))
+                    && self.assign_lease(worker, slot, response, now))
             {
                 self.revoke_lease(worker, lease.id, response, now);
             }
@@ -56,10 +58,8 @@ impl Scheduler {
         response: &mut ExchangeResponse,
         now: Instant,
     ) {
-        if let Some(active) = worker.leases.remove(&id)
-            && let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign)
-        {
-            active.release(campaign, now);
+        if let Some(active) = worker.leases.remove(&id) {
+            self.release_lease(active, now);
         }
         response.revoked_leases.push(id);
     }

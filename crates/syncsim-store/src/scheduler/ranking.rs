@@ -4,133 +4,233 @@
 //! the one that has used the least time recently, or a team with millisecond leases would get one for
 //! each second of another team. After long tasks no usage is left, and teams take turns.
 //!
-//! Within a team it goes to the oldest campaign that has an execution left, and the team shrinks only
-//! when none has. But up to half of the team's leases are *expedited*: they go to its task queues, and
-//! to campaigns with a small part of the oldest one's work (journal/shared-slots.md). A campaign that
-//! gets no lease although it ranks first is *blocked*, and does not count as the oldest.
+//! Within a team it goes to the highest priority. There it goes to the oldest campaign that has an
+//! execution left, and the team shrinks only when none has. But up to half of the team's leases are
+//! *expedited*: they go to its task queues, and to campaigns with a small part of the oldest one's
+//! work and no lower priority (journal/shared-slots.md). A campaign that gets no lease although it
+//! ranks first is *blocked*, and does not count as the oldest.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::BuildState;
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
-use super::campaign::{Campaign, TaskSelection};
-use super::state::{MAX_RUNNING_CAMPAIGN_COUNT, Scheduler, Team, Worker};
+use super::backlog::{Group, LANES, Lane, Lanes, Position, convert_work_to_key};
+use super::campaign::Campaign;
+use super::slot::{JobSlot, SHORT_WORK_FACTOR};
+use super::state::Scheduler;
+use super::work_kind::get_work_policy;
+use super::worker::Worker;
 
-/// Work is short compared with this many times as much.
-pub(super) const SHORT_WORK_FACTOR: u32 = 4;
-/// A campaign without a measurement is presumed short for one in this many job slots.
-const JOB_COUNT_PER_UNMEASURED_LEASE: u64 = 8;
+/// How many campaigns that a worker cannot run are skipped in one lane, and how many campaigns
+/// without a task for it are tried for one slot.
+pub(super) const MAX_SKIPPED_CAMPAIGN_COUNT: usize = 128;
 
-/// The job slot that a new lease is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum JobSlot {
-    Idle,
-    /// The lease waits on the worker until a slot is idle.
-    Prefetch,
-    /// The lease replaces a shrink task of this campaign.
-    Shrinking(CampaignId),
-    /// The lease runs beside a long task of another campaign.
-    Shared,
+/// The fields are in the order of their precedence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TeamRank {
+    lease_count: u64,
+    recent_usage: Duration,
+    last_grant_number: u64,
+    first_campaign: CampaignId,
 }
 
 /// The fields are in the order of their precedence.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    team_lease_count: u64,
-    team_usage: Duration,
-    team_grant_number: u64,
-    priority: Priority,
-    selection: TaskSelection,
-    campaign: CampaignId,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
-    /// With the remaining work.
-    Expedited(Duration),
-    Normal,
+pub(super) struct Rank {
+    pub team: TeamRank,
+    is_regular: bool,
+    pub position: Position,
 }
 
 /// The campaign that a team serves first.
+#[derive(Clone, Copy)]
 struct OldestCampaign {
-    id: CampaignId,
+    position: Position,
+    priority: i32,
     lease_count: u64,
     remaining_work: Duration,
 }
 
-impl Scheduler {
-    /// Lists the unleased tasks that `slot` may get, in the order in which they are served.
-    pub(super) fn rank_campaigns(
+/// What the ranks of one team's campaigns depend on.
+#[derive(Clone, Copy)]
+pub(super) struct TeamStanding {
+    pub rank: TeamRank,
+    oldest: Option<OldestCampaign>,
+}
+
+impl TeamStanding {
+    /// Returns the positions of `lane` that may get a lease, from `start`.
+    pub fn list_positions<'a>(
         &self,
-        worker: &Worker,
-        slot: JobSlot,
-        now: Instant,
-    ) -> Vec<(TaskSelection, CampaignId)> {
-        let shrinking_team = match slot {
-            JobSlot::Shrinking(id) => self
-                .campaigns
-                .get(&id)
-                .map(|campaign| &campaign.definition.team),
-            JobSlot::Idle | JobSlot::Prefetch | JobSlot::Shared => None,
+        lanes: &'a Lanes,
+        lane: Lane,
+        start: Bound<Position>,
+    ) -> impl Iterator<Item = Position> + use<'a> {
+        let oldest = self
+            .oldest
+            .filter(|oldest| self.rank.lease_count - oldest.lease_count < oldest.lease_count);
+        let max_key = match (lane, oldest) {
+            (Lane::Oldest, _) | (Lane::Queues, Some(_)) => i64::MAX,
+            (Lane::Shortest, Some(oldest)) => {
+                convert_work_to_key(oldest.remaining_work / SHORT_WORK_FACTOR)
+            }
+            (_, None) => i64::MIN,
         };
-        let shrinking_lease_count = shrinking_team.map(|name| self.count_leases(&self.teams[name]));
-        let mut ranks = Vec::new();
-        for (name, team) in &self.teams {
-            let team_lease_count = self.count_leases(team);
-            // A team keeps its fair share of the slots, or another could keep it from ever ending.
-            if shrinking_team != Some(name)
-                && shrinking_lease_count.is_some_and(|count| team_lease_count + 1 >= count)
+        lanes
+            .get_positions(lane)
+            .range((start, Bound::Unbounded))
+            .copied()
+            .take_while(move |position| position.key <= max_key)
+    }
+
+    /// A client waits for each task of a queue, and a queue does not say how many will follow.
+    fn is_short(&self, id: CampaignId, campaign: &Campaign, now: Instant) -> bool {
+        self.oldest.is_some_and(|oldest| {
+            let max_work = oldest.remaining_work / SHORT_WORK_FACTOR;
+            id != oldest.position.campaign
+                && (id.is_queue()
+                    || (campaign.get_priority() >= oldest.priority
+                        && campaign.estimate_remaining_work(now) < max_work))
+        })
+    }
+}
+
+/// One job slot of one worker, for which a task is sought.
+#[derive(Clone, Copy)]
+pub(super) struct Search<'a> {
+    pub worker: &'a Worker,
+    pub slot: JobSlot,
+    pub now: Instant,
+}
+
+impl Scheduler {
+    /// Returns the first unleased tasks after `previous` whose build the worker has started.
+    pub(super) fn find_next_rank(
+        &self,
+        search: Search<'_>,
+        previous: Option<Rank>,
+    ) -> Option<Rank> {
+        let groups = &self.campaigns.get_backlog().groups;
+        let builds = search.worker.list_builds(BuildState::Ready);
+        let mut best: Option<Rank> = None;
+        for (name, group) in builds.filter_map(|key| groups.get(key)).flatten() {
+            if group.unleased_task_count == 0 {
+                continue;
+            }
+            let team_rank = self.rank_team(name);
+            if best.is_some_and(|best| best.team < team_rank)
+                || previous.is_some_and(|previous| team_rank < previous.team)
             {
                 continue;
             }
-            let oldest = self.find_oldest_campaign(team, now);
-            let campaigns = self.list_running_campaigns(team);
-            for (id, campaign) in
-                campaigns.filter(|&(id, campaign)| self.is_eligible(worker, id, campaign))
-            {
-                let may_expedite = oldest.as_ref().is_some_and(|oldest| {
-                    team_lease_count - oldest.lease_count < oldest.lease_count
-                        && self.is_short(id, oldest, now)
-                        && self.is_within_probe(campaign)
-                });
-                let priority = match may_expedite {
-                    true => Priority::Expedited(campaign.estimate_remaining_work(now)),
-                    false => Priority::Normal,
-                };
-                let is_oldest = oldest.as_ref().is_none_or(|oldest| oldest.id == id);
-                if slot == JobSlot::Shared
-                    && !((may_expedite || is_oldest) && self.may_share_slot(worker, id, now))
-                {
-                    continue;
+            let standing = self.get_standing(name, search.now);
+            let rank = self.rank_group(search, standing, group, previous);
+            best = best.into_iter().chain(rank).min();
+        }
+        best
+    }
+
+    /// Returns the first unleased tasks of `group` after `previous` that the slot may get.
+    pub(super) fn rank_group(
+        &self,
+        search: Search<'_>,
+        standing: TeamStanding,
+        group: &Group,
+        previous: Option<Rank>,
+    ) -> Option<Rank> {
+        let previous = previous.filter(|previous| previous.team == standing.rank);
+        let rank_lane = |lane| {
+            let is_regular = lane == Lane::Oldest;
+            let mut start = match previous {
+                Some(previous) if previous.is_regular == is_regular => {
+                    Bound::Excluded(previous.position)
                 }
-                let selections = list_selections(id, campaign, slot);
-                ranks.extend(selections.map(|selection| Rank {
-                    team_lease_count,
-                    team_usage: team.recent_usage,
-                    team_grant_number: team.last_grant_number,
-                    priority,
-                    selection,
-                    campaign: id,
-                }));
+                Some(previous) if previous.is_regular => return None,
+                _ => Bound::Unbounded,
+            };
+            let mut max_count = MAX_SKIPPED_CAMPAIGN_COUNT;
+            // Of the campaigns that are not expedited, only the oldest may share a slot.
+            let sharing_position = standing
+                .oldest
+                .filter(|_| is_regular && search.slot == JobSlot::Shared)
+                .map(|oldest| oldest.position);
+            if let Some(position) = sharing_position {
+                if matches!(start, Bound::Excluded(previous) if previous >= position) {
+                    return None;
+                }
+                start = Bound::Included(position);
+                max_count = 1;
+            }
+            let position = standing
+                .list_positions(&group.lanes, lane, start)
+                .take(max_count)
+                .filter(|&position| sharing_position.is_none_or(|oldest| oldest == position))
+                .find(|&position| self.may_fill_slot(search, standing, position, is_regular))?;
+            Some(Rank {
+                team: standing.rank,
+                is_regular,
+                position,
+            })
+        };
+        LANES.into_iter().filter_map(rank_lane).min()
+    }
+
+    fn may_fill_slot(
+        &self,
+        Search { worker, slot, now }: Search<'_>,
+        standing: TeamStanding,
+        position: Position,
+        is_regular: bool,
+    ) -> bool {
+        let id = position.campaign;
+        let campaign = &self.campaigns[&id];
+        let requirements = self.get_requirements(id, campaign);
+        if self.fleet.find_restriction(worker, requirements).is_some()
+            || !(is_regular
+                || (standing.is_short(id, campaign, now) && self.is_within_probe(campaign)))
+        {
+            return false;
+        }
+        match slot {
+            JobSlot::Idle | JobSlot::Prefetch => true,
+            JobSlot::Shared => self.may_share_slot(worker, campaign, now),
+            JobSlot::Preempted(preempted) => {
+                !get_work_policy(position.kind).is_preemptible
+                    && !id.is_queue()
+                    && self.may_preempt(campaign, preempted)
             }
         }
-        ranks.sort_unstable();
-        (ranks.iter().map(|rank| (rank.selection, rank.campaign))).collect()
+    }
+
+    /// Returns whether an execution of `campaign` may take the slot of a task of `preempted`.
+    fn may_preempt(&self, campaign: &Campaign, preempted: CampaignId) -> bool {
+        let Some(other) = self.campaigns.get(&preempted) else {
+            return true;
+        };
+        let team = &campaign.definition.team;
+        if *team == other.definition.team {
+            return campaign.get_priority() >= other.get_priority();
+        }
+        // A team keeps its fair share of the slots, or another could keep it from ever ending.
+        self.count_leases(team) + 1 < self.count_leases(&other.definition.team)
     }
 
     /// Marks the campaigns that rank before `id` in its team and have no lease, after `id` got one.
     pub(super) fn mark_blocked_campaigns(&mut self, id: CampaignId) {
-        let team = &self.teams[&self.campaigns[&id].definition.team];
-        let earlier_campaigns = self
-            .list_running_campaigns(team)
-            .take_while(|&(other, _)| other != id);
-        let waiting_campaigns = earlier_campaigns
-            .filter(|(_, campaign)| {
-                campaign.count_unleased_executions() > 0 && !campaign.is_blocked
-            })
-            .take_while(|(_, campaign)| campaign.lease_count == 0);
-        for id in Vec::from_iter(waiting_campaigns.map(|(id, _)| id)) {
+        let campaign = &self.campaigns[&id];
+        let team = &self.campaigns.get_backlog().teams[&campaign.definition.team];
+        let end = Position::by_priority(campaign.get_priority(), TaskKind::Execute, id);
+        let waiting_campaigns = team
+            .unblocked_campaigns
+            .range(..end)
+            .map(|position| position.campaign)
+            .take_while(|id| self.campaigns[id].lease_count == 0);
+        for id in Vec::from_iter(waiting_campaigns) {
             self.update_campaign(id, |campaign| campaign.is_blocked = true);
         }
     }
@@ -140,74 +240,37 @@ impl Scheduler {
         let Some(campaign) = self.campaigns.get(&id) else {
             return false;
         };
-        let team = &self.teams[&campaign.definition.team];
-        self.find_oldest_campaign(team, now).is_some_and(|oldest| {
-            self.count_leases(team) - oldest.lease_count <= oldest.lease_count + 1
-                && self.is_short(id, &oldest, now)
+        let standing = self.get_standing(&campaign.definition.team, now);
+        standing.oldest.is_some_and(|oldest| {
+            standing.rank.lease_count - oldest.lease_count <= oldest.lease_count + 1
+                && standing.is_short(id, campaign, now)
         })
     }
 
-    pub(super) fn count_leases(&self, team: &Team) -> u64 {
-        let campaigns = self.list_running_campaigns(team);
-        campaigns.map(|(_, campaign)| campaign.lease_count).sum()
+    pub(super) fn rank_team(&self, name: &TeamName) -> TeamRank {
+        let usage = &self.team_usages[name];
+        TeamRank {
+            lease_count: self.count_leases(name),
+            recent_usage: usage.recent_usage,
+            last_grant_number: usage.last_grant_number,
+            first_campaign: usage.first_campaign,
+        }
     }
 
-    /// Returns whether the campaign may get one more lease on the presumption that it is short.
-    pub(super) fn is_within_probe(&self, campaign: &Campaign) -> bool {
-        campaign.is_measured()
-            || campaign.lease_count < self.job_count.div_ceil(JOB_COUNT_PER_UNMEASURED_LEASE)
+    /// The backlog must be up to date.
+    pub(super) fn get_standing(&self, name: &TeamName, now: Instant) -> TeamStanding {
+        let rank = self.rank_team(name);
+        let team = &self.campaigns.get_backlog().teams[name];
+        let oldest = team.unblocked_campaigns.first().map(|&position| {
+            let campaign = &self.campaigns[&position.campaign];
+            debug_assert!(campaign.lease_count <= rank.lease_count);
+            OldestCampaign {
+                position,
+                priority: campaign.get_priority(),
+                lease_count: campaign.lease_count,
+                remaining_work: campaign.estimate_remaining_work(now),
+            }
+        });
+        TeamStanding { rank, oldest }
     }
-
-    /// Returns whether `worker` may run `campaign` at all.
-    pub(super) fn is_eligible(&self, worker: &Worker, id: CampaignId, campaign: &Campaign) -> bool {
-        let spec = &campaign.definition.spec;
-        worker.has_version_of(campaign)
-            && worker.find_campaign_rejection(id).is_none()
-            && !campaign.discarded_machines.contains(&worker.state.machine)
-            && self.find_confinement_problem(worker, spec).is_none()
-    }
-
-    /// A client waits for each task of a queue, and a queue does not say how many will follow.
-    fn is_short(&self, id: CampaignId, oldest: &OldestCampaign, now: Instant) -> bool {
-        let work = self.campaigns[&id].estimate_remaining_work(now);
-        id != oldest.id && (id.is_queue() || work < oldest.remaining_work / SHORT_WORK_FACTOR)
-    }
-
-    fn find_oldest_campaign(&self, team: &Team, now: Instant) -> Option<OldestCampaign> {
-        let mut campaigns = self.list_running_campaigns(team);
-        let (id, campaign) = campaigns.find(|(_, campaign)| {
-            campaign.count_unleased_executions() > 0 && !campaign.is_blocked
-        })?;
-        Some(OldestCampaign {
-            id,
-            lease_count: campaign.lease_count,
-            remaining_work: campaign.estimate_remaining_work(now),
-        })
-    }
-
-    /// The IDs of queues follow those of all campaigns, and a team has few queues.
-    pub(super) fn list_running_campaigns<'a>(
-        &'a self,
-        team: &'a Team,
-    ) -> impl Iterator<Item = (CampaignId, &'a Campaign)> {
-        let campaigns = team.campaigns.iter().take(MAX_RUNNING_CAMPAIGN_COUNT);
-        let queues = team.campaigns.iter().rev().take_while(|id| id.is_queue());
-        (campaigns.filter(|id| !id.is_queue()).chain(queues)).map(|&id| (id, &self.campaigns[&id]))
-    }
-}
-
-fn list_selections(
-    id: CampaignId,
-    campaign: &Campaign,
-    slot: JobSlot,
-) -> impl Iterator<Item = TaskSelection> {
-    let replaces_shrink = matches!(slot, JobSlot::Shrinking(_));
-    let executions = match slot {
-        _ if campaign.count_unleased_executions() == 0 => None,
-        JobSlot::Shrinking(_) if id.is_queue() => None,
-        JobSlot::Shrinking(_) | JobSlot::Shared => Some(TaskSelection::Executions),
-        JobSlot::Idle | JobSlot::Prefetch => Some(TaskSelection::EarlyShrinksAndExecutions),
-    };
-    let has_shrinks = campaign.count_unleased_shrinks() > 0 && !replaces_shrink;
-    (executions.into_iter()).chain(has_shrinks.then_some(TaskSelection::Shrinks))
 }

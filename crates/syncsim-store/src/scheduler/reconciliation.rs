@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use syncsim_farm::id::{LeaseId, WorkerId};
-use syncsim_farm::message::{HeldBuild, HeldLease, WorkerState};
+use syncsim_farm::message::{BuildState, HeldBuild, HeldLease, WorkerState};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::lease::ActiveLease;
-use super::state::{Scheduler, Worker};
+use super::state::Scheduler;
+use super::worker::Worker;
 
 impl Scheduler {
     /// Returns the worker's leases that are no longer needed.
@@ -17,54 +18,37 @@ impl Scheduler {
         mut state: WorkerState,
         now: Instant,
     ) -> Vec<LeaseId> {
-        let previous = self.workers.get(&state.id);
-        let last_offer_at = previous.and_then(|worker| worker.last_offer_at);
-        let mut last_queue_lease_at = previous.and_then(|worker| worker.last_queue_lease_at);
-        let (previous_state, mut previous_leases) = match self.workers.remove(&state.id) {
-            Some(worker) => (worker.state, worker.leases),
-            None => Default::default(),
-        };
-        self.job_count -= u64::from(previous_state.job_count);
-        self.job_count += u64::from(state.job_count);
-        if state.builds != previous_state.builds {
-            self.update_builds(&state, &previous_state.builds, now);
+        let previous = self.fleet.take_worker(state.id);
+        let mut worker = previous.unwrap_or_else(|| Worker::new(now));
+        if state.builds != worker.state.builds {
+            self.update_builds(&state, &worker.state.builds, now);
         }
         for (id, timing) in std::mem::take(&mut state.timings) {
-            if let Some(campaign) = self.campaigns.get_mut(&id) {
-                campaign.timing.add(timing);
-            }
+            self.update_campaign(id, |campaign| campaign.timing.add(timing));
         }
 
         let held_leases: BTreeMap<LeaseId, HeldLease> = std::mem::take(&mut state.leases)
             .into_iter()
             .map(|held| (held.lease.id, held))
             .collect();
-        let mut leases = BTreeMap::new();
+        let mut previous_leases = std::mem::take(&mut worker.leases);
         let mut revoked_leases = Vec::new();
         for (id, held) in held_leases {
             match self.renew_lease(&state, held, previous_leases.remove(&id), now) {
-                Some(lease) => drop(leases.insert(id, lease)),
+                Some(lease) => drop(worker.leases.insert(id, lease)),
                 None => revoked_leases.push(id),
             }
         }
-        // These have ended, or were granted in a reply that never arrived.
-        for lease in previous_leases.into_values() {
-            if lease.lease.campaign.is_queue() {
-                last_queue_lease_at = Some(now);
+        // These have ended, were returned, or were granted in a reply that never arrived.
+        for active in previous_leases.into_values() {
+            if active.lease.campaign.is_queue() {
+                worker.last_queue_lease_at = Some(now);
             }
-            if let Some(campaign) = self.campaigns.get_mut(&lease.lease.campaign) {
-                lease.release(campaign, now);
-            }
+            self.release_lease(active, now);
         }
-        let worker = Worker {
-            state,
-            leases,
-            last_contact_at: now,
-            last_offer_at,
-            last_queue_lease_at,
-            waiting_until: None,
-        };
-        self.workers.insert(worker.state.id, worker);
+        worker.state = state;
+        worker.last_contact_at = now;
+        self.fleet.insert_worker(worker);
         revoked_leases
     }
 
@@ -102,26 +86,37 @@ impl Scheduler {
             if !previous.contains(build) {
                 self.record_build_state(worker.id, build, now);
             }
-            let holders = self.builds.entry(build.key.clone()).or_default();
+            let holders = self.fleet.builds.entry(build.key.clone()).or_default();
             holders.set_state(worker, build.state.clone(), now);
         }
         let is_dropped =
             |build: &&HeldBuild| worker.builds.iter().all(|held| held.key != build.key);
-        self.remove_holder(worker.id, previous.iter().filter(is_dropped));
+        self.fleet
+            .remove_holder(worker.id, previous.iter().filter(is_dropped));
     }
 
-    pub(super) fn remove_holder<'a>(
-        &mut self,
-        worker: WorkerId,
-        builds: impl IntoIterator<Item = &'a HeldBuild>,
-    ) {
-        for build in builds {
-            if let Some(holders) = self.builds.get_mut(&build.key) {
-                holders.remove_holder(worker);
-                if holders.is_empty() {
-                    self.builds.remove(&build.key);
+    /// Records that `build` has just entered its state on `worker`.
+    fn record_build_state(&mut self, worker: WorkerId, build: &HeldBuild, now: Instant) {
+        let has_campaign = self.campaigns.get_backlog().groups.contains_key(&build.key);
+        let fleet = &mut self.fleet;
+        match &build.state {
+            BuildState::Rejected(reason) if has_campaign => {
+                let rejections = fleet.rejections.entry(build.key.clone()).or_default();
+                // Most of the entries are then those of workers that have left.
+                if rejections.times.len() > 2 * fleet.workers.len() {
+                    rejections
+                        .times
+                        .retain(|id, _| fleet.workers.contains_key(id));
+                }
+                rejections.times.insert(worker, now);
+                rejections.reason.clone_from(reason);
+            }
+            BuildState::Ready => {
+                if let Some(rejections) = fleet.rejections.get_mut(&build.key) {
+                    rejections.times.remove(&worker);
                 }
             }
+            BuildState::Preparing | BuildState::Rejected(_) => {}
         }
     }
 }

@@ -20,7 +20,7 @@ const INHERITED_CLAIM_COUNT: u32 = 2;
 impl Scheduler {
     /// Returns the leases of the worker `id` that must be saved before it gets its reply.
     pub(super) fn take_unsaved_leases(&mut self, id: WorkerId) -> Vec<SavedLease> {
-        let Some(worker) = self.workers.get_mut(&id) else {
+        let Some(worker) = self.fleet.workers.get_mut(&id) else {
             return Vec::new();
         };
         let mut leases = Vec::new();
@@ -58,13 +58,13 @@ impl Scheduler {
             task.claim_count += INHERITED_CLAIM_COUNT;
             task.class.loss_count = saved.loss_count;
         });
-        self.inherited_leases.push((saved, now));
+        let leases = self.inherited_leases.entry(saved.worker).or_default();
+        leases.push((saved, now));
     }
 
     /// The worker `id` has survived the earlier leader, and announces the leases that it still holds.
     pub(super) fn release_inherited_leases(&mut self, id: WorkerId, now: Instant) {
-        let leases = (self.inherited_leases).extract_if(.., |(saved, _)| saved.worker == id);
-        for (saved, _) in Vec::from_iter(leases) {
+        for (saved, _) in self.inherited_leases.remove(&id).unwrap_or_default() {
             self.update_inherited_tasks(&saved, now, release_claims);
         }
     }
@@ -73,9 +73,11 @@ impl Scheduler {
     /// They count whichever machines are left, because no leader survives to remember those it has tried.
     pub(super) fn expire_inherited_leases(&mut self, now: Instant) -> Vec<RecordBatch> {
         let timeout = self.config.lease_timeout;
-        let leases = (self.inherited_leases).extract_if(.., |(saved, time)| {
-            now >= *time + timeout && !self.pending_commit_counts.contains_key(&saved.worker)
+        let workers = self.inherited_leases.extract_if(.., |worker, leases| {
+            leases.iter().all(|&(_, time)| now >= time + timeout)
+                && !self.pending_commit_counts.contains_key(worker)
         });
+        let leases = workers.flat_map(|(_, leases)| leases);
         let mut attempts = Vec::new();
         for (saved, _) in Vec::from_iter(leases) {
             self.update_inherited_tasks(&saved, now, |task| {

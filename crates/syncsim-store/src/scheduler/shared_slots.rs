@@ -3,34 +3,54 @@
 //! The two share a core, and no work is lost. A worker offers a shared slot for each of its long
 //! jobs while it has the memory (journal/shared-slots.md).
 
-use syncsim_farm::id::CampaignId;
 use tokio::time::Instant;
 
-use super::ranking::SHORT_WORK_FACTOR;
-use super::state::{Scheduler, Worker};
+use super::campaign::Campaign;
+use super::lease::ActiveLease;
+use super::slot::SHORT_WORK_FACTOR;
+use super::state::Scheduler;
+use super::worker::Worker;
+
+/// A campaign without a measurement is presumed short for one in this many job slots.
+const JOB_COUNT_PER_UNMEASURED_LEASE: u64 = 8;
 
 impl Scheduler {
-    /// Returns whether `worker` has more tasks that the campaign may run beside than it already does.
-    /// Such a task is much longer than the campaign's, and its team or campaign holds more leases.
-    pub(super) fn may_share_slot(&self, worker: &Worker, id: CampaignId, now: Instant) -> bool {
-        let campaign = &self.campaigns[&id];
-        if campaign.count_unleased_tasks() == 0 || !self.is_within_probe(campaign) {
+    /// Returns whether `worker` has more tasks that `campaign` may run beside than it already does.
+    pub(super) fn may_share_slot(
+        &self,
+        worker: &Worker,
+        campaign: &Campaign,
+        now: Instant,
+    ) -> bool {
+        let leases = worker.leases.values();
+        let long_leases = leases.filter(|active| self.must_yield(active, campaign, now));
+        self.is_within_probe(campaign)
+            && worker.leases.len() < worker.state.job_count as usize + long_leases.count()
+    }
+
+    /// Returns whether the task of `active` is much longer than those of `campaign`, and its team or
+    /// campaign holds more leases or has a lower priority.
+    fn must_yield(&self, active: &ActiveLease, campaign: &Campaign, now: Instant) -> bool {
+        let Some(other) = self.campaigns.get(&active.lease.campaign) else {
             return false;
-        }
+        };
         let team = &campaign.definition.team;
-        let count_team_leases = |name| self.count_leases(&self.teams[name]);
-        let min_duration = (campaign.estimate_task_duration(now)).saturating_mul(SHORT_WORK_FACTOR);
-        let long_leases = worker.leases.values().filter(|active| {
-            let other = self.campaigns.get(&active.lease.campaign);
-            other.is_some_and(|other| {
-                let has_more_leases = match &other.definition.team {
-                    other_team if other_team == team => other.lease_count > campaign.lease_count,
-                    other_team => count_team_leases(other_team) > count_team_leases(team),
-                };
-                let duration = (other.estimate_task_duration(now)).max(active.get_age(now));
-                duration >= min_duration && has_more_leases
-            })
-        });
-        worker.leases.len() < worker.state.job_count as usize + long_leases.count()
+        let is_favored = if other.definition.team == *team {
+            other.lease_count > campaign.lease_count
+                || other.get_priority() < campaign.get_priority()
+        } else {
+            self.count_leases(&other.definition.team) > self.count_leases(team)
+        };
+        let min_duration = campaign
+            .estimate_task_duration(now)
+            .saturating_mul(SHORT_WORK_FACTOR);
+        is_favored && other.estimate_task_duration(now).max(active.get_age(now)) >= min_duration
+    }
+
+    /// Returns whether the campaign may get one more lease on the presumption that it is short.
+    pub(super) fn is_within_probe(&self, campaign: &Campaign) -> bool {
+        let job_count = self.fleet.job_count;
+        campaign.is_measured()
+            || campaign.lease_count < job_count.div_ceil(JOB_COUNT_PER_UNMEASURED_LEASE)
     }
 }

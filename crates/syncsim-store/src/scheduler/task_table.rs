@@ -13,9 +13,8 @@ use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
-use super::build_holders::BuildHolders;
 use super::event::AttemptCounts;
-use super::machine_health::{FleetSurvey, MachineTable};
+use super::machine_health::{MachineDirectory, MachineTable};
 
 /// How long a task waits for a machine other than the one that last had it.
 const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -167,9 +166,9 @@ struct Failures {
 pub(super) struct Requester<'a> {
     pub worker: WorkerId,
     pub machine: MachineId,
-    /// The workers that have the campaign's build or are preparing it.
-    pub holders: &'a BuildHolders,
-    pub survey: &'a FleetSurvey,
+    pub fleet: &'a dyn MachineDirectory,
+    /// The job slots of the workers that have the campaign's build or are preparing it.
+    pub build_job_count: u64,
     /// Whether a discard applies to the campaign.
     pub has_discard: bool,
     /// For how long second executions wait while no other machine starts one. It is `None` if no
@@ -184,11 +183,9 @@ impl Requester<'_> {
         // has failed does not, because that machine may in turn wait for a healthier one.
         let may_wait = (self.has_discard && !class.is_rerun())
             || self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
-        let is_alternative =
-            |other| other != self.machine && !self.survey.excluded_machines.contains(&other);
         let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
             && may_wait
-            && self.holders.list_machines().any(is_alternative);
+            && self.fleet.has_other_usable_holder(self.machine);
         !prefers_other_machine && entry.exclusion.hedged_worker != Some(self.worker)
     }
 
@@ -208,15 +205,10 @@ impl Requester<'_> {
             || class.attempts.cpu_timeout_count > 0
             || class.attempts.memory_limit_count > 0;
         let may_wait = may_be_last || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
-        let is_awaited = |machine| {
-            may_wait
-                && self.holders.has_machine(machine)
-                && !self.survey.excluded_machines.contains(&machine)
-        };
+        let is_awaited = |machine| may_wait && self.fleet.is_usable_holder(machine);
         let uncounted_cause = failures.and_then(|failures| failures.uncounted_cause);
         let needs_untried_machine = uncounted_cause.is_some_and(|cause| {
-            let has_build = |machine| self.holders.has_machine(machine);
-            machines.has_untried_healthy_machine(cause, failed_machines, self.survey, has_build)
+            machines.has_untried_healthy_machine(cause, failed_machines, self.fleet)
         });
         !machines.has_healthier_machine(
             self.machine,
@@ -258,10 +250,6 @@ impl TaskTable {
     /// Returns an upper bound on the number of tasks that wait for another machine.
     pub fn count_deferred(&self) -> u64 {
         self.deferred_since.map_or(0, |_| self.queued_count)
-    }
-
-    pub fn has_reruns(&self) -> bool {
-        !self.rerun_queue.is_empty()
     }
 
     pub fn count_tasks(&self) -> u64 {

@@ -8,7 +8,8 @@ use syncsim_farm::record::{AttemptRecord, RecordBatch};
 use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
-use super::state::{Scheduler, Worker, is_waiting};
+use super::state::Scheduler;
+use super::worker::Worker;
 
 /// A longer gap between ticks means that the leader was stalled, not that the workers were silent.
 const MAX_TICK_GAP: Duration = Duration::from_secs(1);
@@ -21,29 +22,25 @@ impl Scheduler {
         let was_stalled = now > self.last_tick_at + MAX_TICK_GAP;
         self.last_tick_at = now;
         self.has_ticked = true;
-        for team in self.teams.values_mut() {
+        for team in self.team_usages.values_mut() {
             team.recent_usage -= team.recent_usage / USAGE_DECAY_TICK_COUNT;
         }
         let mut lost_workers = Vec::new();
-        for (&id, worker) in &mut self.workers {
-            if worker
-                .waiting_until
-                .take_if(|deadline| now >= *deadline)
-                .is_some()
-            {
-                self.replies.push((id, ExchangeResponse::default()));
+        let mut due_workers = Vec::new();
+        for (&id, worker) in &mut self.fleet.workers {
+            if let Some(request) = worker.held_request {
                 worker.last_contact_at = now;
-            } else if was_stalled
-                || worker.waiting_until.is_some()
-                || self.pending_commit_counts.contains_key(&id)
-            {
+                due_workers.extend((now >= request.deadline).then_some(id));
+            } else if was_stalled || self.pending_commit_counts.contains_key(&id) {
                 worker.last_contact_at = now;
             } else if now >= worker.last_contact_at + self.config.lease_timeout {
                 lost_workers.push(id);
             }
         }
-        self.waiting_workers
-            .retain(|&(id, sequence)| is_waiting(&self.workers, id, sequence));
+        for id in due_workers {
+            self.fleet.release_request(id);
+            self.replies.push((id, ExchangeResponse::default()));
+        }
         let mut attempts: Vec<_> = lost_workers
             .into_iter()
             .flat_map(|id| self.expire_worker(id, now))
@@ -56,24 +53,22 @@ impl Scheduler {
             attempts.extend(self.expire_inherited_leases(now));
         }
         self.hedge_stragglers(now);
+        self.campaigns.update_backlog(now);
         attempts
     }
 
     fn expire_worker(&mut self, id: WorkerId, now: Instant) -> Vec<RecordBatch> {
-        let Some(worker) = self.workers.remove(&id) else {
-            return Vec::new();
-        };
-        tracing::info!(worker = %id, lease_count = worker.leases.len(), "worker lost");
-        self.job_count -= u64::from(worker.state.job_count);
-        self.remove_holder(id, &worker.state.builds);
+        let machine = self.fleet.workers[&id].state.machine;
+        let leases = self.remove_worker(id);
+        tracing::info!(worker = %id, lease_count = leases.len(), "worker lost");
         let mut attempts = Vec::new();
-        for active in worker.leases.into_values() {
+        for active in leases {
             let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign) else {
                 continue;
             };
             self.expired_lease_count += 1;
             if active.lease.is_isolated && active.is_started {
-                attempts.push(create_lost_attempt(&active.lease, id, worker.state.machine));
+                attempts.push(create_lost_attempt(&active.lease, id, machine));
             }
             active.expire(campaign, now);
         }
@@ -84,20 +79,24 @@ impl Scheduler {
     /// no other execution.
     fn hedge_stragglers(&mut self, now: Instant) {
         let has_spare_slot = |worker: &&Worker| {
-            (worker.waiting_until.is_some() && worker.state.idle_job_count > 0)
-                || worker.list_shrink_leases().next().is_some()
+            (worker.held_request.is_some() && worker.state.idle_job_count > 0)
+                || worker.list_preemptible_leases().next().is_some()
         };
-        let idle_workers: Vec<WorkerId> = (self.workers.values().filter(has_spare_slot))
+        let idle_workers: Vec<WorkerId> = (self.fleet.workers.values().filter(has_spare_slot))
             .map(|worker| worker.state.id)
             .take(2)
             .collect();
-        for (&id, worker) in &mut self.workers {
+        for (&id, worker) in &mut self.fleet.workers {
             if idle_workers.iter().all(|&idle_worker| idle_worker == id) {
                 continue;
             }
             for active in worker.leases.values_mut() {
-                if let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign) {
-                    self.hedged_lease_count += u64::from(active.hedge_if_late(id, campaign, now));
+                let campaign = self.campaigns.get(&active.lease.campaign);
+                if campaign.is_some_and(|campaign| active.is_late(campaign, now))
+                    && let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign)
+                {
+                    active.hedge(id, campaign, now);
+                    self.hedged_lease_count += 1;
                 }
             }
         }

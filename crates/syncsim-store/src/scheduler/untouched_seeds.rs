@@ -34,6 +34,12 @@ impl UntouchedSeeds {
         runs.map(|run| run.end.min(end) - run.start).sum()
     }
 
+    pub fn list_indexes(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        let Range { start, end } = range;
+        let runs = self.indexes.overlapping(range);
+        runs.flat_map(move |run| run.start.max(start)..run.end.min(end))
+    }
+
     /// Removes `range` and returns the parts of it that were in the set.
     pub fn remove(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
         if range.is_empty() {

@@ -1,5 +1,6 @@
 //! A store node as a process: a real data directory, and HTTP over mutual TLS.
 
+mod raft_threads;
 mod transport;
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use syncsim_farm::config::{ConfigFile, StoreConfig};
 use syncsim_farm::http::{
     TlsContext, bind_listener, create_rpc_router, fetch_peer_registries, notify_replaced_machines,
-    serve_router,
+    serve_router, serve_store_router,
 };
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::identity::Identity;
@@ -25,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use self::raft_threads::RaftThreads;
 use self::transport::HttpPeerTransport;
 use crate::disk::DataDirectory;
 use crate::disk::identity::{NodeIdentity, initialize_disk, is_directory_complete};
@@ -186,6 +188,8 @@ async fn run_node(
         Ok::<_, StoreError>(directory)
     };
     let directory = tokio::task::spawn_blocking(open_directory).await;
+    let raft_threads = RaftThreads::start()?;
+    let raft_runtime = raft_threads.get_handle();
     let node = Node::open(NodeOptions {
         identity,
         generation: tls.get_generation(),
@@ -193,9 +197,14 @@ async fn run_node(
         scheduler: config.scheduler,
         settings,
         disk: Arc::new(directory.map_err(|_| StoreError::Stopped)??),
-        transport: Arc::new(HttpPeerTransport::new(&config.farm, tls)),
+        transport: Arc::new(HttpPeerTransport::new(
+            &config.farm,
+            tls,
+            raft_runtime.clone(),
+        )),
         wall_clock: Arc::new(move || convert_to_unix_millis((settings.wall_clock)())),
         random_seed: generate_random_u64(),
+        raft_runtime: raft_runtime.clone(),
     });
     let node = node.await?;
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
@@ -203,10 +212,11 @@ async fn run_node(
     server.spawn(fetch_peer_registries(&config.farm, tls));
     server.spawn(notify_replaced_machines(tls.clone()));
     match open_listener(listener, &config.listen_address).await {
-        Ok(listener) => drop(server.spawn(serve_router(
+        Ok(listener) => drop(server.spawn(serve_store_router(
             listener,
             tls.clone(),
             create_router(&node, tls),
+            raft_runtime,
         ))),
         Err(error) => node.get_fatal_error().report(StoreError::Listen {
             address: config.listen_address.clone(),
@@ -225,6 +235,7 @@ async fn run_node(
         tokio::time::sleep(REVOCATION_REPLY_PERIOD).await;
     }
     server.shutdown().await;
+    raft_threads.shut_down().await;
     result
 }
 

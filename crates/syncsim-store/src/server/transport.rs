@@ -10,6 +10,7 @@ use syncsim_farm::config::FarmAccess;
 use syncsim_farm::http::{Connection, TlsContext};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::Identity;
+use tokio::runtime::Handle;
 
 use super::PEER_PATH;
 use crate::peer::{PeerChannel, PeerTransport};
@@ -17,10 +18,11 @@ use crate::peer::{PeerChannel, PeerTransport};
 pub(super) struct HttpPeerTransport {
     connections: BTreeMap<(StoreId, PeerChannel), Connection>,
     tls: TlsContext,
+    raft_runtime: Handle,
 }
 
 impl HttpPeerTransport {
-    pub fn new(farm: &FarmAccess, tls: &TlsContext) -> Self {
+    pub fn new(farm: &FarmAccess, tls: &TlsContext, raft_runtime: Handle) -> Self {
         let mut connections = BTreeMap::new();
         for (id, address) in farm.list_stores() {
             for channel in [
@@ -37,6 +39,7 @@ impl HttpPeerTransport {
         Self {
             connections,
             tls: tls.clone(),
+            raft_runtime,
         }
     }
 }
@@ -49,9 +52,13 @@ impl PeerTransport for HttpPeerTransport {
         request: Bytes,
     ) -> BoxFuture<'_, Result<Bytes, TransportError>> {
         let send = async move {
-            let response = self.connections[&(target, channel)]
-                .post(PEER_PATH, request)
-                .await;
+            let connection = &self.connections[&(target, channel)];
+            {
+                // A connection runs where it was opened, and a client's request may be its first user.
+                let _guard = self.raft_runtime.enter();
+                connection.start_connecting();
+            }
+            let response = connection.post(PEER_PATH, request).await;
             match response? {
                 (status, body) if status.is_success() => Ok(body),
                 (status, body) => Err(TransportError(format!(

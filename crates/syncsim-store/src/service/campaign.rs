@@ -30,7 +30,7 @@ impl RequestContext<'_> {
 
     async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
         let mut status = self.read_campaign(id, Rows::get_campaign_status).await?;
-        status.scheduling = self.leadership.scheduler.get_scheduling_status(id);
+        status.scheduling = self.leadership.scheduler.get_scheduling_status(id).await?;
         Ok(Response::Campaign(Box::new(status)))
     }
 
@@ -77,7 +77,10 @@ impl RequestContext<'_> {
         // The campaign's ID gets its key from version 2 on, whatever the client's version.
         enable_common_version(self.node, self.leadership).await;
         let spec = self.adopt_saved_spec(&idempotency_key, spec).await?;
-        (self.leadership.scheduler).check_confinement(self.get_team()?, &spec)?;
+        self.leadership
+            .scheduler
+            .check_confinement(self.get_team()?, &spec)
+            .await?;
         let manifests = self.require_team_build(build).await?;
         let submission = Submission {
             team: self.get_team()?,

@@ -74,13 +74,15 @@ async fn lead_farm(
     vote: Vote,
     inherits_leases: bool,
 ) -> Result<(), StoreError> {
-    let scheduler = SchedulerHandle::new(node.config.scheduler, node.draw_random());
+    let (scheduler, task) = SchedulerHandle::new(node.config.scheduler, node.draw_random());
+    drop(node.spawn_task(task));
     let leadership = Arc::new(Leadership {
         raft: raft.clone(),
         vote,
         shrink_states: Mutex::default(),
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
+        plan_sizes: node.plan_sizes.clone(),
         started_at: Instant::now(),
         inherits_leases,
         available_bytes: AtomicU64::new(0),
@@ -93,8 +95,11 @@ async fn lead_farm(
         end: SetOnce::new(),
     });
     leadership.measure_disk(node).await?;
+    // The first requests may precede the first tick.
+    leadership.update_leasing(node);
     node.state.set_observer(leadership.clone()).await?;
     node.leadership.start(leadership.clone());
+    node.plan_sizes.send_sizes(&leadership.scheduler);
     node.metrics.leaderships.inc();
     let node_id = node.config.identity.node_id;
     let term = vote.leader_id.term;
@@ -180,7 +185,9 @@ impl Leadership {
     async fn run_ticks(self: &Arc<Self>, node: &Arc<Node>) {
         while get_leading_vote(node, &self.raft) == Some(self.vote) {
             self.update_leasing(node);
-            let mut attempts = self.scheduler.advance_time();
+            let Ok(mut attempts) = self.scheduler.advance_time().await else {
+                return;
+            };
             self.lock_task_queues().take_batches(&mut attempts);
             if !attempts.is_empty() {
                 let leadership = self.clone();

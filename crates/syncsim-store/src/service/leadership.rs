@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::build_retention::{BuildRetention, TeamBuild};
+use super::plan_size_cache::PlanSizeCache;
 use super::shrink_states::ShrinkStates;
 use super::task_queues::TaskQueues;
 use crate::raft::Vote;
@@ -29,7 +30,7 @@ pub(crate) struct Leadership {
     pub(super) raft: Raft,
     pub(super) vote: Vote,
     pub scheduler: SchedulerHandle,
-    /// Its holder may call the scheduler.
+    pub(super) plan_sizes: Arc<PlanSizeCache>,
     pub(super) task_queues: Mutex<TaskQueues>,
     pub(super) shrink_states: Mutex<ShrinkStates>,
     pub(super) started_at: Instant,
@@ -55,6 +56,7 @@ impl Observer for Leadership {
         }
         for event in &events {
             match event {
+                SchedulerEvent::CampaignAdded { .. } => self.plan_sizes.campaign_added.notify_one(),
                 SchedulerEvent::CampaignRemoved { campaign } => {
                     self.campaign_waiters.lock().unwrap().remove(campaign);
                 }

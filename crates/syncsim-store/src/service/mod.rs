@@ -6,6 +6,8 @@ mod campaign;
 mod discard;
 pub(crate) mod leader_duties;
 pub(crate) mod leadership;
+pub(crate) mod plan_size_cache;
+pub(crate) mod plan_size_estimation;
 mod proposal;
 mod scrape;
 mod shrink_states;
@@ -26,6 +28,7 @@ use self::leadership::{Leadership, describe_unavailable};
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::raft::LogId;
+use crate::scheduler::Assignment;
 use crate::settings::Defect;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
@@ -220,10 +223,11 @@ impl RequestContext<'_> {
         } = request;
         let leadership = self.leadership;
         let worker_id = worker.id;
-        let pending_commit = leadership.scheduler.begin_commit(worker_id);
+        let pending_commit =
+            (!batches.is_empty()).then(|| leadership.scheduler.begin_commit(worker_id));
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
         if !batches.is_empty() {
-            leadership.scheduler.observe_batches(&mut batches);
+            batches = leadership.scheduler.observe_batches(batches).await?;
             self.register_queue_machines(&mut batches).await?;
             leadership.lock_task_queues().take_batches(&mut batches);
         }
@@ -232,9 +236,12 @@ impl RequestContext<'_> {
         }
         drop(pending_commit);
         leadership.hide_unknown_queue_leases(&mut worker);
-        let mut response = leadership.scheduler.answer_exchange(worker).await;
+        let Assignment {
+            mut response,
+            unsaved_leases,
+        } = leadership.scheduler.answer_exchange(worker).await;
         if self.node.state.get_enabled_version() >= ProtocolVersion(4) {
-            for lease in leadership.scheduler.take_unsaved_leases(worker_id) {
+            for lease in unsaved_leases {
                 let _pending_commit = leadership.scheduler.begin_commit(worker_id);
                 self.propose(Operation::SaveLease(lease)).await?;
             }

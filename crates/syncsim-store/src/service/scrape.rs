@@ -123,7 +123,10 @@ impl Node {
         leadership: &Leadership,
         reader: &Identity,
     ) -> Result<(), StoreError> {
-        let fleet = leadership.scheduler.get_fleet_status();
+        let Ok(fleet) = leadership.scheduler.get_fleet_status().await else {
+            // The term has just ended.
+            return Ok(());
+        };
         register_gauges(
             registry,
             [

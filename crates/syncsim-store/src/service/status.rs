@@ -90,12 +90,12 @@ impl RequestContext<'_> {
         let team = self.get_team()?;
         let mut queues = self.read(|rows| Ok(rows.list_team_queues()?)).await?;
         queues.retain(|queue| queue.team == team);
-        let mut blocked_teams = self.leadership.scheduler.list_blocked_teams();
-        blocked_teams.retain(|blocked| blocked.team == team);
+        let scheduler = &self.leadership.scheduler;
+        let blocked_teams = Vec::from_iter(scheduler.find_blocked_team(team).await?);
         Ok(Response::Farm(Box::new(FarmStatus {
             leader: self.node.config.identity.node_id,
             replicas: self.node.list_replicas(),
-            fleet: self.leadership.scheduler.get_fleet_status(),
+            fleet: scheduler.get_fleet_status().await?,
             queues,
             blocked_teams,
         })))

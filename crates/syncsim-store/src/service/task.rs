@@ -82,9 +82,10 @@ impl RequestContext<'_> {
             response.outputs = read_queue()?.0.outputs;
         }
         if leadership.lock_task_queues().take_status_turn(id) {
-            let fleet = leadership.scheduler.get_fleet_status();
+            let fleet = leadership.scheduler.get_fleet_status().await?;
+            let scheduling = leadership.scheduler.get_scheduling_status(id).await?;
             response.status = Some(QueueStatus {
-                scheduling: (leadership.scheduler.get_scheduling_status(id)).unwrap_or_default(),
+                scheduling: scheduling.unwrap_or_default(),
                 job_count: fleet.job_count,
                 idle_job_count: fleet.job_count.saturating_sub(fleet.lease_count),
             });
@@ -129,7 +130,10 @@ impl RequestContext<'_> {
     async fn create_queue(&self, id: CampaignId, build: BuildKey) -> Result<bool, FarmError> {
         let team = self.get_team()?;
         let spec = CampaignSpec::for_queue(build);
-        (self.leadership.scheduler).check_confinement(team.clone(), &spec)?;
+        self.leadership
+            .scheduler
+            .check_confinement(team.clone(), &spec)
+            .await?;
         let manifest = self.require_team_build(spec.build).await?.remove(0);
         let queried_team = team.clone();
         let query = move |rows: &Rows| rows.find_last_campaign(&queried_team);

@@ -23,7 +23,7 @@ use crate::scheduler::{
 
 /// A queue whose client has been silent for this long is removed.
 pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A status visits every worker under the scheduler's lock, and a busy queue has hundreds of replies a second.
+/// A status visits every holder of the build, and a busy queue has hundreds of replies a second.
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_TEAM_QUEUE_COUNT: usize = 64;
 /// Beyond it, a team's new tasks wait on its clients. Beyond twice as much, outputs are dropped.

@@ -1,6 +1,6 @@
 //! Reads of the state: status, pages of an export, and the scheduler's starting point.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use serde::de::DeserializeOwned;
@@ -10,8 +10,8 @@ use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_PAGE_SEED_COUNT;
 use syncsim_farm::message::{
-    CampaignPage, CampaignStatus, EvidenceMachines, FailureEntry, FailurePage, Page, TeamQueue,
-    VerdictEntry, VerdictPage,
+    CampaignPage, CampaignSpec, CampaignStatus, EvidenceMachines, FailureEntry, FailurePage, Page,
+    TeamQueue, VerdictEntry, VerdictPage,
 };
 
 use super::block::{BlockState, get_block_seeds};
@@ -211,12 +211,26 @@ impl Rows {
     }
 
     /// Returns the campaigns that have not ended, oldest first.
+    pub fn list_active_campaign_ids(&self) -> Result<BTreeSet<CampaignId>, StoreError> {
+        let decode_id = |key: &[u8]| CampaignId(key::read_last_number(key));
+        let ids = self.list_keys(key::ACTIVE_CAMPAIGNS, decode_id)?;
+        Ok(BTreeSet::from_iter(ids))
+    }
+
     fn list_active_campaigns(&self) -> Result<Vec<Campaign>, StoreError> {
-        let mut ids = self.list_keys(key::ACTIVE_CAMPAIGNS, key::read_last_number)?;
-        ids.sort_unstable();
-        (ids.into_iter())
-            .map(|id| self.get_required(&key::encode_campaign(CampaignId(id))))
+        let ids = self.list_active_campaign_ids()?.into_iter();
+        ids.map(|id| self.get_required(&key::encode_campaign(id)))
             .collect()
+    }
+
+    /// The campaign `id` must exist.
+    pub fn get_campaign_team(&self, id: CampaignId) -> Result<TeamName, StoreError> {
+        let campaign: Campaign = self.get_required(&key::encode_campaign(id))?;
+        Ok(campaign.overview.team)
+    }
+
+    pub fn find_spec(&self, id: CampaignId) -> Result<Option<CampaignSpec>, StoreError> {
+        self.get(&key::encode_data(id, CampaignData::Spec))
     }
 
     pub fn list_team_queues(&self) -> Result<Vec<TeamQueue>, StoreError> {

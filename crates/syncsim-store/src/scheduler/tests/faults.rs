@@ -397,6 +397,8 @@ proptest! {
         prop_assert_eq!(fixture.coverage_counts.len(), 47, "each seed has coverage");
         let fleet = fixture.scheduler.get_fleet_status();
         prop_assert_eq!((fleet.worker_count, fleet.job_count, fleet.lease_count), (1, 2, 0));
-        prop_assert!(fixture.scheduler.campaigns.values().all(|campaign| campaign.lease_count == 0));
+        prop_assert!(fixture.scheduler.campaigns.list_campaigns().all(|(_, campaign)| campaign.lease_count == 0));
+        let campaigns = &fixture.scheduler.campaigns;
+        prop_assert_eq!(campaigns.get_backlog(), &campaigns.rebuild_backlog());
     }
 }

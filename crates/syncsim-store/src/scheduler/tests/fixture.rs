@@ -171,6 +171,8 @@ impl Fixture {
         worker.sequence += 1;
         worker.idle_job_count = worker.job_count.saturating_sub(worker.leases.len() as u32);
         let response = self.scheduler.handle_exchange(worker.clone(), self.now);
+        // The shell does so after each call.
+        self.scheduler.campaigns.update_backlog(self.now);
         worker.timings.clear();
         for saved in self.scheduler.take_unsaved_leases(worker.id) {
             self.saved_leases.insert(saved.held.lease.campaign, saved);

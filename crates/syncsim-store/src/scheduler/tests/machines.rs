@@ -61,6 +61,30 @@ fn last_attempt_waits_for_a_machine_that_is_busy_with_another_campaign() {
 }
 
 #[test]
+fn last_attempt_goes_to_the_only_untested_machine_although_the_others_are_healthy() {
+    let mut fixture = Fixture::new();
+    let campaign = fixture.add_seeds(1);
+    let mut untested_worker = create_worker(1);
+    untested_worker.job_count = 0;
+    fixture.send_request(&mut untested_worker);
+    let mut other_worker = create_worker(2);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        fixture.take_leases(&mut other_worker);
+        fail_leases(&mut fixture, &mut other_worker);
+    }
+    let machines = &mut fixture
+        .scheduler
+        .campaigns
+        .get_mut(&campaign)
+        .unwrap()
+        .machines;
+    machines.record_result(other_worker.machine);
+    assert_eq!(fixture.take_leases(&mut other_worker), []);
+    untested_worker.job_count = 1;
+    assert_eq!(fixture.take_leases(&mut untested_worker).len(), 1);
+}
+
+#[test]
 fn last_attempt_waits_for_no_machine_that_cannot_run_the_campaign() {
     for is_too_old in [false, true] {
         let mut fixture = Fixture::new();

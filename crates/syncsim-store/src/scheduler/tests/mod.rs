@@ -4,5 +4,6 @@ pub(super) mod fixture;
 mod machines;
 mod policy;
 mod rejections;
+mod scale;
 mod sharing;
 mod shrinking;

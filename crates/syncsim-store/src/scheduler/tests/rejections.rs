@@ -94,30 +94,8 @@ fn worker_that_rejects_a_campaign_runs_the_others_of_its_build() {
         Some("the limit is too low")
     );
     assert_eq!(get_reason(runnable), None);
-    assert_eq!(fixture.scheduler.list_blocked_teams()[0].campaign_count, 1);
-}
-
-#[test]
-fn thousands_of_blocked_campaigns_are_ranked_for_few_waiting_workers_at_a_time() {
-    let mut fixture = Fixture::new();
-    let mut key = None;
-    for index in 0..4_000 {
-        let campaign =
-            fixture.add_campaign(&format!("team-{}", index / 100), "rejected", MANY_SEEDS);
-        key = Some(BuildKey::from(&fixture.definitions[&campaign].spec));
-    }
-    let now = fixture.now;
-    for number in 1..=10 {
-        let mut worker = create_worker(number);
-        (worker.sequence, worker.idle_job_count, worker.wait_millis) = (1, 1, 1_000);
-        worker.builds = vec![HeldBuild {
-            key: key.clone().unwrap(),
-            state: BuildState::Rejected("no python".to_owned()),
-        }];
-        assert!(fixture.scheduler.handle_exchange(worker, now).is_none());
-    }
-    let mut expected = fixture.scheduler.waiting_workers.clone();
-    expected.rotate_left(2);
-    fixture.scheduler.serve_waiting_workers(now);
-    assert_eq!(fixture.scheduler.waiting_workers, expected);
+    let blocked = fixture
+        .scheduler
+        .find_blocked_team(&"notes".parse().unwrap());
+    assert_eq!(blocked.unwrap().campaign_count, 1);
 }

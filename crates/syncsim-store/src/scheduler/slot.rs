@@ -1,0 +1,18 @@
+//! The kinds of job slots.
+
+use syncsim_farm::id::CampaignId;
+
+/// Work is short compared with this many times as much.
+pub(super) const SHORT_WORK_FACTOR: u32 = 4;
+
+/// The job slot that a new lease is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum JobSlot {
+    Idle,
+    /// The lease waits on the worker until a slot is idle.
+    Prefetch,
+    /// The lease replaces a preemptible task of this campaign.
+    Preempted(CampaignId),
+    /// The lease runs beside a long task of another campaign.
+    Shared,
+}

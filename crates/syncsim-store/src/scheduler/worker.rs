@@ -1,0 +1,69 @@
+//! What the scheduler knows of one connected worker.
+
+use std::collections::BTreeMap;
+
+use syncsim_farm::id::{CampaignId, LeaseId};
+use syncsim_farm::message::{BuildKey, BuildState, Lease, WorkerState};
+use tokio::time::Instant;
+
+use super::lease::ActiveLease;
+use super::work_kind::get_work_policy;
+
+pub(super) struct Worker {
+    /// The latest request, without its leases, and with the builds offered since.
+    pub state: WorkerState,
+    pub leases: BTreeMap<LeaseId, ActiveLease>,
+    pub last_contact_at: Instant,
+    pub last_offer_at: Option<Instant>,
+    /// When its latest lease of a task queue ended.
+    pub last_queue_lease_at: Option<Instant>,
+    /// Only `Fleet` changes it, together with its indexes.
+    pub held_request: Option<HeldRequest>,
+}
+
+/// A long poll that has no answer yet.
+#[derive(Clone, Copy)]
+pub(super) struct HeldRequest {
+    pub deadline: Instant,
+    /// Workers with lower numbers are served first.
+    pub number: u64,
+}
+
+impl Worker {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            state: WorkerState::default(),
+            leases: BTreeMap::new(),
+            last_contact_at: now,
+            last_offer_at: None,
+            last_queue_lease_at: None,
+            held_request: None,
+        }
+    }
+
+    pub fn list_leases(&self) -> impl DoubleEndedIterator<Item = &Lease> {
+        self.leases.values().map(|active| &active.lease)
+    }
+
+    pub fn list_preemptible_leases(&self) -> impl DoubleEndedIterator<Item = &Lease> {
+        self.list_leases()
+            .filter(|lease| get_work_policy(lease.task.get_kind()).is_preemptible)
+    }
+
+    pub fn has_isolated_lease(&self) -> bool {
+        self.list_leases().any(|lease| lease.is_isolated)
+    }
+
+    pub fn list_builds(&self, state: BuildState) -> impl Iterator<Item = &BuildKey> {
+        let builds = self.state.builds.iter();
+        builds
+            .filter(move |build| build.state == state)
+            .map(|build| &build.key)
+    }
+
+    /// Returns why the worker cannot run the campaign `id`, although it can run its build.
+    pub fn find_campaign_rejection(&self, id: CampaignId) -> Option<&str> {
+        let mut rejections = self.state.rejected_campaigns.iter();
+        rejections.find_map(|(other, reason)| (*other == id).then_some(reason.as_str()))
+    }
+}
