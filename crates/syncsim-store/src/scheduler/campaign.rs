@@ -1,5 +1,6 @@
 //! The work of one campaign: which tasks are left, and which of them the next lease gets.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -69,6 +70,8 @@ pub(super) struct Campaign {
     is_resumed: bool,
     /// Whether the leader has loaded it at its start.
     pub is_inherited: bool,
+    /// The lowest pending index when this leader first saw a lease of the campaign.
+    first_lowest_index: OnceCell<Option<u64>>,
 }
 
 impl Campaign {
@@ -93,6 +96,7 @@ impl Campaign {
             added_at: now,
             is_resumed: false,
             is_inherited: false,
+            first_lowest_index: OnceCell::new(),
         }
     }
 
@@ -179,7 +183,16 @@ impl Campaign {
         self.is_resumed && now < self.added_at + REANNOUNCEMENT_PERIOD
     }
 
-    pub fn find_lowest_pending_index(&self) -> Option<u64> {
+    /// Returns the lowest seed that the earlier leader has left pending.
+    pub fn find_lowest_inherited_index(&self) -> Option<u64> {
+        let find_index = || {
+            self.find_lowest_pending_index()
+                .filter(|_| self.is_inherited)
+        };
+        *self.first_lowest_index.get_or_init(find_index)
+    }
+
+    fn find_lowest_pending_index(&self) -> Option<u64> {
         let untouched_index = self.untouched.get_lowest(1).map(|indexes| indexes.start);
         (untouched_index
             .into_iter()

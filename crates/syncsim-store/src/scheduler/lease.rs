@@ -87,8 +87,10 @@ impl ActiveLease {
             .has_task_in(self.indexes.clone())
     }
 
-    pub fn has_lowest_seed(&self, campaign: &Campaign) -> bool {
-        (campaign.find_lowest_pending_index()).is_some_and(|index| self.indexes.contains(&index))
+    pub fn has_lowest_inherited_seed(&self, campaign: &Campaign) -> bool {
+        campaign
+            .find_lowest_inherited_index()
+            .is_some_and(|index| self.indexes.contains(&index))
     }
 
     /// Releases the tasks before `remaining`, whose records the worker has reported.

@@ -2,7 +2,8 @@
 //!
 //! Such a seed soon is the lowest pending one of a campaign that has outlasted a leader. So the next
 //! leader saves each lease of that seed before it starts, and the one after it waits for the holder
-//! as for a worker of its own.
+//! as for a worker of its own. Each saved lease delays a reply by a commit, so the leases of later
+//! seeds are not saved.
 
 use syncsim_farm::id::WorkerId;
 use syncsim_farm::message::{HeldLease, Task};
@@ -30,9 +31,7 @@ impl Scheduler {
             let is_started = active.is_started && active.lease.is_isolated;
             if matches!(active.lease.task, Task::Execute { .. })
                 && active.saved_start != Some(is_started)
-                && campaign.is_some_and(|campaign| {
-                    campaign.is_inherited && active.has_lowest_seed(campaign)
-                })
+                && campaign.is_some_and(|campaign| active.has_lowest_inherited_seed(campaign))
             {
                 active.saved_start = Some(is_started);
                 leases.push(SavedLease {

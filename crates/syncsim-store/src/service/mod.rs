@@ -18,6 +18,7 @@ mod version;
 
 use std::sync::{Arc, Mutex};
 
+use futures_util::future::try_join_all;
 use openraft::rt::WatchReceiver;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{self, CampaignId};
@@ -240,11 +241,11 @@ impl RequestContext<'_> {
             mut response,
             unsaved_leases,
         } = leadership.scheduler.answer_exchange(worker).await;
-        if self.node.state.get_enabled_version() >= ProtocolVersion(4) {
-            for lease in unsaved_leases {
-                let _pending_commit = leadership.scheduler.begin_commit(worker_id);
-                self.propose(Operation::SaveLease(lease)).await?;
-            }
+        if !unsaved_leases.is_empty() && self.node.state.get_enabled_version() >= ProtocolVersion(4)
+        {
+            let _pending_commit = leadership.scheduler.begin_commit(worker_id);
+            let save_lease = |lease| self.propose(Operation::SaveLease(lease));
+            try_join_all(unsaved_leases.into_iter().map(save_lease)).await?;
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
         leadership.lock_shrink_states().attach_states(&mut response);
