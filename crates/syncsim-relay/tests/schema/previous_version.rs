@@ -12,7 +12,7 @@ use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_relay::RelayEngine;
 
-use crate::replica::{Document, NO_DEFECT};
+use crate::replica::Document;
 
 /// Fields of the collection `card`, one of each type.
 const ADDED_FIELDS: [&str; 6] = [
@@ -26,7 +26,7 @@ const ADDED_FIELDS: [&str; 6] = [
 const ADDED_COLLECTION: &str = "folder";
 const SEED_COUNT: u64 = 300;
 
-type InnerEngine = RelayEngine<Document<NO_DEFECT>>;
+type InnerEngine = RelayEngine<Document>;
 
 /// Its previous version stores what it does not know, and does not show it.
 struct VersionedEngine(InnerEngine);

@@ -2,6 +2,7 @@
 //! order of their timestamps.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,12 @@ pub const REFUSES_RECREATED_PARENTS: u8 = 14;
 /// A move is shown only after another operation on its item.
 pub const SHOWS_MOVES_LATE: u8 = 15;
 
+thread_local! {
+    /// The variant of every `Document` of this thread. As a const parameter, it would compile the
+    /// simulator once for each variant.
+    pub static VARIANT: Cell<u8> = const { Cell::new(NO_DEFECT) };
+}
+
 type OperationId = (u64, u64);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,14 +76,14 @@ struct ItemState {
     movers: BTreeMap<u32, u64>,
 }
 
-pub struct Document<const VARIANT: u8> {
+pub struct Document {
     id: ReplicaId,
     timestamp: u64,
     operations: BTreeMap<ItemId, BTreeMap<OperationId, Operation>>,
     states: BTreeMap<ItemId, ItemState>,
 }
 
-impl<const VARIANT: u8> Document<VARIANT> {
+impl Document {
     fn get_state(&mut self, id: ItemId) -> &ItemState {
         self.states.entry(id).or_insert_with(|| {
             let mut state = ItemState::default();
@@ -85,7 +92,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
             for (&id, operation) in operations {
                 let is_hidden = Some(id) == last_id
                     && matches!(
-                        (VARIANT, &operation.edit.change),
+                        (VARIANT.get(), &operation.edit.change),
                         (SHOWS_WRITES_LATE, Change::Set { .. })
                             | (SHOWS_MOVES_LATE, Change::MoveElement { .. })
                     );
@@ -103,7 +110,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
     fn apply_operation(state: &mut ItemState, id: OperationId, operation: &Operation) {
         let edit = &operation.edit;
         match &edit.change {
-            Change::Create { .. } if VARIANT == KEEPS_TOMBSTONES && state.item.is_some() => {}
+            Change::Create { .. } if VARIANT.get() == KEEPS_TOMBSTONES && state.item.is_some() => {}
             Change::Create { .. } => {
                 state.has_concurrent_creations = state.exists;
                 state.item = edit.apply_to(None);
@@ -112,12 +119,12 @@ impl<const VARIANT: u8> Document<VARIANT> {
                 state.lists.clear();
             }
             Change::Delete {} => state.exists = false,
-            _ if VARIANT == FREEZES_AFTER_CONCURRENT_CREATIONS
+            _ if VARIANT.get() == FREEZES_AFTER_CONCURRENT_CREATIONS
                 && state.has_concurrent_creations => {}
             Change::InsertText { text, .. } => {
                 let sequence = state.texts.entry(edit.field.clone()).or_default();
                 let mut anchor = operation.positions.first().copied();
-                if VARIANT == INTERLEAVES_TEXT {
+                if VARIANT.get() == INTERLEAVES_TEXT {
                     let before = sequence
                         .0
                         .iter()
@@ -140,10 +147,10 @@ impl<const VARIANT: u8> Document<VARIANT> {
                 if let Change::MoveElement { element, .. } = edit.change {
                     let has_other_mover =
                         |element| (state.movers.get(&element)).is_some_and(|&mover| mover != id.1);
-                    if VARIANT == KEEPS_FIRST_MOVER && has_other_mover(element) {
+                    if VARIANT.get() == KEEPS_FIRST_MOVER && has_other_mover(element) {
                         return;
                     }
-                    if VARIANT == LOSES_MOVED_NEIGHBORS
+                    if VARIANT.get() == LOSES_MOVED_NEIGHBORS
                         && operation.left_element.is_some_and(has_other_mover)
                     {
                         operation.to_mut().positions.clear();
@@ -162,7 +169,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
         let seen = operation.seen_element.clone().unwrap_or_default();
         let is_target = |_, element: &Element| element.id == seen.id;
         let mut anchor = operation.positions.first().copied();
-        if let (FOLLOWS_NEIGHBORS, Some(left)) = (VARIANT, operation.left_element) {
+        if let (FOLLOWS_NEIGHBORS, Some(left)) = (VARIANT.get(), operation.left_element) {
             let neighbor = list.list_visible().find(|entry| entry.1.id == left);
             anchor = neighbor
                 .map(|entry| entry.0)
@@ -170,17 +177,19 @@ impl<const VARIANT: u8> Document<VARIANT> {
         }
         let mut elements = list.0.iter_mut().filter_map(|entry| entry.1.as_mut());
         let target = elements.find(|element| element.id == seen.id);
-        let may_resurrect = VARIANT == WRITE_RESURRECTS || operation.edit.field == "cards";
+        let may_resurrect = VARIANT.get() == WRITE_RESURRECTS || operation.edit.field == "cards";
         match (&operation.edit.change, target) {
             (&Change::InsertElement { index, .. }, _) => {
-                if VARIANT == KEEPS_INDEXES {
+                if VARIANT.get() == KEEPS_INDEXES {
                     anchor = list.list_visible().take(index).last().map(|entry| entry.0);
                 }
                 list.insert_after(anchor, id, seen);
             }
             (Change::DeleteElement { .. }, _) => _ = list.remove_where(is_target),
-            (Change::MoveElement { .. }, _) if VARIANT == IGNORES_MOVES => list.0.push((id, None)),
-            (Change::MoveElement { .. }, _) if VARIANT == MOVE_DUPLICATES => {
+            (Change::MoveElement { .. }, _) if VARIANT.get() == IGNORES_MOVES => {
+                list.0.push((id, None))
+            }
+            (Change::MoveElement { .. }, _) if VARIANT.get() == MOVE_DUPLICATES => {
                 let old_position = operation
                     .positions
                     .last()
@@ -195,7 +204,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
                 let element = list.remove_where(is_target);
                 let is_deleted = element.is_none() && !may_resurrect;
                 let element = element
-                    .filter(|_| VARIANT != MOVE_OVERWRITES)
+                    .filter(|_| VARIANT.get() != MOVE_OVERWRITES)
                     .unwrap_or(seen);
                 // Later operations may refer to the position, even if it stays empty.
                 list.insert_after(anchor, id, element);
@@ -213,7 +222,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
                 );
             }
             (Change::IncrementElement { amount, .. }, Some(element))
-                if VARIANT == INCREMENT_OVERWRITES =>
+                if VARIANT.get() == INCREMENT_OVERWRITES =>
             {
                 element.counter = seen.counter + amount;
             }
@@ -247,7 +256,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
         let mut left = None;
         let mut old_position = None;
         match edit.change.clone() {
-            Change::InsertText { offset, .. } if VARIANT == INTERLEAVES_TEXT => {
+            Change::InsertText { offset, .. } if VARIANT.get() == INTERLEAVES_TEXT => {
                 operation.positions.extend(text.nth(offset.chars));
             }
             Change::InsertText { offset, .. } => {
@@ -304,7 +313,7 @@ impl<const VARIANT: u8> Document<VARIANT> {
     }
 }
 
-impl<const VARIANT: u8> Replica for Document<VARIANT> {
+impl Replica for Document {
     type Model = SchemaModel;
 
     fn get_contract() -> Contract {
@@ -327,7 +336,7 @@ impl<const VARIANT: u8> Replica for Document<VARIANT> {
     fn apply_edit(&mut self, edit: &Edit) -> EngineResult<Vec<u8>> {
         let mut operation = self.create_operation(edit);
         if let (REFUSES_RECREATED_PARENTS, Change::SetParent { parent }) =
-            (VARIANT, &mut operation.edit.change)
+            (VARIANT.get(), &mut operation.edit.change)
             && parent.is_some_and(|parent| self.has_deletion(parent))
         {
             *parent = None;

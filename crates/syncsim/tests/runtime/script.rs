@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 use std::fmt::Display;
+use std::pin::Pin;
+use std::rc::Rc;
 
 use syncsim::model::rows::{Row, RowEdit, RowModel};
 use syncsim::runtime::{AsyncAdapter, AsyncClient, AsyncEngine, with_context};
@@ -32,16 +34,23 @@ pub async fn do_nothing() -> EngineResult<()> {
     Ok(())
 }
 
-struct Script<C, B>(C, B);
+/// With a type parameter for each function, every script would compile the simulator again.
+type ScriptFunction = Box<dyn Fn() -> Pin<Box<dyn Future<Output = EngineResult<()>>>>>;
+
+struct Script(ScriptFunction, ScriptFunction);
+
+fn box_function(function: impl AsyncFn() -> EngineResult<()> + 'static) -> ScriptFunction {
+    let function = Rc::new(function);
+    Box::new(move || {
+        let function = Rc::clone(&function);
+        Box::pin(async move { function().await })
+    })
+}
 
 /// Shows no rows, and records its edits in the log.
 pub struct EmptyClient;
 
-impl<C, B> AsyncEngine for Script<C, B>
-where
-    C: AsyncFn() -> EngineResult<()> + 'static,
-    B: AsyncFn() -> EngineResult<()> + 'static,
-{
+impl AsyncEngine for Script {
     type Model = RowModel;
     type Client = EmptyClient;
 
@@ -116,7 +125,8 @@ pub fn run_script(
     run_backend: impl AsyncFn() -> EngineResult<()> + 'static,
 ) -> Result<Vec<(u64, String)>, Box<Violation>> {
     let plan = create_plan(steps);
-    let engine = AsyncAdapter::new(Script(start_client, run_backend));
+    let script = Script(box_function(start_client), box_function(run_backend));
+    let engine = AsyncAdapter::new(script);
     let outcome = execute_plan(&engine, &plan, Box::new(NullObserver)).outcome;
     let log = LOG.take();
     match outcome {
