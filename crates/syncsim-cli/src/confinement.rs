@@ -8,8 +8,8 @@ use syncsim_executor::{check_confinement, protect_path, tolerate_listing};
 use crate::output::{DEFAULT_PARENT_DIRECTORY, FARM_DIRECTORY_NAME};
 use crate::terminal::print_warning;
 
-/// Hides from engines the keys that an interrupted campaign has left in `output_directory`, or in a
-/// default output directory.
+/// Hides from engines the farm that an interrupted campaign has left in `output_directory`, or in a
+/// default output directory. That of an earlier release has private keys.
 pub fn protect_local_farms(output_directory: Option<&Path>) {
     let farm_directory = output_directory.map(|directory| directory.join(FARM_DIRECTORY_NAME));
     for path in farm_directory

@@ -37,7 +37,9 @@ pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
-pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions};
+pub use self::extraction::{
+    TemporaryDirectory, delete_abandoned_extractions, delete_own_extractions,
+};
 #[cfg(target_os = "linux")]
 pub use self::monitor::ProcessTable;
 pub use self::monitor::unpin_thread;

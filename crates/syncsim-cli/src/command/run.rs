@@ -141,7 +141,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         }
     };
     if summary.complete {
-        // The results are durable, and the directory is often published: it must not keep private keys.
+        // The results are durable, so nothing needs the farm's data any longer.
         delete_local_farm(&farm_path)?;
     }
     print_summary(&summary, &output_path, arguments.json)

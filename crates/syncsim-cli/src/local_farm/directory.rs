@@ -5,11 +5,10 @@
 
 use std::path::{Path, PathBuf};
 
-use syncsim_farm::authority::MAX_VALIDITY;
 use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
 use syncsim_farm::identity::TeamName;
 
-use super::create_farm;
+use super::initialize_stores;
 use crate::error::{CliError, CliResult};
 use crate::output::{
     TEMPORARY_FILE_PREFIX, create_directory, get_parent_directory, remove_path, sync_path,
@@ -68,7 +67,7 @@ pub fn record_orderly_end(directory: &Path) {
     _ = std::fs::remove_file(directory.join(BOOT_ID_FILE_NAME));
 }
 
-/// Replaces what an earlier local farm has left in `directory`.
+/// Replaces what an earlier local farm has left in `directory`. The new farm has no credentials.
 pub fn create_local_farm(directory: &Path, store_addresses: Vec<String>) -> CliResult<()> {
     check_no_foreign_farm(directory)?;
     delete_local_farm(directory)?;
@@ -79,8 +78,8 @@ pub fn create_local_farm(directory: &Path, store_addresses: Vec<String>) -> CliR
         teams: vec![TeamName::default()],
         worker_port: 0,
     };
-    // No key leaves the directory, and no operator would renew one.
-    create_farm(directory, &options, MAX_VALIDITY)?;
+    FarmDirectory::new(directory).generate_configs(&options)?;
+    initialize_stores(directory, &options)?;
     rename_marker(directory, DISPOSABLE_FILE_NAME, INITIALIZED_FILE_NAME)
 }
 

@@ -24,8 +24,13 @@ use crate::output::sync_tree;
 
 /// Generates the certificates and configuration files of a farm, and bootstraps its store nodes.
 pub fn create_farm(directory: &Path, options: &FarmOptions, validity: Duration) -> CliResult<()> {
+    FarmDirectory::new(directory).generate_with_validity(options, validity)?;
+    initialize_stores(directory, options)
+}
+
+/// Bootstraps the store nodes of a generated farm, and syncs all of `directory`.
+fn initialize_stores(directory: &Path, options: &FarmOptions) -> CliResult<()> {
     let farm = FarmDirectory::new(directory);
-    farm.generate_with_validity(options, validity)?;
     for store in 1..=options.store_addresses.len() as u64 {
         syncsim_store::initialize_store(&StoreConfig::load(&farm.get_store_config_path(store))?)?;
     }

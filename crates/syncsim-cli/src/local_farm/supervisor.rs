@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use syncsim_executor::{Build, delete_abandoned_extractions};
+use syncsim_executor::{Build, TemporaryDirectory, delete_abandoned_extractions};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, WorkerConfig};
 use syncsim_farm::identity::TeamName;
@@ -30,6 +30,9 @@ pub struct LocalFarm {
     directory: PathBuf,
     stores: NodeGroup,
     workers: NodeGroup,
+    /// Users publish the output directory, so no key is ever written there. Each start issues new
+    /// ones, which also lets another machine resume the campaign.
+    _credential_directory: TemporaryDirectory,
 }
 
 /// Nodes that are stopped together.
@@ -49,6 +52,7 @@ impl LocalFarm {
         let farm = FarmDirectory::new(directory);
         let client_config_path = farm.get_client_config_path(&TeamName::default());
         let listeners;
+        let store_addresses;
         if has_resumable_farm(directory)? {
             let saved_count = ClientConfig::load(&client_config_path)?
                 .farm
@@ -59,15 +63,16 @@ impl LocalFarm {
                     "the interrupted campaign keeps its --store-count of {saved_count}"
                 ));
             }
-            let store_addresses;
             (listeners, store_addresses) = bind_listeners(saved_count)?;
-            farm.set_store_addresses(&store_addresses)?;
             record_resumption(directory, saved_count)?;
         } else {
-            let store_addresses;
             (listeners, store_addresses) = bind_listeners(store_count.unwrap_or(1))?;
-            create_local_farm(directory, store_addresses)?;
+            create_local_farm(directory, store_addresses.clone())?;
         }
+        let credential_directory = TemporaryDirectory::create_for_credentials().map_err(
+            CliError::from_io("create the local farm's keys in", &std::env::temp_dir()),
+        )?;
+        farm.issue_credentials(&credential_directory.path, &store_addresses)?;
         let stores = (1..)
             .zip(listeners)
             .map(|(store, listener)| (LocalNode::for_store(directory, store), Some(listener)));
@@ -79,6 +84,7 @@ impl LocalFarm {
             directory: directory.to_owned(),
             stores: NodeGroup::start(stores),
             workers: NodeGroup::start(workers),
+            _credential_directory: credential_directory,
         };
         // While the nodes start, this saves each worker the download from the store.
         // After an error they download it.

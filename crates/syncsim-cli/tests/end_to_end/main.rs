@@ -3,7 +3,6 @@
 mod bad_input;
 mod campaign_identity;
 mod certificates;
-mod ci_page;
 mod compare;
 #[cfg(target_os = "linux")]
 mod composition;
@@ -15,6 +14,7 @@ mod fault_tolerance;
 mod gate;
 mod hangs;
 mod init;
+mod local_keys;
 #[cfg(target_os = "linux")]
 mod machine_faults;
 mod nondeterminism;

@@ -1,4 +1,5 @@
-//! The directory of an extraction, which the last process that uses it deletes.
+//! The directory of an extraction or of a local farm's credentials, which the last process that
+//! uses it deletes.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -10,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use syncsim_blob::map_in_parallel;
 
 const DIRECTORY_PREFIX: &str = "syncsim-extracted-build-";
+const CREDENTIALS_PREFIX: &str = "syncsim-credentials-";
 /// A command waits for the deletion before it exits, so a large build is deleted on several threads.
 const DELETION_BATCH_FILE_COUNT: usize = 256;
 const LOCK_FILE_NAME: &str = "lock";
@@ -26,18 +28,30 @@ fn lock_used_directories() -> MutexGuard<'static, Option<BTreeMap<PathBuf, Locks
     USED_DIRECTORIES.lock().expect("no holder panicked")
 }
 
-pub(super) struct ExtractionDirectory {
+/// A directory that only its owner can access. If its process is killed, the next process that
+/// creates one in the same parent deletes it.
+pub struct TemporaryDirectory {
     pub path: PathBuf,
     locks: Locks,
 }
 
-impl ExtractionDirectory {
+impl TemporaryDirectory {
+    /// Creates a directory in `TMPDIR`, which confined engines cannot read. Its path is absolute.
+    pub fn create_for_credentials() -> io::Result<Self> {
+        let parent = std::path::absolute(std::env::temp_dir())?;
+        Self::create_with_prefix(&parent, CREDENTIALS_PREFIX)
+    }
+
     /// Creates a directory in `parent` that [`list_directories`] finds by `label`.
-    pub fn create(parent: &Path, label: &str) -> io::Result<Self> {
+    pub(super) fn create(parent: &Path, label: &str) -> io::Result<Self> {
+        Self::create_with_prefix(parent, &format!("{DIRECTORY_PREFIX}{label}"))
+    }
+
+    fn create_with_prefix(parent: &Path, prefix: &str) -> io::Result<Self> {
         delete_abandoned_directories(parent);
         let mut used_directories = lock_used_directories();
         let directory = tempfile::Builder::new()
-            .prefix(&format!("{DIRECTORY_PREFIX}{label}"))
+            .prefix(prefix)
             .permissions(fs::Permissions::from_mode(0o700))
             .tempdir_in(parent)?;
         // The file gets its name only once it is locked, or it would look abandoned.
@@ -49,7 +63,7 @@ impl ExtractionDirectory {
     }
 
     /// Uses a directory of another process, unless it is being deleted.
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
         let lock = File::open(path.join(LOCK_FILE_NAME))?;
         lock.try_lock_shared()?;
         Self::register(path, lock, &mut lock_used_directories())
@@ -75,7 +89,7 @@ impl ExtractionDirectory {
     }
 }
 
-impl Drop for ExtractionDirectory {
+impl Drop for TemporaryDirectory {
     fn drop(&mut self) {
         release_directory(&self.path, &self.locks);
         if let Some(directories) = &mut *lock_used_directories() {
@@ -124,7 +138,10 @@ pub fn delete_own_extractions() {
 }
 
 pub(super) fn list_directories(parent: &Path, label: &str) -> impl Iterator<Item = PathBuf> {
-    let prefix = format!("{DIRECTORY_PREFIX}{label}");
+    list_prefixed_paths(parent, format!("{DIRECTORY_PREFIX}{label}"))
+}
+
+fn list_prefixed_paths(parent: &Path, prefix: String) -> impl Iterator<Item = PathBuf> {
     (fs::read_dir(parent).into_iter().flatten().flatten())
         .filter(move |entry| entry.file_name().to_string_lossy().starts_with(&prefix))
         .map(|entry| entry.path())
@@ -137,7 +154,8 @@ pub fn delete_abandoned_extractions() {
 
 /// An error only leaves a directory in place.
 fn delete_abandoned_directories(parent: &Path) {
-    for path in list_directories(parent, "") {
+    let credential_paths = list_prefixed_paths(parent, CREDENTIALS_PREFIX.to_owned());
+    for path in list_directories(parent, "").chain(credential_paths) {
         if let Ok(lock) = File::open(path.join(LOCK_FILE_NAME))
             && lock.try_lock().is_ok()
         {

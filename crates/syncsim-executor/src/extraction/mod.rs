@@ -18,8 +18,10 @@ use syncsim_blob::{BlobCache, BlobId};
 use syncsim_runner::{Attempt, BuildDigest};
 
 use self::content_check::ContentCheck;
-use self::directory::{ExtractionDirectory, list_directories};
-pub use self::directory::{delete_abandoned_extractions, delete_own_extractions};
+use self::directory::list_directories;
+pub use self::directory::{
+    TemporaryDirectory, delete_abandoned_extractions, delete_own_extractions,
+};
 use self::tree::describe_change;
 pub use self::tree::{FILES_DIRECTORY_NAME, FileTree, RUNNER_FILE_NAME};
 use crate::build::{FileContent, find_local_cache};
@@ -35,7 +37,7 @@ const EXTRACTION_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A directory that only this user can enter, and that is deleted when no process uses it.
 pub struct Extraction {
-    directory: ExtractionDirectory,
+    directory: TemporaryDirectory,
     change_detector: Mutex<ChangeDetector>,
     content_check: Mutex<ContentCheck>,
     /// The source of a build may be gone by the time of a check.
@@ -183,7 +185,7 @@ impl<'a> Source<'a> {
                 drop(lock);
                 return self.verify_directory(result?);
             };
-            let directory = ExtractionDirectory::open(&path);
+            let directory = TemporaryDirectory::open(&path);
             drop(lock);
             match directory.and_then(|directory| self.verify_directory(directory)) {
                 Ok(extraction) => return Ok(extraction),
@@ -192,14 +194,14 @@ impl<'a> Source<'a> {
         }
     }
 
-    fn write_directory(&self, parent: &Path, label: &str) -> io::Result<ExtractionDirectory> {
-        let directory = ExtractionDirectory::create(parent, label)?;
+    fn write_directory(&self, parent: &Path, label: &str) -> io::Result<TemporaryDirectory> {
+        let directory = TemporaryDirectory::create(parent, label)?;
         FileTree::new(self.build, &self.runner, &directory.path).write_files()?;
         Ok(directory)
     }
 
     /// The detector starts before the content is read, so no change escapes both.
-    fn verify_directory(&self, directory: ExtractionDirectory) -> io::Result<Extraction> {
+    fn verify_directory(&self, directory: TemporaryDirectory) -> io::Result<Extraction> {
         let root = &directory.path;
         let tree = FileTree::new(self.build, &self.runner, root);
         let runtime_files = list_runtime_files(self.build);

@@ -1,9 +1,10 @@
 //! Generates the keys and configuration files of a farm's roles.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{Authority, DEFAULT_VALIDITY};
+use super::storage::delete_credentials;
+use super::{Authority, DEFAULT_VALIDITY, MAX_VALIDITY};
 use crate::config::{
     CONFIG_VERSION, ClientConfig, ConfigError, FarmAccess, StoreConfig, WorkerConfig,
     validate_access,
@@ -24,6 +25,45 @@ impl FarmDirectory {
         options: &FarmOptions,
         validity: Duration,
     ) -> Result<(), ConfigError> {
+        let farm = self.create_access(options)?;
+        Authority::create(self, &farm, &options.teams, validity)?;
+        self.write_configs(farm, options)
+    }
+
+    /// Like [`Self::generate`], without keys and certificates. [`Self::issue_credentials`] adds them.
+    pub fn generate_configs(&self, options: &FarmOptions) -> Result<(), ConfigError> {
+        self.write_configs(self.create_access(options)?, options)
+    }
+
+    /// Creates a new authority with a key for each role in `credential_directory`, which must be
+    /// absolute. Every configuration file then has those credentials and `store_addresses`, and the
+    /// farm's earlier credentials are deleted. No node may be running. The data stays valid, because
+    /// it depends on the cluster ID and on no key.
+    pub fn issue_credentials(
+        &self,
+        credential_directory: &Path,
+        store_addresses: &[String],
+    ) -> Result<(), ConfigError> {
+        debug_assert!(credential_directory.is_absolute());
+        let credentials = FarmDirectory::new(credential_directory);
+        let worker = WorkerConfig::load(&self.get_worker_config_path())?;
+        let teams = self.list_teams();
+        // No operator would renew a certificate.
+        Authority::create(&credentials, &worker.farm, &teams, MAX_VALIDITY)?;
+        self.update_access(|identity, farm| {
+            *farm = FarmAccess::new(farm.cluster_id, store_addresses.to_vec());
+            farm.resolve_paths(&credentials.get_role_directory(identity));
+        })?;
+        // A node also keeps the registry that it enforces with its data.
+        let mut registry_directories = vec![worker.cache_directory];
+        for (node_id, _) in worker.farm.list_stores() {
+            let config = StoreConfig::load(&self.get_store_config_path(node_id))?;
+            registry_directories.push(config.data_directory);
+        }
+        delete_credentials(self, &worker.farm, &registry_directories)
+    }
+
+    fn create_access(&self, options: &FarmOptions) -> Result<FarmAccess, ConfigError> {
         if self.is_generated() {
             return Err(ConfigError::from_message(
                 self.get_root(),
@@ -36,7 +76,10 @@ impl FarmDirectory {
         );
         validate_access(CONFIG_VERSION, &farm)
             .map_err(|message| ConfigError::from_message(self.get_root(), message))?;
-        Authority::create(self, &farm, &options.teams, validity)?;
+        Ok(farm)
+    }
+
+    fn write_configs(&self, farm: FarmAccess, options: &FarmOptions) -> Result<(), ConfigError> {
         for (node_id, _) in farm.list_stores() {
             StoreConfig::new(node_id, farm.clone()).save(&self.get_store_config_path(node_id))?;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -267,6 +268,41 @@ impl Authority {
         move_path(&data_path, &new_path, Durability::Immediate)?;
         Ok(Some(new_path))
     }
+}
+
+/// Deletes the authority of `directory`, the keys, certificates and registries of its roles, and
+/// the registry in each of `registry_directories`.
+pub(super) fn delete_credentials(
+    directory: &FarmDirectory,
+    farm: &FarmAccess,
+    registry_directories: &[PathBuf],
+) -> Result<(), ConfigError> {
+    let check_deletion = |path: &Path, result: io::Result<()>| match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(ConfigError::from_io("delete", path)),
+    };
+    let authority_directory = get_authority_directory(directory);
+    let result = std::fs::remove_dir_all(&authority_directory);
+    check_deletion(&authority_directory, result)?;
+    let mut paths: Vec<PathBuf> = registry_directories
+        .iter()
+        .map(|path| path.join(REGISTRY_FILE_NAME))
+        .collect();
+    for identity in list_identities(farm, &directory.list_teams()) {
+        let role_directory = directory.get_role_directory(&identity);
+        let names = [
+            PRIVATE_KEY_FILE_NAME,
+            NEXT_PRIVATE_KEY_FILE_NAME,
+            CERTIFICATE_FILE_NAME,
+            AUTHORITY_CERTIFICATE_FILE_NAME,
+            REGISTRY_FILE_NAME,
+            ENFORCED_REGISTRY_FILE_NAME,
+        ];
+        paths.extend(names.map(|name| role_directory.join(name)));
+    }
+    paths
+        .iter()
+        .try_for_each(|path| check_deletion(path, std::fs::remove_file(path)))
 }
 
 fn get_authority_directory(directory: &FarmDirectory) -> PathBuf {

@@ -75,29 +75,33 @@ impl FarmDirectory {
         self.get_worker_config_path().exists()
     }
 
-    /// Moves the store nodes to new addresses in every file. All other settings and the data stay.
-    pub fn set_store_addresses(&self, addresses: &[String]) -> Result<(), ConfigError> {
+    /// Applies `update` to the `farm` table of each role's file. It must keep the store count.
+    /// A store node then listens on its new address, and all other settings stay.
+    pub(crate) fn update_access(
+        &self,
+        update: impl Fn(&Identity, &mut FarmAccess),
+    ) -> Result<(), ConfigError> {
         let worker_path = self.get_worker_config_path();
         let mut worker: WorkerConfig = read_toml(&worker_path)?;
         let old_count = worker.farm.store_addresses.len();
-        let new_count = addresses.len();
+        update(&Identity::Worker, &mut worker.farm);
+        let new_count = worker.farm.store_addresses.len();
         if old_count != new_count {
             let message = format!("the farm has {old_count} store nodes, not {new_count}");
             return Err(ConfigError::from_message(&worker_path, message));
         }
-        worker.farm.store_addresses = addresses.to_vec();
         worker.save(&worker_path)?;
         for (node_id, address) in worker.farm.list_stores() {
             let path = self.get_store_config_path(node_id);
             let mut store: StoreConfig = read_toml(&path)?;
-            store.farm.store_addresses = addresses.to_vec();
+            update(&Identity::Store(node_id), &mut store.farm);
             store.listen_address = choose_listen_address(address);
             store.save(&path)?;
         }
         for team in self.list_teams() {
             let path = self.get_client_config_path(&team);
             let mut client: ClientConfig = read_toml(&path)?;
-            client.farm.store_addresses = addresses.to_vec();
+            update(&Identity::Client { team }, &mut client.farm);
             client.save(&path)?;
         }
         Ok(())

@@ -64,7 +64,7 @@ impl FarmAccess {
         (1..).zip(self.store_addresses.iter().map(String::as_str))
     }
 
-    fn resolve_paths(&mut self, directory: &Path) {
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
         for path in [
             &mut self.authority_certificate_file,
             &mut self.certificate_file,
