@@ -64,6 +64,7 @@ fn describe_kind(kind: &str) -> Option<&'static str> {
         "resurrected_value" => "Deleted content comes back",
         "state_changed" => "The state changes after it should have settled",
         "unacknowledged_edit" => "An edit is never acknowledged",
+        "unfinished_start" => "A client never finishes starting",
         "unknown_item" => "An item appears that nobody created",
         "unknown_value" => "A value appears that nobody wrote",
         _ => return None,

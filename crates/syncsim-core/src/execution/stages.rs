@@ -219,15 +219,27 @@ impl<E: Engine> Simulation<'_, E> {
         let has_settled_edit = (settled.list_agreed_states())
             .any(|(notebook, state)| self.model.shows_any_edit(notebook, state));
         let planned_count = self.planned_edit_count;
-        let vacuity = (self.checkers).find_vacuity(
-            planned_count,
-            self.executed_edit_count,
-            self.has_visible_edit,
-        );
-        if vacuity.is_some()
-            || !(self.checkers).has_kept_no_edit(self.has_visible_edit, has_settled_edit)
+        let omission = self
+            .checkers
+            .describe_omitted_edits(planned_count, self.executed_edit_count);
+        if omission.is_some() {
+            return Ok(omission);
+        }
+        if !self.has_visible_edit && self.checkers.expects_visible_edit() {
+            // A custom model's edits may have no effect, as an `undo` of nothing has none.
+            let may_have_no_effect = E::Model::VIEW_SCHEMA.is_none() && planned_count > 0;
+            if may_have_no_effect && self.run_control_edits()? == Some(true) {
+                return Ok(None);
+            }
+            return Ok(Some(format!(
+                "none of the plan's {planned_count} edits was ever visible on a client"
+            )));
+        }
+        if !self
+            .checkers
+            .has_kept_no_edit(self.has_visible_edit, has_settled_edit)
         {
-            return Ok(vacuity);
+            return Ok(None);
         }
         let keeps_edits = self.run_control_edits()?;
         if keeps_edits.unwrap_or_else(|| !self.checkers.has_many_rejections()) {
@@ -247,7 +259,10 @@ impl<E: Engine> Simulation<'_, E> {
                 return State::ProbePassed(probes.abandon_control());
             }
             (Abort::HarnessError(error), _) => Outcome::HarnessError(*error),
-            (Abort::Violation(mut violation), None) => {
+            (Abort::Violation(violation), None) => {
+                let mut violation = self
+                    .checkers
+                    .attribute_to_unfinished_start(violation, self.world.now);
                 violation.complete_details();
                 Outcome::Fail(violation)
             }

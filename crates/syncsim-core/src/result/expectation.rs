@@ -156,6 +156,7 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         "syncing_after_settlement" => "the status is `synced` once all clients have converged",
         "timer_leak" => "the number of periodic timers stays bounded",
         "unacknowledged_edit" => "{edit} is acknowledged or rejected before the settlement timeout",
+        "unfinished_start" => "a client finishes starting once the faults have ended",
         "unknown_item" => "{item} is absent",
         "unknown_value" => "{item} has only values that edits wrote there",
         "unlisted_item" => "an item that can be read is listed",

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use syncsim_core::contract::{Check, Contract, TransportMode};
+use syncsim_core::engine::file_system::Access;
 use syncsim_core::engine::{Context, Event, SyncScope};
 use syncsim_core::id::{NodeId, NotebookId};
 use syncsim_core::plan::{Action, NetworkCondition, Plan, action};
@@ -92,6 +93,38 @@ fn default_budget_admits_polling_and_no_livelock() {
         let execution = execute_script(&create_one_edit_plan(), script);
         let outcome = execution.describe_outcome();
         assert_eq!(outcome, expected, "{trigger:?}, {period_millis} ms");
+    }
+}
+
+#[test]
+fn store_into_a_mapping_is_a_write_only_if_it_causes_disk_traffic() {
+    let client = Trigger::Start(AUTHOR_NODE);
+    for (trigger, syncs, expected) in [
+        (client, false, "pass"),
+        (Trigger::Edit, false, "pass"),
+        (client, true, ENDLESS_ACTIVITY),
+        (Trigger::Edit, true, ENDLESS_ACTIVITY),
+    ] {
+        // A JVM stores its clock into its `hsperfdata` file at this rate.
+        let script = add_ticks(trigger, 50, move |_, context| {
+            let ticks = context.get_simulator_time().as_micros().to_le_bytes();
+            let file = context.open_file("counters");
+            if context.read_file(file).is_empty() {
+                context.write_file(file, 0, &ticks);
+            }
+            let handle = context.open_handle(file, Access::ReadWrite).unwrap();
+            context.store_mapped_pages(handle, 0, &ticks).unwrap();
+            if syncs {
+                context.start_handle_sync(handle).unwrap();
+            }
+            context.close_handle(handle).unwrap();
+        });
+        let execution = execute_script(&create_one_edit_plan(), script);
+        assert_eq!(
+            execution.describe_outcome(),
+            expected,
+            "{trigger:?}, {syncs}"
+        );
     }
 }
 

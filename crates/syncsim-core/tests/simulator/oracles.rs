@@ -1,6 +1,6 @@
 //! Each oracle and each harness error can occur.
 
-use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::contract::{AcknowledgementLevel, EditKind};
 use syncsim_core::engine::{Context, Event};
 use syncsim_core::id::{ClientId, EditId, NodeId};
 use syncsim_core::plan::{Action, ClientPlan, action};
@@ -272,6 +272,73 @@ fn rejecting_every_edit_is_vacuous_unless_the_engine_keeps_a_later_one() {
         assert_eq!(execution.result.coverage.required_edit_count, 0);
         assert_eq!(execution.result.coverage.checked_edit_count, 0);
     }
+}
+
+#[test]
+fn plan_of_only_undo_edits_is_vacuous_only_if_no_declared_kind_has_an_effect() {
+    let undo_kind = EditKind::Custom(UNDO_KIND.to_owned());
+    let mut undo = create_edit(AUTHOR);
+    if let Action::Edit(intent) = &mut undo {
+        intent.kind = undo_kind.clone();
+    }
+    let plan = create_plan([(1_000, undo.clone()), (2_000, undo)]);
+    for (applies_other_kinds, expected) in [(true, "pass"), (false, "vacuous_execution")] {
+        let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
+        contract.edit_kinds = [undo_kind.clone(), EditKind::Custom("write".to_owned())].into();
+        let execution = execute_with_contract(&plan, contract, move |state, context, call| {
+            let has_effect = applies_other_kinds && EDIT_KIND.with_borrow(|kind| kind != UNDO_KIND);
+            match call {
+                Call::Edit(edit) if !has_effect => {
+                    context.acknowledge_edit(edit, AcknowledgementLevel::Local);
+                    context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+                }
+                _ => run_correct_engine(state, context, call),
+            }
+        });
+        assert_eq!(execution.describe_outcome(), expected);
+    }
+}
+
+#[test]
+fn client_that_never_finishes_starting_is_named_as_the_cause() {
+    // The node that stays loading, the second from which its starts do so, and the replaced kind.
+    for (loading_node, first_second, consequence) in [
+        (AUTHOR_NODE, 0, "durability/missing"),
+        (READER_NODE, 0, "convergence/different_states"),
+        (READER_NODE, 600, "recovery/"),
+    ] {
+        let execution = execute_with_bug(move |_, context, call| {
+            let is_loading = context.get_node_id() == loading_node
+                && context.get_simulator_time().as_secs() >= first_second;
+            match call {
+                Call::Start if is_loading => context.report_loading(true),
+                Call::Edit(edit) if is_loading => context.report_queued_edit(edit),
+                _ => return false,
+            }
+            true
+        });
+        assert_eq!(execution.describe_outcome(), "settlement/unfinished_start");
+        let violation = execution.get_violation();
+        let expected_message = format!("{loading_node} began to start at");
+        assert!(
+            violation.message.starts_with(&expected_message),
+            "{violation:?}"
+        );
+        assert!(violation.details[0].contains(consequence), "{violation:?}");
+    }
+}
+
+#[test]
+fn finished_start_does_not_replace_the_kind_of_a_failure() {
+    let execution = execute_with_bug(|_, context, call| {
+        let is_reader_start = matches!(call, Call::Start) && context.get_node_id() == READER_NODE;
+        if is_reader_start {
+            context.report_loading(true);
+            context.report_loading(false);
+        }
+        is_reader_start
+    });
+    assert_eq!(execution.describe_outcome(), "convergence/different_states");
 }
 
 #[test]

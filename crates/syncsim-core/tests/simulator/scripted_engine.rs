@@ -21,6 +21,8 @@ thread_local! {
     static IS_IN_MODEL: Cell<Option<bool>> = const { Cell::new(None) };
     /// The size of the latest prepared edit.
     pub static EDIT_SIZE_BYTES: Cell<u32> = const { Cell::new(0) };
+    /// The kind of the latest prepared edit.
+    pub static EDIT_KIND: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
 /// Asserts that a crash at this point would be attributed to the right code.
@@ -29,7 +31,13 @@ fn assert_is_in_model(expected: bool) {
     assert_eq!(IS_IN_MODEL.get().unwrap_or(expected), expected);
 }
 
-pub struct SetModel;
+/// The name of the edit kind that adds no item.
+pub const UNDO_KIND: &str = "undo";
+
+#[derive(Default)]
+pub struct SetModel {
+    undo_edits: BTreeSet<EditId>,
+}
 
 impl Model for SetModel {
     const NAME: &'static str = "set";
@@ -38,7 +46,7 @@ impl Model for SetModel {
 
     fn new(_: &Plan, _: &Contract) -> Self {
         assert_is_in_model(true);
-        Self
+        Self::default()
     }
 
     fn prepare_edit(
@@ -49,6 +57,10 @@ impl Model for SetModel {
     ) -> EngineResult<Option<String>> {
         assert_is_in_model(true);
         EDIT_SIZE_BYTES.set(intent.size_bytes);
+        EDIT_KIND.set(intent.kind.to_string());
+        if intent.kind.to_string() == UNDO_KIND {
+            self.undo_edits.insert(id);
+        }
         Ok(Some(format!("value-{}", id.0)))
     }
 
@@ -63,7 +75,8 @@ impl Model for SetModel {
         let mut required = ledger
             .get_records()
             .iter()
-            .filter(|record| record.requirement == Requirement::Required);
+            .filter(|record| record.requirement == Requirement::Required)
+            .filter(|record| !self.undo_edits.contains(&record.id));
         match required.find(|record| !state.contains_key(&ItemId(record.id.0))) {
             Some(record) => Err(Violation::new(
                 Oracle::Durability,

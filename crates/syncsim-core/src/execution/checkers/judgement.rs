@@ -145,36 +145,37 @@ impl Checkers {
         self.finish_isolation(settled)
     }
 
-    /// Returns why the execution has checked nothing, if that is so.
-    pub(in crate::execution) fn find_vacuity(
+    /// Returns why too few of the plan's edits have reached the engine, if that is so.
+    pub(in crate::execution) fn describe_omitted_edits(
         &self,
         planned_count: u32,
         executed_count: u32,
-        has_visible_edit: bool,
     ) -> Option<String> {
+        let abandoned_count = self.abandoned_edit_count;
+        if executed_count != planned_count {
+            Some(format!(
+                "only {executed_count} of the plan's {planned_count} edits were executed"
+            ))
+        } else if 2 * abandoned_count > planned_count.into() {
+            Some(format!(
+                "{abandoned_count} of the plan's {planned_count} edits were skipped, because another process of the device wrote during each attempt to read"
+            ))
+        } else {
+            None
+        }
+    }
+
+    /// Returns true if some read had to show an edit, provided that each edit has an effect.
+    pub(in crate::execution) fn expects_visible_edit(&self) -> bool {
         // Without optimistic reads, or during a start, a crash can take any number of edits before one
         // is visible.
         let applied_count = self.count_permitted_edits(|record| !record.is_queued);
         let must_show_optional_edits = applied_count >= self.compute_conclusive_count()
             && self.get_evidence().promises_optimistic_reads()
             && self.has_due_edit();
-        let abandoned_count = self.abandoned_edit_count;
-        let message = if executed_count != planned_count {
-            format!("only {executed_count} of the plan's {planned_count} edits were executed")
-        } else if 2 * abandoned_count > planned_count.into() {
-            format!(
-                "{abandoned_count} of the plan's {planned_count} edits were skipped, because another process of the device wrote during each attempt to read"
-            )
-        } else if !has_visible_edit
-            && (self.has_required_edit()
-                || self.ledger.get_records().is_empty()
-                || (must_show_optional_edits && !self.has_many_rejections()))
-        {
-            format!("none of the plan's {planned_count} edits was ever visible on a client")
-        } else {
-            return None;
-        };
-        Some(message)
+        self.has_required_edit()
+            || self.ledger.get_records().is_empty()
+            || (must_show_optional_edits && !self.has_many_rejections())
     }
 
     /// Returns true if nothing shows that the engine keeps edits. `has_visible_edit` tells whether any

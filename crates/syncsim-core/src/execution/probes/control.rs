@@ -125,7 +125,7 @@ impl<E: Engine> Simulation<'_, E> {
         let world = &self.world;
         let services = world.table.list_node_processes(NodeId::Backend).iter();
         let write_count: u64 =
-            (services.map(|&service| world.get_device(service).disk.change_count)).sum();
+            (services.map(|&service| world.get_device(service).disk.count_writes())).sum();
         let message_count = (suspended.iter())
             .flat_map(|&device| world.table.list_device_processes(device))
             .flat_map(|&process| &world.processes[process].inbox)

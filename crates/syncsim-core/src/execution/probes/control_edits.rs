@@ -9,30 +9,32 @@ use crate::contract::ItemEffect;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{ClientId, NotebookId, StepId};
+use crate::model::Model;
 use crate::plan::EditIntent;
 
 /// The number of edits of each round. A correct engine may reject some.
 const ROUND_EDIT_COUNTS: [usize; 2] = [1, 19];
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Repeats edits of the plan under new IDs. Returns whether they change the settled state of one of
+    /// Makes further edits under new IDs. Returns whether they change the settled state of one of
     /// their authors, or `None` if no author may still edit.
     pub(in crate::execution) fn run_control_edits(&mut self) -> Result<Option<bool>, Abort> {
-        let intents: Vec<EditIntent> = (self.list_repeatable_edits())
-            .flat_map(|(_, intent)| [simplify_intent(intent), intent.clone()])
-            .take(ROUND_EDIT_COUNTS.iter().sum())
-            .collect();
-        if intents.is_empty() {
+        let mut rounds = self.list_repetition_rounds();
+        // Only a built-in model knows that each of its edits has an effect. The plan of another may
+        // have only kinds such as `undo`, which need an earlier edit of another kind.
+        if E::Model::VIEW_SCHEMA.is_none() {
+            rounds.extend(self.list_declared_kind_rounds());
+        }
+        if rounds.is_empty() {
             return Ok(None);
         }
         let authors = Vec::from_iter(BTreeSet::from_iter(
-            intents.iter().map(|intent| intent.client),
+            rounds.iter().flatten().map(|intent| intent.client),
         ));
         self.resume_idle_system("control_edits");
         let initial_digests = self.read_digests(&authors)?;
-        let mut intents = intents.into_iter().cycle();
-        for edit_count in ROUND_EDIT_COUNTS {
-            for intent in intents.by_ref().take(edit_count) {
+        for round in rounds {
+            for intent in round {
                 self.repeated_edit = Some(intent);
                 self.repeat_edit()?;
             }
@@ -44,14 +46,60 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(Some(false))
     }
 
+    /// Returns the rounds that repeat edits of the plan, or none if no edit is repeatable.
+    fn list_repetition_rounds(&self) -> Vec<Vec<EditIntent>> {
+        let intents: Vec<EditIntent> = self
+            .list_repeatable_edits()
+            .flat_map(|(_, intent)| [simplify_intent(intent), intent.clone()])
+            .take(ROUND_EDIT_COUNTS.iter().sum())
+            .collect();
+        let mut intents = intents.into_iter().cycle();
+        ROUND_EDIT_COUNTS
+            .into_iter()
+            .map(|edit_count| Vec::from_iter(intents.by_ref().take(edit_count)))
+            .filter(|round| !round.is_empty())
+            .collect()
+    }
+
+    /// Returns a round for each declared kind, with one edit of the first member that may edit. In a
+    /// common round, a kind such as `undo` could revert the others.
+    fn list_declared_kind_rounds(&self) -> Vec<Vec<EditIntent>> {
+        let mut memberships = self.plan.clients.iter().flat_map(|client| {
+            let notebooks = client.notebooks.iter();
+            notebooks.map(|&notebook| (client.id, notebook))
+        });
+        let Some((client, notebook)) =
+            memberships.find(|&(client, notebook)| self.may_edit(client, notebook))
+        else {
+            return Vec::new();
+        };
+        self.contract
+            .edit_kinds
+            .iter()
+            .map(|kind| {
+                vec![EditIntent {
+                    client,
+                    notebook,
+                    kind: kind.clone(),
+                    target: None,
+                    selector: 0,
+                    size_bytes: 1,
+                    non_ascii: false,
+                }]
+            })
+            .collect()
+    }
+
+    fn may_edit(&self, client: ClientId, notebook: NotebookId) -> bool {
+        self.access.is_member(client, notebook)
+            && !self.world.read_only_members.contains(&(client, notebook))
+    }
+
     /// Returns the edits of the plan whose authors may still edit.
     pub(super) fn list_permitted_edits(&self) -> impl Iterator<Item = (StepId, &EditIntent)> {
         (self.plan.steps.iter())
             .filter_map(|step| Some((step.id, step.action.get_edit()?)))
-            .filter(|(_, intent)| {
-                self.access.is_member(intent.client, intent.notebook)
-                    && !(self.world.read_only_members).contains(&(intent.client, intent.notebook))
-            })
+            .filter(|(_, intent)| self.may_edit(intent.client, intent.notebook))
     }
 
     /// Returns those of them that delete nothing.

@@ -74,7 +74,7 @@ impl<E: Engine> Simulation<'_, E> {
             now: self.world.now,
             edit_count: self.checkers.get_ledger().get_records().len(),
             table: self.world.table.clone(),
-            disk_change_counts: (self.world.devices).map(|device| device.disk.change_count),
+            disk_change_counts: (self.world.devices).map(|device| device.disk.count_writes()),
         }
     }
 

@@ -235,9 +235,11 @@ impl WorldContext<'_> {
 
     pub(super) fn store_page(&mut self, file: FileId, offset: usize, page: &[u8]) {
         let now = self.world.now;
-        self.get_disk_mut().store_page(file, offset, page, now);
+        let is_write = self.get_disk_mut().store_page(file, offset, page, now);
+        let had_used_disk = self.world.handler.output.has_used_disk;
         let operation = StorageOperation::Store;
         self.emit_storage_change(operation, file, offset as u32, page.len(), xxh3_64(page));
+        self.world.handler.output.has_used_disk = had_used_disk || is_write;
     }
 
     pub(super) fn set_inode_length(&mut self, file: FileId, length: u64) {

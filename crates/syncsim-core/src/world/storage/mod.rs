@@ -80,6 +80,8 @@ struct Inode {
     is_orphan: bool,
     /// Whether `Disk::dirty_files` holds this file.
     is_listed_as_dirty: bool,
+    /// Until this time, a store into a mapping joins the writeback that an earlier one has caused.
+    store_writeback_time: VirtualTime,
 }
 
 impl Inode {
@@ -107,6 +109,8 @@ pub(crate) struct Disk {
     reported_change_count: u64,
     /// The number of changes made.
     pub(crate) change_count: u64,
+    /// The number of those that are stores into a mapping, and have joined a pending writeback.
+    coalesced_store_count: u64,
     /// The number of changes whose effects have happened. The others follow a blocking sync or a
     /// crash inside the handler, and no crash keeps them.
     pub(super) issued_count: u64,
@@ -125,6 +129,7 @@ impl Disk {
             key_value_index: KeyValueIndex::default(),
             reported_change_count: 0,
             change_count: 0,
+            coalesced_store_count: 0,
             issued_count: 0,
         };
         disk.add_inode(None);
@@ -348,6 +353,7 @@ impl Disk {
             handle_count: 0,
             is_orphan: false,
             is_listed_as_dirty: false,
+            store_writeback_time: VirtualTime::default(),
         });
         FileId(self.inodes.len() as u32 - 1)
     }

@@ -31,14 +31,24 @@ impl Disk {
 
     /// Writes a page of a shared mapping. Many programs never sync such a file, and each of its unsynced
     /// changes holds a copy of a page.
+    ///
+    /// Returns whether the store counts as a write. It takes no system call, so it costs nothing if the
+    /// file already waits for its writeback. A JVM updates its counters that way every 50 ms.
     pub(in crate::world) fn store_page(
         &mut self,
         file: FileId,
         offset: usize,
         page: &[u8],
         now: VirtualTime,
-    ) {
-        let content = &mut self.inodes[file.0 as usize].file;
+    ) -> bool {
+        let inode = &mut self.inodes[file.0 as usize];
+        let is_write = inode.file.is_synced() || now >= inode.store_writeback_time;
+        if is_write {
+            inode.store_writeback_time = now + WRITEBACK_DELAY;
+        } else {
+            self.coalesced_store_count += 1;
+        }
+        let content = &mut inode.file;
         if content.count_unsynced_changes() > MAX_RETAINED_STORE_COUNT {
             let count = self.writebacks.0.partition_point(|&(time, _)| time <= now);
             if let Some(&(_, end_sequence)) = self.writebacks.0[..count].last() {
@@ -46,6 +56,13 @@ impl Disk {
             }
         }
         self.write_file(file, offset, page, WriteAtomicity::Sector);
+        is_write
+    }
+
+    /// Returns the number of changes, without the stores that [`Disk::store_page`] does not count.
+    pub(crate) fn count_writes(&self) -> u64 {
+        // A crash inside a handler takes back changes, which may be such stores.
+        self.change_count.saturating_sub(self.coalesced_store_count)
     }
 
     /// Commits what has been written back by `end_time`. Only a loss of unsynced changes can observe

@@ -11,4 +11,5 @@ pub(crate) mod isolation;
 pub(crate) mod recovery;
 pub(crate) mod settlement;
 pub(super) mod sync_status;
+mod unfinished_start;
 pub(crate) mod view;
