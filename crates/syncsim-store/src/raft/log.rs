@@ -110,6 +110,7 @@ impl Log {
                 }
             }
             Change::TruncateAfter(last) => {
+                memory.truncation_count += 1;
                 while let Some(entry) = memory
                     .tail
                     .pop_back_if(|entry| entry.log_id.index >= last.next_index())
@@ -141,23 +142,36 @@ impl Log {
         async { receiver.await.map_err(|_| StoreError::Stopped) }
     }
 
-    /// Returns a prefix of the unpurged entries in `range`, all from one version of the log.
+    /// Returns a prefix of the unpurged entries in `range`, all from one version of the log. It is
+    /// empty only if `range` has no entry.
     pub async fn read_entries(&self, range: Range<u64>) -> Result<Vec<Entry>, StoreError> {
-        let range = {
-            let memory = self.lock_memory();
-            let start = range.start.max(memory.purged.next_index());
-            let end = range.end.min(memory.last.next_index());
-            if start >= end {
-                return Ok(Vec::new());
+        let mut min_index = range.start;
+        loop {
+            let (stored_range, truncation_count) = {
+                let memory = self.lock_memory();
+                let start = min_index.max(memory.purged.next_index());
+                let end = range.end.min(memory.last.next_index());
+                if start >= end {
+                    return Ok(Vec::new());
+                }
+                if start >= memory.get_tail_start() {
+                    return Ok(memory.read_tail(start..end));
+                }
+                let stored_range = start..end.min(memory.get_tail_start());
+                (stored_range, memory.truncation_count)
+            };
+            let stored_end = stored_range.end;
+            let database = self.database.clone();
+            let read = move |_: &_| log_writer::read_stored_entries(&database, stored_range);
+            let entries = self.disk.run(read).await?;
+            if !entries.is_empty() {
+                return Ok(entries);
             }
-            if start >= memory.get_tail_start() {
-                return Ok(memory.read_tail(start..end));
-            }
-            start..end.min(memory.get_tail_start())
-        };
-        let database = self.database.clone();
-        let read = move |_: &_| log_writer::read_stored_entries(&database, range);
-        self.disk.run(read).await
+            // The log begins after the stored part, or that was purged during the read. But after a
+            // truncation its indexes may have new entries, which must not be skipped.
+            let is_truncated = self.lock_memory().truncation_count != truncation_count;
+            min_index = if is_truncated { range.start } else { stored_end };
+        }
     }
 }
 

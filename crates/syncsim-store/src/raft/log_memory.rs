@@ -27,6 +27,8 @@ pub(super) struct LogMemory {
     pub tail: VecDeque<Entry>,
     pub tail_bytes: u64,
     pub appended_bytes: u64,
+    /// Tells a reader of the disk that an index may have got another entry meanwhile.
+    pub truncation_count: u64,
 }
 
 impl LogMemory {

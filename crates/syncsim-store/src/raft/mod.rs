@@ -9,6 +9,8 @@ pub(crate) mod log_writer;
 pub(crate) mod network;
 mod runtime;
 pub(crate) mod state_machine;
+#[cfg(test)]
+mod storage_suite;
 
 use std::collections::BTreeSet;
 use std::fmt;
