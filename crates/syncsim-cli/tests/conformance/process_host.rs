@@ -303,7 +303,48 @@ fn failure_for_lack_of_a_call_is_unsupported_and_other_failures_are_not() {
 #[test]
 fn one_execution_lists_all_refused_calls() {
     let message = describe_attempt("two_refusals", ExecutionLimits::default());
-    assert_contains(&message, "`chroot`, nor the system call `eventfd2`");
+    assert_contains(&message, "`chroot` (in the start handler of ");
+    assert_contains(&message, "nor the system call `eventfd2`");
+}
+
+#[test]
+fn each_refused_call_has_its_own_node_and_event() {
+    let message = describe_attempt("refusals_of_two_nodes", ExecutionLimits::default());
+    assert_contains(
+        &message,
+        "`chroot` (in the start handler of backend (event 0,",
+    );
+    assert_contains(
+        &message,
+        "flags 0x40 (in the timer handler of client 0, event ",
+    );
+}
+
+#[test]
+fn each_thread_has_its_directory_in_proc() {
+    assert_eq!(
+        observe_seed(&mut start_action("thread_files"), 0),
+        r#"own=R states=["S", "S", "R"] tasks=2"#
+    );
+}
+
+#[test]
+fn failure_for_lack_of_a_file_of_sys_is_unsupported_and_other_failures_are_not() {
+    for suffix in ["trap", "named", "unnamed"] {
+        let action = format!("missing_file_{suffix}");
+        let message = describe_attempt(&action, ExecutionLimits::default());
+        assert_contains(&message, "does not simulate the file /sys/kernel/mm/");
+    }
+    for suffix in [
+        "in_crash_report",
+        "of_dead_process",
+        "before_defect",
+        "before_lost_data",
+        "before_recovery",
+    ] {
+        let kind = observe_seed(&mut start_action(&format!("missing_file_{suffix}")), 0);
+        assert_contains(&kind, "proc_files.rs");
+    }
 }
 
 #[test]

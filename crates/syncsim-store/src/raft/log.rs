@@ -170,7 +170,11 @@ impl Log {
             // The log begins after the stored part, or that was purged during the read. But after a
             // truncation its indexes may have new entries, which must not be skipped.
             let is_truncated = self.lock_memory().truncation_count != truncation_count;
-            min_index = if is_truncated { range.start } else { stored_end };
+            min_index = if is_truncated {
+                range.start
+            } else {
+                stored_end
+            };
         }
     }
 }

@@ -45,7 +45,11 @@ impl RaftStateMachine<TypeConfig> for StagingStateMachine {
         self.0.get_snapshot_builder().await
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
         let SnapshotData::Local(checkpoint) = data else {
             panic!("the suite has only the snapshots that a state machine returns");
         };

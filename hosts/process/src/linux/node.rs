@@ -23,7 +23,7 @@ use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
 use crate::linux::kernel::thread::WaitKey;
 use crate::linux::machine::process::{end_handler, has_other_hosts};
-use crate::linux::refusal::{report_refusals, report_required_calls};
+use crate::linux::refusal::{report_refusals, report_required_calls, report_required_file};
 use crate::linux::scheduler::run_threads;
 use crate::manifest::Program;
 
@@ -105,8 +105,15 @@ impl ProcessNode {
             report_refusals();
         }
         let absent_calls = std::mem::take(&mut kernel.absent_calls);
-        self.take_handler_result(context)
-            .inspect_err(|error| report_required_calls(&absent_calls, error))
+        let missing_files = kernel.missing_files.take();
+        let thread_id = kernel.latest_thread_id;
+        kernel.output.has_handler_output = false;
+        self.take_handler_result(context).inspect_err(|error| {
+            report_required_calls(&absent_calls, error);
+            if let Some(files) = missing_files {
+                report_required_file(&files, thread_id, error);
+            }
+        })
     }
 
     /// Returns the driver's result, or the error or crash of the handler that has just run.

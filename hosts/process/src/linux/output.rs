@@ -24,10 +24,13 @@ pub struct OutputLog {
     tail: VecDeque<u8>,
     /// The output from the running handler's first report of a panic on, up to about `TAIL_BYTES`.
     pub panic_report: Option<String>,
+    /// Whether the running handler has written anything.
+    pub has_handler_output: bool,
 }
 
 impl OutputLog {
     pub fn append_bytes(&mut self, context: &mut Context<'_>, bytes: &[u8]) {
+        self.has_handler_output = true;
         self.tail
             .extend(&bytes[bytes.len().saturating_sub(TAIL_BYTES)..]);
         self.tail

@@ -7,15 +7,21 @@ use std::sync::{Mutex, MutexGuard};
 
 use syncsim::runner::{SourceFrame, report_unsupported_call};
 use syncsim_core::engine::EngineError;
+use syncsim_core::trace::HandlerFrame;
+use syncsim_sandbox::get_progress;
+
+use crate::linux::kernel::missing_file::MissingFiles;
 
 /// The execution ends after this many refused calls, as a program may retry one forever.
 const MAX_REFUSAL_COUNT: usize = 100;
+/// The part of the message for the first handler and its backtrace, so that the later ones fit.
+const MAX_FIRST_CHARS: usize = 3000;
 /// How runtimes print `ENOSYS`, in lowercase.
 const ENOSYS_TEXTS: [&str; 2] = ["enosys", "function not implemented"];
 
 struct Refusals {
-    /// The distinct operations, in the order of their first calls.
-    operations: Vec<String>,
+    /// The distinct operations in the order of their first calls, each with the handler of that call.
+    operations: Vec<(String, Option<HandlerFrame>)>,
     call_count: usize,
     first_backtrace: Vec<SourceFrame>,
 }
@@ -34,8 +40,9 @@ pub fn record_refusal(operation: String, capture_backtrace: impl FnOnce() -> Vec
         call_count: 0,
         first_backtrace: capture_backtrace(),
     });
-    if !refusals.operations.contains(&operation) {
-        refusals.operations.push(operation);
+    let operations = &mut refusals.operations;
+    if operations.iter().all(|(other, _)| *other != operation) {
+        operations.push((operation, get_progress().take_snapshot().frame));
     }
     refusals.call_count += 1;
     let is_last = refusals.call_count == MAX_REFUSAL_COUNT;
@@ -50,12 +57,31 @@ pub fn report_refusals() {
     let Some(refusals) = lock_refusals().take() else {
         return;
     };
-    let operations = refusals.operations.join(", nor ");
-    let mut text = format!("the process host does not simulate {operations}");
+    let first_frame = refusals.operations[0].1;
+    let mut first_operations = Vec::new();
+    let mut later_lines = String::new();
+    for (operation, frame) in refusals.operations {
+        match frame.filter(|_| frame != first_frame) {
+            None => first_operations.push(operation),
+            Some(frame) => {
+                later_lines += &format!(
+                    "\nnor {operation} (in the {} handler of {}, event {})",
+                    frame.handler, frame.node, frame.event_index
+                );
+            }
+        }
+    }
+    let first_operations = first_operations.join(", nor ");
+    let mut text = format!("the process host does not simulate {first_operations}");
     for frame in refusals.first_backtrace {
         text += &format!("\n{:.200}", frame.to_string());
     }
-    report_unsupported_call(&text)
+    // The result names the handler of the published frame, and the execution has gone on since the
+    // first refusal.
+    if let Some(frame) = first_frame {
+        get_progress().set_frame(&frame);
+    }
+    report_unsupported_call(&format!("{text:.MAX_FIRST_CHARS$}{later_lines}"))
 }
 
 /// Ends the execution if `error` names `ENOSYS`, which the `absent_calls` of its handler have
@@ -69,6 +95,18 @@ pub fn report_required_calls(absent_calls: &BTreeSet<&str>, error: &EngineError)
         report_unsupported_call(&format!(
             "the process host does not simulate {}, and the program failed with ENOSYS: {message}",
             names.join(", nor ")
+        ));
+    }
+}
+
+/// Ends the execution if one of `files` has caused `error`. `thread_id` is the thread that ran last.
+pub fn report_required_file(files: &MissingFiles, thread_id: u32, error: &EngineError) {
+    let message = error.to_string();
+    if let Some(path) = files.find_cause(&message, thread_id) {
+        // An earlier refusal may be why the program has looked for the file.
+        report_refusals();
+        report_unsupported_call(&format!(
+            "the process host does not simulate the file {path}, and the program failed without it\n{message}"
         ));
     }
 }

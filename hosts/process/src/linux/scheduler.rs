@@ -8,6 +8,7 @@ use crate::linux::backtrace::capture_backtrace;
 use crate::linux::calls::call::Call;
 use crate::linux::instruction::PAUSE_NAME;
 use crate::linux::kernel::clock::Clock;
+use crate::linux::kernel::description::Object;
 use crate::linux::kernel::error::{CallError, CallResult};
 use crate::linux::kernel::loading::Loading;
 use crate::linux::kernel::state::{Kernel, TimerOwner};
@@ -31,6 +32,30 @@ const MAX_BUSY_CALL_COUNT: u64 = 2_000_000;
 const MAX_SPIN_NANOS: u64 = 10_000_000_000;
 /// After a call, another thread may run with a probability of one in one of these.
 const PREEMPTION_DIVISORS: [u64; 4] = [2, 8, 32, 128];
+/// The calls that read from the descriptor in their first argument.
+const INPUT_CALLS: [Sysno; 7] = [
+    Sysno::read,
+    Sysno::readv,
+    Sysno::pread64,
+    Sysno::preadv,
+    Sysno::preadv2,
+    Sysno::recvfrom,
+    Sysno::recvmsg,
+];
+/// The calls with which a thread prints an error, and exits or aborts.
+const FAILURE_CALLS: [Sysno; 11] = [
+    Sysno::write,
+    Sysno::writev,
+    Sysno::getpid,
+    Sysno::gettid,
+    Sysno::rt_sigaction,
+    Sysno::rt_sigprocmask,
+    Sysno::sigaltstack,
+    Sysno::munmap,
+    Sysno::tgkill,
+    Sysno::tkill,
+    Sysno::exit_group,
+];
 
 /// Runs the node until no thread can, its main process has ended, or the crash of a child fails it.
 pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
@@ -58,6 +83,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         .unwrap_or_else(|| {
             kernel.runnable_threads[key.derive(0).draw_below(thread_count) as usize]
         });
+        kernel.latest_thread_id = thread_id;
         let mut call = Call::new(kernel, context, thread_id);
         if let Err(CallError::Unsupported(details)) = call.run_step() {
             call.refuse_call(&details);
@@ -100,6 +126,9 @@ impl Call<'_, '_> {
                 }
             }
             self.begin_call();
+            if self.kernel.missing_files.is_some() {
+                self.update_missing_files();
+            }
         }
         let number = self.get_thread().state.registers.rax;
         let result = match self.get_pending_call().result {
@@ -202,6 +231,29 @@ impl Call<'_, '_> {
             let duration = CALL_NANOS << (read_count - SLOW_CLOCK_READS.start);
             self.kernel.now += duration;
             self.kernel.cpu_time += duration;
+        }
+    }
+
+    /// Records how far the call that has just begun takes the program beyond its `missing_files`.
+    #[cold]
+    fn update_missing_files(&mut self) {
+        let registers = self.get_thread().state.registers;
+        let call = Sysno::new(registers.rax as usize);
+        let descriptor = match call {
+            Some(Sysno::mmap) => Some(registers.r8),
+            Some(call) if INPUT_CALLS.contains(&call) => Some(registers.rdi),
+            _ => None,
+        };
+        let description = descriptor.and_then(|number| self.find_description(number as i32).ok());
+        let is_input = description.is_some_and(|description| {
+            matches!(description.object, Object::DiskFile(_) | Object::Socket(_))
+        });
+        if is_input {
+            self.kernel.missing_files = None;
+        } else if !call.is_some_and(|call| FAILURE_CALLS.contains(&call))
+            && let Some(files) = &mut self.kernel.missing_files
+        {
+            files.thread_id.take_if(|id| *id == self.thread_id);
         }
     }
 

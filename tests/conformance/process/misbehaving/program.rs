@@ -1,6 +1,7 @@
 //! A program that does what its argument says. If that ends, it reports what it has observed as the
 //! `kind` of an error on the driver protocol.
 
+mod proc_files;
 mod reuse;
 
 use std::collections::HashSet;
@@ -343,6 +344,20 @@ fn main() {
             std::thread::sleep(Duration::from_secs(1));
             syscall(SYS_EVENTFD2, 0, 0x40);
         },
+        "refusals_of_two_nodes" => {
+            let is_client = std::fs::read_to_string("/etc/hostname")
+                .unwrap()
+                .contains("client");
+            if is_client {
+                std::thread::sleep(Duration::from_secs(1));
+                unsafe { syscall(SYS_EVENTFD2, 0, 0x40) };
+            } else {
+                unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) };
+                unsafe { pause() };
+            }
+        }
+        "thread_files" => observation = proc_files::describe_threads(),
+        action if action.starts_with("missing_file_") => proc_files::fail_after_lookup(action),
         "hang" => while black_box(true) {},
         "reserve" => {
             for (length, access) in [(8 << 30, READ_WRITE), (8 << 40, 0)] {

@@ -15,6 +15,7 @@ use crate::linux::kernel::file_tree::{
     Entry, check_file_permission, check_permission, is_within, parse_descriptor_path,
 };
 
+const OWN_THREAD_DIRECTORY: &str = "/proc/thread-self";
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
 const O_LARGEFILE: i32 = 0o100_000;
 /// The flags that `F_GETFL` does not return.
@@ -73,7 +74,11 @@ impl Call<'_, '_> {
                 _ => return fail_with(ENOTDIR),
             },
         };
-        let absolute_path = format!("{base}/{path}");
+        let mut absolute_path = format!("{base}/{path}");
+        if is_within(path, OWN_THREAD_DIRECTORY) {
+            let name = &path[OWN_THREAD_DIRECTORY.len()..];
+            absolute_path = format!("/proc/{}/task/{}{name}", self.process_id, self.thread_id);
+        }
         Ok(GuestPath {
             text: self.kernel.walk_path(
                 self.context,
@@ -85,10 +90,14 @@ impl Call<'_, '_> {
         })
     }
 
-    pub fn find_entry(&self, path: &GuestPath) -> CallResult<Entry> {
+    pub fn find_entry(&mut self, path: &GuestPath) -> CallResult<Entry> {
         let entry = self
             .kernel
-            .find_entry(self.context, self.process_id, &path.text)?;
+            .find_entry(self.context, self.process_id, &path.text);
+        if matches!(entry, Err(CallError::Errno(ENOENT))) {
+            self.kernel.record_missing_path(self.thread_id, &path.text);
+        }
+        let entry = entry?;
         require(
             !path.needs_directory || matches!(entry, Entry::Directory { .. }),
             ENOTDIR,
@@ -363,7 +372,7 @@ impl Call<'_, '_> {
     }
 
     /// Fails unless `path` exists on the disk, and may be removed or replaced.
-    fn check_mutable(&self, path: &GuestPath) -> CallResult<()> {
+    fn check_mutable(&mut self, path: &GuestPath) -> CallResult<()> {
         self.find_entry(path)?;
         check_permission(self.context, get_parent(&path.text), libc::W_OK)?;
         require(!self.kernel.is_read_only(&path.text), EROFS)

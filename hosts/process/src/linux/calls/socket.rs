@@ -286,7 +286,7 @@ impl Call<'_, '_> {
     }
 
     /// Returns the file of the disk that `path` names.
-    fn find_socket_file(&self, path: &GuestPath) -> CallResult<Option<FileId>> {
+    fn find_socket_file(&mut self, path: &GuestPath) -> CallResult<Option<FileId>> {
         Ok(match self.find_entry(path)? {
             Entry::DiskFile(metadata) => Some(metadata.file),
             _ => None,

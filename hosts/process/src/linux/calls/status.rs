@@ -343,9 +343,10 @@ impl Call<'_, '_> {
         let bytes = self.memory.read_string(address)?;
         let follows_link = flags & libc::AT_SYMLINK_NOFOLLOW == 0 || bytes.ends_with(b"/");
         let path = self.walk_path(directory, &bytes, follows_link)?;
+        let entry = self.find_entry(&path)?;
         Ok(FileStatus {
             device_number: find_device_number(&path.text),
-            ..self.describe_entry(&self.find_entry(&path)?, &path.text)
+            ..self.describe_entry(&entry, &path.text)
         })
     }
 }

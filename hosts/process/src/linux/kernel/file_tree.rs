@@ -12,7 +12,7 @@ use super::attributes::get_attributes;
 use super::description::{DescriptionId, Device, Object};
 use super::error::{CallError, CallResult, fail_with, require};
 use super::state::Kernel;
-use super::synthetic_file::HOME_DIRECTORY;
+use super::synthetic_file::{HOME_DIRECTORY, TaskPath};
 use crate::linux::image::{ImageEntry, ImageFile};
 use crate::manifest::PROJECT_DIRECTORY;
 
@@ -28,7 +28,6 @@ pub const WRITABLE_DIRECTORIES: [&str; 7] = [
 ];
 /// Linux keeps these in memory.
 pub const VOLATILE_DIRECTORIES: [&str; 3] = ["/dev/shm", "/run", "/var/run"];
-const DESCRIPTOR_DIRECTORY: &str = "/proc/self/fd";
 /// The other directories that always exist.
 const STANDARD_DIRECTORIES: [&str; 13] = [
     "/",
@@ -37,7 +36,7 @@ const STANDARD_DIRECTORIES: [&str; 13] = [
     HOME_DIRECTORY,
     "/proc",
     "/proc/self",
-    DESCRIPTOR_DIRECTORY,
+    "/proc/self/fd",
     "/sys",
     "/var/cache",
     "/var/lib",
@@ -164,12 +163,14 @@ impl Kernel {
             Some(&Object::Device(device)) => return Ok(Entry::Device(device)),
             _ => {}
         }
-        let process_name = path.strip_prefix("/proc/");
+        let is_task_directory = self
+            .parse_task_path(process_id, path)
+            .is_some_and(|path| matches!(path.name, "" | "task" | "fd"));
+        let is_zombie_directory = path
+            .strip_prefix("/proc/")
+            .is_some_and(|name| self.find_zombie(name).is_some());
         match path {
-            _ if process_name.is_some_and(|name| {
-                self.find_process_id(process_id, name).is_some() || self.find_zombie(name).is_some()
-            }) =>
-            {
+            _ if is_task_directory || is_zombie_directory => {
                 Ok(Entry::Directory { is_fixed: true })
             }
             "/dev/ptmx" => Err(CallError::Unsupported("for a terminal".into())),
@@ -253,11 +254,9 @@ impl Kernel {
     /// Fails if the link at `path` leads to an unlinked file of another process, since `target` then names a
     /// descriptor of the process `process_id`.
     fn check_descriptor_link(&self, process_id: u32, path: &str, target: &str) -> CallResult<()> {
-        if let Some((owner, _)) =
-            (path.strip_prefix("/proc/")).and_then(|rest| rest.split_once('/'))
-            && let Some(owner_id) = self.find_process_id(process_id, owner)
-            && owner_id != process_id
-            && let Some(Object::DiskFile(_)) = self.find_descriptor_object(owner_id, target)
+        if let Some(owner) = self.parse_task_path(process_id, path)
+            && owner.process_id != process_id
+            && let Some(Object::DiskFile(_)) = self.find_descriptor_object(owner.process_id, target)
         {
             let text = "with the descriptor of an unlinked file of another process";
             return Err(CallError::Unsupported(text.into()));
@@ -267,8 +266,10 @@ impl Kernel {
 
     /// Returns the target of a path such as `/proc/self/exe`.
     fn find_process_link(&self, process_id: u32, path: &str) -> Option<String> {
-        let (owner, name) = path.strip_prefix("/proc/")?.split_once('/')?;
-        let process = &self.processes[&self.find_process_id(process_id, owner)?];
+        let TaskPath {
+            process_id, name, ..
+        } = self.parse_task_path(process_id, path)?;
+        let process = &self.processes[&process_id];
         match name {
             "exe" => Some(process.executable_path.clone()),
             "cwd" => Some(process.working_directory.clone()),
@@ -297,11 +298,19 @@ impl Kernel {
         process_id: u32,
         path: &str,
     ) -> CallResult<Vec<String>> {
-        if path == DESCRIPTOR_DIRECTORY {
-            let descriptors = self.processes[&process_id].descriptors.iter().enumerate();
-            return Ok(descriptors
-                .filter_map(|(number, descriptor)| descriptor.map(|_| number.to_string()))
-                .collect());
+        match self.parse_task_path(process_id, path) {
+            Some(path) if path.name == "fd" => {
+                let descriptors = self.processes[&path.process_id].descriptors.iter();
+                return Ok(descriptors
+                    .enumerate()
+                    .filter_map(|(number, descriptor)| descriptor.map(|_| number.to_string()))
+                    .collect());
+            }
+            Some(path) if path.name == "task" => {
+                let thread_ids = self.list_thread_ids(path.process_id);
+                return Ok(thread_ids.map(|id| id.to_string()).collect());
+            }
+            _ => {}
         }
         match self.list_directory(context, path) {
             // An open directory may have been removed.

@@ -17,6 +17,7 @@ pub mod loader;
 pub mod loading;
 pub mod lock_wait;
 pub mod mapped_file;
+pub mod missing_file;
 pub mod network;
 pub mod process;
 pub mod readiness;

@@ -20,6 +20,7 @@ use super::description::{Description, DescriptionId, Object};
 use super::id_map::IdMap;
 use super::loading::Templates;
 use super::lock_wait::LockWaits;
+use super::missing_file::MissingFiles;
 use super::process::{Process, Zombie};
 use super::thread::{Thread, WaitKey};
 use crate::linux::driver::DriverOutput;
@@ -92,6 +93,9 @@ pub struct Kernel {
     pub panic_backtrace: Option<Vec<syncsim::runner::SourceFrame>>,
     /// The running handler's calls that have failed with `ENOSYS`, as on a kernel without them.
     pub absent_calls: BTreeSet<&'static str>,
+    pub missing_files: Option<Box<MissingFiles>>,
+    /// The thread that has run last.
+    pub latest_thread_id: u32,
     /// The settings of the process IDs that have no thread, such as that of a zombie.
     pub threadless_scheduling: BTreeMap<u32, super::thread::Scheduling>,
     /// The executable and the return address of each call of `rust_panic` that belongs to `resume_unwind`.
@@ -163,6 +167,8 @@ impl Kernel {
             child_crash: None,
             panic_backtrace: None,
             absent_calls: BTreeSet::new(),
+            missing_files: None,
+            latest_thread_id: 0,
             threadless_scheduling: BTreeMap::new(),
             resume_sites: Default::default(),
             node_token: Rc::default(),

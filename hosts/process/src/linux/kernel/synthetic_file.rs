@@ -17,35 +17,46 @@ pub const HOME_DIRECTORY: &str = "/home/user";
 /// The resident size that every process reports.
 pub const RESIDENT_BYTES: u64 = 32 << 20;
 
-/// Returns `/proc/PID/stat`. `start_time` is in nanoseconds.
-fn format_process_stat(process_id: u32, state: char, parent_id: u32, start_time: u64) -> String {
-    let [before, after] = [17, 28].map(|count| " 0".repeat(count));
+/// A path in the directory of a process or of a thread.
+pub struct TaskPath<'a> {
+    pub process_id: u32,
+    /// It equals `process_id` for the main thread, which may have ended.
+    pub thread_id: u32,
+    /// The path within that directory, which is empty for the directory itself.
+    pub name: &'a str,
+}
+
+/// Returns `/proc/ID/stat`. `start_time` is in nanoseconds.
+fn format_task_stat(
+    id: u32,
+    state: char,
+    parent_id: u32,
+    thread_count: usize,
+    start_time: u64,
+) -> String {
+    let [before, after] = [15, 28].map(|count| " 0".repeat(count));
     let start_ticks = start_time / (NANOS_PER_SECOND / 100);
     let page_count = RESIDENT_BYTES / PAGE_BYTES;
     format!(
-        "{process_id} (guest) {state} {parent_id}{before} {start_ticks} {RESIDENT_BYTES} {page_count}{after}\n"
+        "{id} (guest) {state} {parent_id}{before} {thread_count} 0 {start_ticks} {RESIDENT_BYTES} {page_count}{after}\n"
     )
+}
+
+/// Splits `path` after its first component.
+fn split_first_name(path: &str) -> (&str, &str) {
+    path.split_once('/').unwrap_or((path, ""))
 }
 
 impl Kernel {
     /// Returns the content of `path` for the process `process_id`, if it is such a file.
     pub fn generate_file(&self, process_id: u32, path: &str) -> Option<String> {
-        let own_path = path
-            .strip_prefix("/proc/")
-            .and_then(|path| path.split_once('/'));
-        if let Some((owner, name)) = own_path
-            && let Some(owner_id) = self.find_process_id(process_id, owner)
-        {
-            return self.generate_process_file(owner_id, name);
-        } else if let Some((owner, "stat")) = own_path
+        if let Some(task_path) = self.parse_task_path(process_id, path) {
+            return self.generate_task_file(&task_path);
+        } else if let Some((owner, "stat")) = path.strip_prefix("/proc/").map(split_first_name)
             && let Some((id, zombie)) = self.find_zombie(owner)
         {
-            return Some(format_process_stat(
-                id,
-                'Z',
-                zombie.parent_id,
-                zombie.start_time,
-            ));
+            let parent_id = zombie.parent_id;
+            return Some(format_task_stat(id, 'Z', parent_id, 1, zombie.start_time));
         }
         let memory_kibibytes = MEMORY_BYTES >> 10;
         let list_processors =
@@ -86,13 +97,40 @@ impl Kernel {
         })
     }
 
-    /// Returns the live process whose directory in `/proc` has `name`, for the process `process_id`.
-    pub fn find_process_id(&self, process_id: u32, name: &str) -> Option<u32> {
-        let id = match name {
+    /// Parses `/proc/ID/...` and `/proc/ID/task/ID/...` for the process `process_id`. Returns `None` for
+    /// another path, or if the first ID is that of no live process or thread.
+    pub fn parse_task_path<'a>(&self, process_id: u32, path: &'a str) -> Option<TaskPath<'a>> {
+        let (owner, mut name) = split_first_name(path.strip_prefix("/proc/")?);
+        let mut thread_id = match owner {
             "self" => process_id,
-            _ => name.parse().ok()?,
+            _ => owner.parse().ok()?,
         };
-        self.processes.contains_key(&id).then_some(id)
+        let process_id = match self.threads.get(&thread_id) {
+            Some(thread) => thread.process_id,
+            None => self
+                .processes
+                .contains_key(&thread_id)
+                .then_some(thread_id)?,
+        };
+        if let Some((task, task_name)) = name.strip_prefix("task/").map(split_first_name)
+            && let Some(id) = self
+                .list_thread_ids(process_id)
+                .find(|id| id.to_string() == task)
+        {
+            (thread_id, name) = (id, task_name);
+        }
+        Some(TaskPath {
+            process_id,
+            thread_id,
+            name,
+        })
+    }
+
+    pub fn list_thread_ids(&self, process_id: u32) -> impl Iterator<Item = u32> {
+        self.threads
+            .iter()
+            .filter(move |(_, thread)| thread.process_id == process_id)
+            .map(|(&id, _)| id)
     }
 
     /// Returns the process with that directory in `/proc` if it has ended, and its parent has not waited for it.
@@ -101,16 +139,34 @@ impl Kernel {
         Some((id, self.zombies.get(&id)?))
     }
 
-    fn generate_process_file(&self, process_id: u32, name: &str) -> Option<String> {
+    fn generate_task_file(&self, path: &TaskPath<'_>) -> Option<String> {
+        let TaskPath {
+            process_id,
+            thread_id,
+            name,
+        } = *path;
         let page_count = RESIDENT_BYTES / PAGE_BYTES;
         Some(match name {
             "maps" => self.generate_maps(process_id),
             "statm" => format!("{page_count} {page_count} 0 0 0 0 0\n"),
             "stat" => {
                 let process = &self.processes[&process_id];
-                format_process_stat(process_id, 'R', process.parent_id, process.start_time)
+                // libdispatch starts further workers unless enough of its own are running.
+                let state = match self.threads.get(&thread_id) {
+                    Some(thread) if thread.is_blocked => 'S',
+                    Some(_) => 'R',
+                    None => 'Z',
+                };
+                let thread_count = self.list_thread_ids(process_id).count();
+                format_task_stat(
+                    thread_id,
+                    state,
+                    process.parent_id,
+                    thread_count,
+                    process.start_time,
+                )
             }
-            "status" => format!("Pid:\t{process_id}\nVmRSS:\t{} kB\n", RESIDENT_BYTES >> 10),
+            "status" => format!("Pid:\t{thread_id}\nVmRSS:\t{} kB\n", RESIDENT_BYTES >> 10),
             _ => return None,
         })
     }
