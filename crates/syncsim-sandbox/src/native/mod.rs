@@ -44,7 +44,9 @@ pub use self::platform::shared_memory::{
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::process_tree::{list_process_trees, read_reaped_peak_bytes};
 pub use self::remote_channel::{RemoteChannel, find_remote_channel};
-pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugger};
+pub use self::role::{
+    exit_if_debugging, raise_debugger_trap, set_breakpoint_handler, stop_in_debugger,
+};
 pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};
 pub use self::task::spawn_child_process;
@@ -81,7 +83,10 @@ pub fn run_main(definition: RunnerDefinition) {
             platform::embedding::guest::run_embedded_engine(definition, part_index)
         }
         [mode, path] if mode == DEBUG_ARGUMENT => {
-            platform::move_thread_locals();
+            // As in `serve`. The new address is among a guest's, which the process host unmaps.
+            if !definition.has_child_process {
+                platform::move_thread_locals();
+            }
             debugger::run_task_file(definition, path.as_ref())
         }
         _ => {

@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use syncsim_runner::protocol::RunnerError;
 use syncsim_runner::termination::TerminationCause;
 
 pub(super) static IS_TASK: AtomicBool = AtomicBool::new(false);
@@ -48,6 +49,15 @@ pub fn raise_debugger_trap() {
     unsafe {
         libc::signal(libc::SIGTRAP, libc::SIG_IGN);
         libc::raise(libc::SIGTRAP);
+    }
+}
+
+/// Prints `error` and exits with status 3 in the mode `debug`, in which no executor reads it.
+pub fn exit_if_debugging(error: &RunnerError) {
+    if IS_DEBUGGING.load(Relaxed) {
+        eprintln!("syncsim runner: {error}");
+        // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers.
+        unsafe { libc::_exit(3) }
     }
 }
 

@@ -207,6 +207,10 @@ pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction, has_child_process:
             error.clone(),
         )));
     }
+    #[cfg(unix)]
+    if let Err(error) = &output {
+        syncsim_sandbox::exit_if_debugging(error);
+    }
     write_message(&TaskMessage::Finished(output));
 }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::mem::offset_of;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicPtr, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
 use super::faulting::execute_host_instruction;
 use super::platform::{GUEST_ADDRESS_LIMIT, install_handler};
@@ -24,13 +24,15 @@ const FAULT_SIGNALS: [i32; 6] = [
 ];
 /// The x87, SSE, AVX and AVX-512 registers. The simulator's own `memcpy` changes the last too.
 const VECTOR_COMPONENTS: u32 = 0xe7;
-/// Enough for those components, in the compacted format of `xsavec`.
-const VECTOR_STATE_BYTES: usize = 2496;
+/// Enough for those components in the standard format of `xsave`, and so in that of `xsavec`.
+const VECTOR_STATE_BYTES: usize = 2688;
 const X87_COMPONENT: u8 = 1;
 const SSE_COMPONENT: u32 = 2;
 /// The control, status and tag words of an x87 unit that holds no value.
 const INITIAL_X87_BYTES: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
 const MXCSR_OFFSET: usize = 24;
+/// All floating-point exceptions are masked.
+const INITIAL_MXCSR: u32 = 0x1f80;
 const SSE_REGISTERS_OFFSET: usize = 160;
 /// Where the state says which components differ from their initial values.
 const USED_COMPONENTS_OFFSET: usize = 512;
@@ -38,6 +40,9 @@ const USED_COMPONENTS_OFFSET: usize = 512;
 const FORMAT_OFFSET: usize = 520;
 /// With room for the x87 and SSE registers, which `leave_guest` may store without `xsavec`.
 const COMPACTED_FORMAT: u64 = 1 << 63 | 3;
+/// Selects `xsave` on any processor, so that a test can compare its trace hashes with those of `xsavec`.
+/// It gains nothing else, because each call then saves all vector registers (journal/bug-process-debug-mode-is-silent.md).
+const FORCE_XSAVE_VARIABLE: &str = "SYNCSIM_FORCE_XSAVE";
 const HWCAP2_FSGSBASE: u64 = 2;
 /// The interrupt flag, and the bit that is always set.
 pub const INITIAL_FLAGS: u64 = 0x202;
@@ -133,6 +138,9 @@ static RUNNING_THREAD: AtomicPtr<ThreadState> = AtomicPtr::new(std::ptr::null_mu
 static STEP_OBSERVER: AtomicPtr<StepObserver<'static>> = AtomicPtr::new(std::ptr::null_mut());
 /// The monitor's ticks since a guest last stopped by itself.
 pub(super) static BUSY_TICK_COUNT: AtomicU64 = AtomicU64::new(0);
+/// Whether the processor has `xsavec`, and the `xgetbv` that tells which components are in use. Intel's
+/// before Skylake and QEMU's lack one or both.
+static USES_XSAVEC: AtomicBool = AtomicBool::new(false);
 static HOST_STACK_POINTER: AtomicU64 = AtomicU64::new(0);
 static HOST_FS_BASE: AtomicU64 = AtomicU64::new(0);
 static RESUME_ADDRESS: AtomicU64 = AtomicU64::new(0);
@@ -161,7 +169,12 @@ impl ThreadState {
     pub fn reset_vector_state(&mut self) {
         let bytes = &mut self.vector_state.0;
         bytes.fill(0);
-        bytes[FORMAT_OFFSET..][..8].copy_from_slice(&COMPACTED_FORMAT.to_le_bytes());
+        if USES_XSAVEC.load(Relaxed) {
+            bytes[FORMAT_OFFSET..][..8].copy_from_slice(&COMPACTED_FORMAT.to_le_bytes());
+        } else {
+            // In the standard format, `xrstor` loads this register even if no component is in use.
+            bytes[MXCSR_OFFSET..][..4].copy_from_slice(&INITIAL_MXCSR.to_le_bytes());
+        }
     }
 
     /// Returns true if the thread last stopped at a system call whose site was not patched.
@@ -246,8 +259,7 @@ pub fn find_missing_feature() -> Option<&'static str> {
     let capabilities = unsafe { libc::getauxval(libc::AT_HWCAP2) };
     let features = [
         ("fsgsbase", capabilities & HWCAP2_FSGSBASE != 0),
-        ("xsavec", is_x86_feature_detected!("xsavec")),
-        ("xgetbv1", __cpuid_count(0xd, 1).eax & 4 != 0),
+        ("xsave", is_x86_feature_detected!("xsave")),
         ("avx2", is_x86_feature_detected!("avx2")),
         ("bmi2", is_x86_feature_detected!("bmi2")),
         ("fma", is_x86_feature_detected!("fma")),
@@ -260,6 +272,15 @@ pub fn find_missing_feature() -> Option<&'static str> {
 /// Returns the address to which a patched call site jumps, with its return address in `rcx`.
 pub(super) fn get_call_entry() -> u64 {
     enter_from_call_site as *const () as u64
+}
+
+/// Call it before the first `ThreadState` is created.
+pub(super) fn select_vector_format() {
+    let has_xgetbv1 = __cpuid_count(0xd, 1).eax & 4 != 0;
+    let uses_xsavec = is_x86_feature_detected!("xsavec")
+        && has_xgetbv1
+        && std::env::var_os(FORCE_XSAVE_VARIABLE).is_none();
+    USES_XSAVEC.store(uses_xsavec, Relaxed);
 }
 
 pub(super) fn install_guest_handlers() -> io::Result<()> {
@@ -363,6 +384,7 @@ unsafe extern "C" fn enter_guest(state: &mut ThreadState) {
         "mov [rip + {stack_pointer}], rsp",
         "rdfsbase rax; mov [rip + {host_fs_base}], rax",
         "cmp dword ptr [rdi + {vector_state} + {used_components}], {sse}; jne 2f",
+        "cmp byte ptr [rip + {uses_xsavec}], 0; je 2f",
         "mov ecx, 1; xgetbv; test eax, {components} - {sse}; jnz 2f",
         ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
         r"movaps xmm\index, [rdi + {vector_state} + {sse_registers} + 16 * \index]",
@@ -383,6 +405,7 @@ unsafe extern "C" fn enter_guest(state: &mut ThreadState) {
         host_fs_base = sym HOST_FS_BASE,
         running = sym RUNNING_THREAD,
         resume_address = sym RESUME_ADDRESS,
+        uses_xsavec = sym USES_XSAVEC,
         components = const VECTOR_COMPONENTS,
         vector_state = const offset_of!(ThreadState, vector_state),
         sse = const SSE_COMPONENT,
@@ -418,12 +441,15 @@ unsafe extern "C" fn enter_from_call_site() {
 unsafe extern "C" fn leave_guest() {
     naked_asm!(
         "mov qword ptr [rip + {running}], 0",
+        "cmp byte ptr [rip + {uses_xsavec}], 0; je 4f",
         "mov ecx, 1; xgetbv; test eax, {components} - {sse}; jnz 2f",
         ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
         r"movaps [r11 + {vector_state} + {sse_registers} + 16 * \index], xmm\index",
         ".endr",
         "stmxcsr [r11 + {vector_state} + {mxcsr}]",
         "mov dword ptr [r11 + {vector_state} + {used_components}], {sse}; jmp 3f",
+        "4: mov eax, {components}; xor edx, edx; xsave64 [r11 + {vector_state}]",
+        "vzeroupper; jmp 3f",
         "2: mov eax, {components}; xor edx, edx; xsavec64 [r11 + {vector_state}]",
         "vzeroupper",
         "3:",
@@ -432,6 +458,7 @@ unsafe extern "C" fn leave_guest() {
         "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
         "pop rax; jmp rax",
         running = sym RUNNING_THREAD,
+        uses_xsavec = sym USES_XSAVEC,
         stack_pointer = sym HOST_STACK_POINTER,
         host_fs_base = sym HOST_FS_BASE,
         components = const VECTOR_COMPONENTS,

@@ -39,6 +39,7 @@ pub fn run_on_machine<T>(
 ) -> io::Result<T> {
     let run_body = || {
         process::prepare_task_process(has_other_hosts)?;
+        cpu::select_vector_format();
         cpu::install_guest_handlers()?;
         monitor::start_monitor(memory_limit_bytes)?;
         syncsim_sandbox::set_breakpoint_handler(debugger::request_stop);
