@@ -7,6 +7,7 @@
 mod affinity;
 mod cluster;
 mod evidence;
+mod exceptions;
 mod failure_set;
 mod features;
 mod fitting;

@@ -11,6 +11,7 @@ use syncsim_runner::failure::{
 use crate::affinity::{Cluster, Terms, Weights};
 use crate::cluster::cluster_samples;
 use crate::evidence::EvidenceCollector;
+use crate::exceptions::{MIN_FAILURE_COUNT, find_exceptions};
 use crate::failure_set::{FailureSet, Origin};
 use crate::suspects::{add_error_location, rank_suspects};
 use crate::title::{create_problem_id, create_title};
@@ -52,6 +53,30 @@ struct Members<'a> {
     origins_by_group: BTreeMap<&'a FailureGroupKey, Vec<Origin>>,
 }
 
+impl Members<'_> {
+    /// Returns for each sample whether it is an [exception](crate::exceptions), or nothing if the
+    /// problem is too small to have any.
+    fn flag_exceptions(&self) -> Vec<(Origin, bool)> {
+        let failure_count: usize = self.origins_by_group.values().map(Vec::len).sum();
+        if failure_count < MIN_FAILURE_COUNT {
+            return Vec::new();
+        }
+        let mut samples_by_group = BTreeMap::<_, Vec<_>>::new();
+        for &sample in &self.samples {
+            let group = sample.1.get_group_key();
+            samples_by_group.entry(group).or_default().push(sample);
+        }
+        let groups = Vec::from_iter(
+            samples_by_group
+                .iter()
+                .map(|(group, samples)| (&samples[0].1.plan, self.origins_by_group[group].len())),
+        );
+        std::iter::zip(samples_by_group.values(), find_exceptions(&groups))
+            .flat_map(|(samples, flag)| samples.iter().map(move |(origin, _)| (*origin, flag)))
+            .collect()
+    }
+}
+
 /// Returns new problems before known ones, variants after the others, and frequent before rare ones. Without an
 /// `collector`, only the findings and the steps decide, which merges more bugs.
 pub fn find_problems(
@@ -70,8 +95,26 @@ pub fn find_weighted_problems(
     let no_evidence = BTreeMap::new();
     let evidence = collector.map_or(&no_evidence, |collector| &collector.evidence);
     let compute_score = |terms: &Terms, _: [&Cluster<'_>; 2]| weights.compute_affinity(terms);
-    let clustering = cluster_samples(failures, evidence, &compute_score);
-    let members = assign_failures(failures, &clustering.origins);
+    let mut clustering = cluster_samples(failures, evidence, &compute_score);
+    let mut members = assign_failures(failures, &clustering.origins);
+    let exception_flags = BTreeMap::from_iter(members.iter().flat_map(Members::flag_exceptions));
+    if exception_flags.values().any(|&is_exception| is_exception) {
+        let has_flag = |cluster: &Cluster<'_>, flag: bool| {
+            let mut observations = cluster.observations.iter();
+            observations.any(|observation| exception_flags.get(&observation.origin) == Some(&flag))
+        };
+        // An exception may still join a small problem, which may be its bug's own.
+        let separate_exceptions = |terms: &Terms, [first, second]: [&Cluster<'_>; 2]| {
+            let is_mixed = |flag: bool| has_flag(first, flag) && has_flag(second, !flag);
+            if is_mixed(true) || is_mixed(false) {
+                f64::NEG_INFINITY
+            } else {
+                weights.compute_affinity(terms)
+            }
+        };
+        clustering = cluster_samples(failures, evidence, &separate_exceptions);
+        members = assign_failures(failures, &clustering.origins);
+    }
     let mut problems = Vec::from_iter(
         (members
             .iter()
@@ -198,5 +241,67 @@ fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>
             .collect(),
         suspects,
         parent_example: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use syncsim_core::id::Seed;
+
+    use super::*;
+
+    /// Returns the lost creation of a note, in a plan with `faults`.
+    fn create_failure(faults: &[Value]) -> ShrunkFailure {
+        let creation = json!({"edit": {
+            "client": 0, "notebook": 0, "kind": "create_note", "target": null, "selector": 0,
+            "size_bytes": 1, "non_ascii": false,
+        }});
+        let steps = std::iter::once(&creation)
+            .chain(faults)
+            .zip(1..)
+            .map(|(action, id)| json!({"id": id, "at": "0s", "action": action}));
+        let plan = json!({
+            "version": 2, "seed": "0", "steps": Vec::from_iter(steps), "barrier": "1s",
+            "clients": [{"id": 0, "notebooks": [0]}], "event_limit": 1000,
+            "settlement": {"timeout": "0s", "quiescence_period": "2m"},
+        });
+        let violation = json!({
+            "oracle": "durability", "kind": "missing_edit", "details": [],
+            "message": "All clients agree on a wrong state of note 1 in notebook 0: it is absent.",
+            "witness": {"edit": 1, "notebook": 0, "item": 1, "clients": [0]},
+        });
+        ShrunkFailure {
+            status: syncsim_runner::failure::ShrinkStatus::Complete,
+            plan: serde_json::from_value(plan).unwrap(),
+            violation: serde_json::from_value(violation).unwrap(),
+            trace_hash: Default::default(),
+            execution_count: 0,
+            event_count: 0,
+        }
+    }
+
+    #[test]
+    fn rare_failure_with_other_faults_gets_its_own_problem() {
+        let create_crash = |node: Value| json!({"crash": {"node": node, "trigger": null, "unsynced_writes": "lose", "downtime": "0s"}});
+        let client_crash = create_crash(json!({"client": 0}));
+        let backend_crash = create_crash(json!("backend"));
+        let offline = json!({"offline": {"client": 0, "duration": "1s", "silent": false}});
+        let mut failures = FailureSet::default();
+        let frequent = create_failure(std::slice::from_ref(&client_crash));
+        for seed in 0..1000 {
+            failures.add_failure(Origin::Seed(Seed(seed)), &frequent);
+        }
+        // This one has the usual fault too, so it is no exception.
+        let variant = create_failure(&[client_crash, offline.clone()]);
+        failures.add_failure(Origin::Seed(Seed(1000)), &variant);
+        let rare = create_failure(&[backend_crash, offline]);
+        failures.add_failure(Origin::Seed(Seed(1001)), &rare);
+
+        let problems = find_problems(&failures, None);
+        let seed_counts = Vec::from_iter(problems.iter().map(FoundProblem::count_seeds));
+        assert_eq!(seed_counts, [1001, 1]);
+        assert_eq!(problems[1].origins, [Origin::Seed(Seed(1001))]);
+        assert_eq!(problems[1].parent_example, None);
     }
 }

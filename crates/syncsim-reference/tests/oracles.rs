@@ -61,6 +61,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::LateSnapshotDropsEdit
         | Bug::LongInsertionDropped
         | Bug::ReadErrorOverwrites
+        | Bug::RepeatedCreationDeletesNote
         | Bug::WriteErrorAcknowledged
         | Bug::Utf16Index => Oracle::Durability,
         Bug::DuplicateApplied | Bug::EchoResurrectsNote | Bug::MoveCycle => Oracle::Model,
@@ -99,10 +100,7 @@ fn correct_engine_passes_and_reaches_all_that_it_declares() {
 
 #[test]
 fn each_common_bug_fails_its_oracle() {
-    for &bug in Bug::ALL
-        .iter()
-        .filter(|&&bug| bug != Bug::LateSnapshotDropsEdit)
-    {
+    for &bug in Bug::ALL.iter().filter(|bug| !bug.is_rare()) {
         let engine = create_engine("bug", bug);
         let expected = get_expected_oracle(bug);
         let plan = generate_plans(MAX_SEED_COUNT)

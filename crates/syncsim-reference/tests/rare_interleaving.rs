@@ -1,4 +1,4 @@
-//! The rare bug takes thousands of seeds to find, so this plan spells out its interleaving.
+//! A rare bug takes thousands of seeds to find, so these plans spell out their interleavings.
 
 use syncsim::{
     ClientId, EditKind, Engine, EngineOptions, NodeId, NotebookId, Seed, VirtualDuration,
@@ -38,7 +38,7 @@ fn create_fault(from: NodeId, to: NodeId, fault: MessageFault) -> Action {
     })
 }
 
-fn create_plan() -> Plan {
+fn create_late_snapshot_plan() -> Plan {
     let backend = NodeId::Backend;
     let late_client = LATE_CLIENT.into();
     let to_duration = VirtualDuration::from_secs;
@@ -83,6 +83,34 @@ fn create_plan() -> Plan {
         (119, create_fault(late_client, backend, MessageFault::Drop)),
         (119, create_edit(LATE_CLIENT, EditKind::CreateNote, 1)),
     ];
+    create_plan(steps)
+}
+
+fn create_repeated_creation_plan() -> Plan {
+    let latency = Distribution::Constant(VirtualDuration::from_secs(4));
+    let crash = Action::Crash(action::Crash {
+        node: NodeId::Backend,
+        trigger: Some(CrashTrigger {
+            after_effect: EffectKind::FileStart,
+            count: 1,
+        }),
+        unsynced_writes: UnsyncedWrites::Keep,
+        downtime: VirtualDuration::from_secs(1),
+    });
+    // The backend crashes once it has written the creation. The client repeats its push while the
+    // restarted backend syncs its logs, so both copies arrive at once.
+    let mut plan = create_plan([
+        (0, Action::SyncLatency(action::SyncLatency { latency })),
+        (1, crash),
+        (3, create_edit(WRITER, EditKind::CreateNote, 1)),
+    ]);
+    plan.clients[0].notebooks.push(NotebookId(1));
+    plan
+}
+
+/// Each step has its time in seconds.
+fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
+    let to_duration = VirtualDuration::from_secs;
     let steps = steps
         .into_iter()
         .zip(0..)
@@ -109,14 +137,22 @@ fn create_plan() -> Plan {
 }
 
 #[test]
-fn late_snapshot_drops_an_acknowledged_edit() {
-    let execute = |options: EngineOptions| {
-        let engine = ReferenceEngine::configure(&options).unwrap();
-        execute_plan(&engine, &create_plan(), Box::new(NullObserver)).outcome
-    };
-    assert_eq!(execute(EngineOptions::new()), Outcome::Pass);
-    match execute([("bug".into(), Bug::LateSnapshotDropsEdit.to_string())].into()) {
-        Outcome::Fail(violation) => assert_eq!(violation.oracle, Oracle::Durability),
-        outcome => panic!("expected a failure, got {outcome:?}"),
+fn each_rare_bug_loses_an_acknowledged_edit() {
+    for (bug, plan) in [
+        (Bug::LateSnapshotDropsEdit, create_late_snapshot_plan()),
+        (
+            Bug::RepeatedCreationDeletesNote,
+            create_repeated_creation_plan(),
+        ),
+    ] {
+        let execute = |options: EngineOptions| {
+            let engine = ReferenceEngine::configure(&options).unwrap();
+            execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+        };
+        assert_eq!(execute(EngineOptions::new()), Outcome::Pass);
+        match execute([("bug".into(), bug.to_string())].into()) {
+            Outcome::Fail(violation) => assert_eq!(violation.oracle, Oracle::Durability),
+            outcome => panic!("expected a failure of {bug}, got {outcome:?}"),
+        }
     }
 }

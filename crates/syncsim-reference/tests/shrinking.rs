@@ -186,7 +186,7 @@ fn each_common_bug_shrinks() {
     Bug::ALL
         .iter()
         .copied()
-        .filter(|&bug| bug != Bug::LateSnapshotDropsEdit)
+        .filter(|bug| !bug.is_rare())
         .for_each(check_shrinking);
 }
 

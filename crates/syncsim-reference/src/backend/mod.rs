@@ -187,7 +187,8 @@ impl ReferenceBackend {
             request_id: request.id,
             cursor: request.cursor.min(log.get_head()),
         };
-        let Some((sync, head)) = log.append_operations(context, request.operations)? else {
+        let Some((sync, head)) = log.append_operations(context, connection, request.operations)?
+        else {
             let commit = (self.pending_commits.iter_mut())
                 .find(|commit| commit.requester.notebook_index == notebook_index);
             if let Some(commit) = commit.filter(|_| !request.operations.is_empty()) {

@@ -1,12 +1,14 @@
 //! The backend's durable log of one notebook.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use syncsim::{Context, EngineError, EngineResult, NotebookId, SyncId};
+use syncsim::{ConnectionId, Context, EngineError, EngineResult, NotebookId, SyncId};
 
 use super::history::History;
 use crate::defects::{Bug, Defects};
 use crate::log_file::LogFile;
-use crate::operation::{Change, OperationReader};
+use crate::operation::{Change, Operation, OperationId, OperationReader};
 use crate::probes::sometimes;
 use crate::protocol::{Content, Page, Snapshot, VersionVector};
 
@@ -28,6 +30,9 @@ pub struct NotebookLog {
     /// Covers all of `history`, synced or not.
     versions: VersionVector,
     log_file: LogFile,
+    /// For [`Bug::RepeatedCreationDeletesNote`], the last recovered operation, and the connection and
+    /// the time of the first push that has repeated it.
+    last_recovered: Option<(OperationId, Option<(ConnectionId, Duration)>)>,
     defects: Defects,
 }
 
@@ -39,6 +44,7 @@ impl NotebookLog {
     ) -> EngineResult<Self> {
         let mut history = History::new(0);
         let mut versions = VersionVector::default();
+        let mut last_recovered = None;
         let log_file = LogFile::open(context, notebook)?;
         for payload in log_file.read_records(context, 0) {
             match postcard::from_bytes(payload)? {
@@ -51,6 +57,7 @@ impl NotebookLog {
                     while let Some((operation, encoded)) = reader.read_operation()? {
                         versions.insert(operation.id);
                         history.push_operation(encoded);
+                        last_recovered = Some((operation.id, None));
                     }
                 }
             }
@@ -60,6 +67,7 @@ impl NotebookLog {
             history,
             versions,
             log_file,
+            last_recovered,
             defects,
         })
     }
@@ -73,6 +81,7 @@ impl NotebookLog {
     pub fn append_operations(
         &mut self,
         context: &mut Context<'_>,
+        connection: ConnectionId,
         operations: &[u8],
     ) -> EngineResult<Option<(SyncId, u64)>> {
         let start = self.history.get_end();
@@ -81,6 +90,13 @@ impl NotebookLog {
             if self.versions.contains(operation.id) && !self.defects.has_bug(Bug::DuplicateApplied)
             {
                 context.assert_sometimes(sometimes::PUSH_DEDUPLICATED, true);
+                if self.defects.has_bug(Bug::RepeatedCreationDeletesNote) && encoded == operations {
+                    self.delete_repeated_creation(
+                        connection,
+                        context.get_monotonic_time(),
+                        operation,
+                    );
+                }
                 continue;
             }
             self.versions.insert(operation.id);
@@ -94,6 +110,29 @@ impl NotebookLog {
         let record = Record::Operations(self.history.get_page(start, end).operations);
         self.log_file.append_record(context, &record)?;
         Ok(Some((self.log_file.start_sync(context), end)))
+    }
+
+    #[cold]
+    fn delete_repeated_creation(
+        &mut self,
+        connection: ConnectionId,
+        now: Duration,
+        mut operation: Operation<'_>,
+    ) {
+        let is_creation = matches!(operation.change, Change::Create { .. });
+        let is_repeated = |(id, _): &mut (OperationId, _)| is_creation && *id == operation.id;
+        match self.last_recovered.take_if(is_repeated) {
+            Some((id, None)) => self.last_recovered = Some((id, Some((connection, now)))),
+            Some((_, Some(first_push))) if first_push == (connection, now) => {
+                // The deletion follows the creation, and has an author that no client is.
+                operation.id.timestamp += 1;
+                operation.id.author.0.reverse();
+                operation.change = Change::SetDeleted(true);
+                self.versions.insert(operation.id);
+                self.history.push_operation(&operation.encode());
+            }
+            _ => {}
+        }
     }
 
     /// Advances the head, and returns the operations that it passed.

@@ -80,8 +80,20 @@ pub enum Bug {
     StatusStaysSyncing,
     /// A client reports `synced` once it has sent its outbox, without waiting for the confirmation.
     SyncedBeforeConfirmation,
+    /// If the backend's recovered log ends with a creation, and the push that repeats it arrives twice
+    /// at once, it takes the copy for another note with the same ID, and deletes the note. This is rare, and has
+    /// the symptom of [`Self::AckBeforeSync`].
+    RepeatedCreationDeletesNote,
 }
 
 impl Bug {
     pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
+
+    /// Returns true if a few thousand seeds of `quick` may all pass with this bug.
+    pub fn is_rare(self) -> bool {
+        matches!(
+            self,
+            Self::LateSnapshotDropsEdit | Self::RepeatedCreationDeletesNote
+        )
+    }
 }
