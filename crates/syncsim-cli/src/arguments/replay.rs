@@ -18,6 +18,7 @@ instead, with its saved engine options, which --engine-option overrides.
 Examples:
   syncsim replay nightly/failures/17.json              The shrunk plan, on the saved build
   syncsim replay nightly/failures/17.json --original   The seed's whole plan
+  syncsim replay nightly/failures/17.json --edited     The plan after you have edited it
   syncsim replay nightly/failures/17.json --engine .   The shrunk plan, on a fix
   syncsim replay nightly/failures/17.json --farm farm  On a worker, as for another platform's build
   syncsim replay regressions --engine .                Every failure file of a directory
@@ -65,6 +66,9 @@ pub struct ReplayArguments {
     /// Run the seed's whole plan instead of the shrunk plan
     #[arg(long)]
     pub original: bool,
+    /// The file's plan was edited: compare its result with the saved one, instead of requiring that
+    #[arg(long, conflicts_with = "seed")]
+    pub edited: bool,
     /// Print a debugger command that stops at this event index, instead of replaying
     #[arg(long, value_name = "INDEX", conflicts_with_all = ["json", "farm"])]
     pub debug_event: Option<u64>,
@@ -96,6 +100,9 @@ pub struct TraceArguments {
     /// Trace the seed's whole plan instead of the shrunk plan
     #[arg(long)]
     pub original: bool,
+    /// The file's plan was edited, so its result may differ from the saved one
+    #[arg(long, conflicts_with = "seed")]
+    pub edited: bool,
     /// Print JSON Lines
     #[arg(long)]
     pub json: bool,

@@ -54,6 +54,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
         return replay_directory(directory, arguments);
     }
     let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    subject.is_edited = arguments.edited;
     subject.select_failing_variant()?;
     if let Some(event_index) = arguments.debug_event {
         return print_debugger_commands(&subject, event_index);
@@ -108,6 +109,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
     let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
     let replay_file = |path: &PathBuf| {
         let mut subject = loader.create_subject(path, load_failure(path)?)?;
+        subject.is_edited = arguments.edited;
         subject.select_failing_variant()?;
         let replay = Replay::execute(&subject, false)?;
         Ok((

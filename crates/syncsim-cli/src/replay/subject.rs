@@ -41,12 +41,15 @@ pub struct ReplaySubject {
     is_original: bool,
     /// Whether a variant has replaced the shrunk plan of `saved_failure`.
     pub is_variant: bool,
+    /// Whether the user has said that the file's plan is no longer the one with its saved result.
+    pub is_edited: bool,
 }
 
 impl ReplaySubject {
     /// If another build passes the file's shrunk plan, selects a variant of it that fails alike there.
     pub fn select_failing_variant(&mut self) -> CliResult<()> {
-        let is_other_build = self.is_saved_build() == Some(false) && !self.is_hang();
+        let is_other_build =
+            self.is_saved_build() == Some(false) && !self.is_hang() && !self.is_edited;
         let Some(saved) = self.get_shrunk_failure().filter(|_| is_other_build) else {
             return Ok(());
         };
@@ -133,6 +136,7 @@ impl ReplaySubject {
             saved_verdict: None,
             is_original: false,
             is_variant: false,
+            is_edited: false,
             ..self
         }
     }
@@ -140,6 +144,11 @@ impl ReplaySubject {
     /// Returns true for the file of a seed that timed out.
     pub fn is_hang(&self) -> bool {
         (self.saved_failure.as_ref()).is_some_and(|(_, failure)| failure.is_hang())
+    }
+
+    /// Returns true if the plan and the build are the saved ones, so that the result must be too.
+    pub fn must_match_saved_result(&self) -> bool {
+        self.is_saved_build() == Some(true) && !self.is_edited
     }
 
     /// Returns `None` if there is no saved failure.
@@ -201,6 +210,7 @@ impl<'a> SubjectLoader<'a> {
             saved_verdict: None,
             is_original,
             is_variant: false,
+            is_edited: false,
         })
     }
 
@@ -249,6 +259,7 @@ impl<'a> SubjectLoader<'a> {
             saved_verdict,
             is_original: self.is_original,
             is_variant: false,
+            is_edited: false,
         })
     }
 

@@ -1,5 +1,6 @@
 //! The explanation of a replay for a terminal.
 
+use syncsim_core::id::TraceHash;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_report::explanation::ExplainedStep;
 use syncsim_report::summary::describe_reduced_checks;
@@ -47,7 +48,9 @@ pub fn format_replay_line(replay: &Replay<'_>) -> String {
         .map(|(path, _)| path.to_string_lossy())
         .unwrap_or_default();
     let title = format_title(&replay.outcome, &subject.engine.description);
-    let label = if subject.is_variant {
+    let label = if subject.is_edited {
+        " (edited plan)"
+    } else if subject.is_variant {
         " (different build, other timing)"
     } else if subject.is_saved_build() == Some(false) {
         " (different build)"
@@ -92,7 +95,9 @@ fn format_heading(replay: &Replay<'_>) -> String {
     let plan = match (subject.get_shrunk_failure(), &replay.result) {
         (Some(shrunk), _) => format!(
             "{} plan of {} and {}",
-            if shrunk.status == ShrinkStatus::Partial {
+            if subject.is_edited {
+                "edited"
+            } else if shrunk.status == ShrinkStatus::Partial {
                 "partially shrunk"
             } else {
                 "shrunk"
@@ -192,6 +197,27 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
         (_, None) => return Some(format!("Trace hash {trace_hash}, equal in two executions.")),
         (_, Some(saved)) => saved,
     };
+    if replay.subject.is_edited {
+        let saved_failure = format!("{}: {}", saved_violation.oracle, saved_violation.kind);
+        let saved_failure = escape_control_characters(&saved_failure);
+        let conclusion = match (&replay.outcome, replay.is_saved_failure()) {
+            (Outcome::Fail(_), Some(true)) => "fails with the saved oracle and kind".to_owned(),
+            (Outcome::Fail(_), _) => {
+                format!("fails differently; the saved plan fails {saved_failure}")
+            }
+            _ => format!("passes; the saved plan fails {saved_failure}"),
+        };
+        let build = if is_saved_build {
+            "the saved"
+        } else {
+            "a different"
+        };
+        return Some(format!(
+            "On {build} build, the edited plan {conclusion}.\nTrace hash {trace_hash}, equal in two \
+             executions, {}.",
+            compare_trace_hashes(trace_hash, saved_hash)
+        ));
+    }
     if is_saved_build {
         let note = match replay.get_original_verification() {
             Some(OriginalVerification::Execution) => "",
@@ -223,11 +249,7 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
             saved_violation.oracle
         ),
     };
-    let hashes = if trace_hash == saved_hash {
-        "matches the saved one".to_owned()
-    } else {
-        format!("differs from the saved {saved_hash}")
-    };
+    let hashes = compare_trace_hashes(trace_hash, saved_hash);
     let (_, failure) = replay.subject.saved_failure.as_ref()?;
     let note = match failure.engine_options {
         Some(_) => "",
@@ -236,4 +258,12 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
     Some(format!(
         "{conclusion}\nTrace hash {trace_hash} {hashes}.{note}"
     ))
+}
+
+fn compare_trace_hashes(trace_hash: TraceHash, saved_hash: TraceHash) -> String {
+    if trace_hash == saved_hash {
+        "matches the saved one".to_owned()
+    } else {
+        format!("differs from the saved {saved_hash}")
+    }
 }

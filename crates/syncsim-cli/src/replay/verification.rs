@@ -13,7 +13,7 @@ use syncsim_core::result::{
 };
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
-use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
+use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER, is_same_failure};
 use syncsim_runner::{Attempt, BuildDigest, Divergence};
 
 use super::subject::ReplaySubject;
@@ -85,7 +85,7 @@ impl<'a> Replay<'a> {
             subject.execute_plan(should_explain)?
         };
         let mut replay = Self::from_attempt(subject, first_attempt);
-        if (subject.is_saved_build() != Some(true) || subject.is_hang())
+        if (!subject.must_match_saved_result() || subject.is_hang())
             && !matches!(replay.outcome, Outcome::HarnessError(_))
         {
             replay.compare_with_attempt(subject.execute_quietly(source)?);
@@ -136,7 +136,7 @@ impl<'a> Replay<'a> {
     /// Returns `None` if the whole plan's saved result was not verified.
     pub fn get_original_verification(&self) -> Option<OriginalVerification> {
         let subject = self.subject;
-        if subject.is_saved_build() != Some(true) || !matches!(self.outcome, Outcome::Fail(_)) {
+        if !subject.must_match_saved_result() || !matches!(self.outcome, Outcome::Fail(_)) {
             return None;
         }
         match subject.get_shrunk_failure() {
@@ -145,6 +145,16 @@ impl<'a> Replay<'a> {
                 .ok()
                 .map(|()| OriginalVerification::SavedVerdict),
         }
+    }
+
+    /// Returns whether the outcome has the saved oracle and kind, or `None` without a saved result.
+    pub fn is_saved_failure(&self) -> Option<bool> {
+        let (saved, _) = self.subject.get_saved_result()?;
+        let Outcome::Fail(violation) = &self.outcome else {
+            return Some(false);
+        };
+        // Verification has compared the kind already, and knows its truncated and rewritten forms.
+        Some(self.subject.must_match_saved_result() || is_same_failure(saved, violation))
     }
 
     pub fn get_exit_status(&self) -> ExitStatus {
@@ -159,7 +169,7 @@ fn create_error(reason: HarnessErrorReason, message: String) -> Outcome {
 fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) -> Outcome {
     let Some((violation, trace_hash)) = subject
         .get_saved_result()
-        .filter(|_| subject.is_saved_build() == Some(true))
+        .filter(|_| subject.must_match_saved_result())
     else {
         return result.outcome.clone();
     };
@@ -197,7 +207,8 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
         };
     }
     let message = format!(
-        "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n{}",
+        "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n{}\n\
+         If you have edited the plan, pass --edited.",
         describe_mismatch_cause(subject)
     );
     create_error(HarnessErrorReason::Nondeterminism, message)
@@ -273,7 +284,7 @@ pub struct ReplayJson {
     message: Option<String>,
     details: Vec<String>,
     seed: Seed,
-    /// `shrunk`, `variant` or `original`.
+    /// `shrunk`, `edited`, `variant` or `original`.
     plan: &'static str,
     event_count: Option<u64>,
     build: BuildDigest,
@@ -282,6 +293,8 @@ pub struct ReplayJson {
     failure_file: Option<String>,
     is_saved_build: Option<bool>,
     saved_trace_hash: Option<TraceHash>,
+    /// Whether the outcome is a failure with the saved oracle and kind.
+    is_saved_failure: Option<bool>,
     original_verified_by: Option<OriginalVerification>,
     divergence: Option<Divergence>,
 }
@@ -309,7 +322,9 @@ impl From<&Replay<'_>> for ReplayJson {
                 .map(|violation| violation.details.clone())
                 .unwrap_or_default(),
             seed: subject.seed,
-            plan: if subject.is_variant {
+            plan: if subject.is_edited {
+                "edited"
+            } else if subject.is_variant {
                 "variant"
             } else if subject.get_shrunk_failure().is_some() {
                 "shrunk"
@@ -326,6 +341,7 @@ impl From<&Replay<'_>> for ReplayJson {
                 .map(|(path, _)| Path::display(path).to_string()),
             is_saved_build: subject.is_saved_build(),
             saved_trace_hash: subject.get_saved_result().map(|(_, trace_hash)| trace_hash),
+            is_saved_failure: replay.is_saved_failure(),
             original_verified_by: replay.get_original_verification(),
             divergence: replay.divergence.clone(),
         }

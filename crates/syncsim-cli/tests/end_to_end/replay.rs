@@ -151,6 +151,43 @@ fn json_of_shrink_and_trace_has_no_log_command() {
 }
 
 #[test]
+fn edited_plan_runs_on_the_saved_build_and_is_compared_with_the_saved_result() {
+    let workspace = Workspace::new();
+    let failure = workspace.read_json(&workspace.create_failure_file());
+    let steps = failure["shrunk_failure"]["steps"].as_array().unwrap();
+    let edit = steps.iter().find(|step| step["action"]["edit"].is_object());
+    // A later barrier changes the trace, but not the failure.
+    for (pointer, value, status, expected) in [
+        (
+            "/shrunk_failure/steps",
+            json!([edit]),
+            0,
+            "passes; the saved",
+        ),
+        (
+            "/shrunk_failure/barrier",
+            json!("3h"),
+            1,
+            "fails with the saved",
+        ),
+    ] {
+        let mut edited = failure.clone();
+        *edited.pointer_mut(pointer).unwrap() = value;
+        workspace.write_file("out/what-if.json", edited.to_string());
+        let output = workspace.run_command("replay out/what-if.json", 3);
+        assert_contains(&output.stdout, "pass --edited");
+        let output = workspace.run_command("replay out/what-if.json --edited", status);
+        assert_contains(&output.stdout, "On the saved build, the edited plan ");
+        assert_contains(&output.stdout, expected);
+        let replay = workspace.run_json_command("replay out/what-if.json --edited", status);
+        assert_eq!(replay["plan"], "edited");
+        assert_eq!(replay["is_saved_failure"], status == 1);
+        assert_ne!(replay["trace_hash"], replay["saved_trace_hash"]);
+        workspace.run_command("trace out/what-if.json --edited", 0);
+    }
+}
+
+#[test]
 fn altered_failure_is_a_harness_error() {
     let workspace = Workspace::new();
     let failure = workspace.read_json(&workspace.create_failure_file());
