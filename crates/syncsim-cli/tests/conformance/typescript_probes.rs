@@ -1,5 +1,6 @@
 //! The simulated JavaScript platforms against real Node and real Chromium.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -43,13 +44,15 @@ fn create_real_command(directory: &Path) -> Command {
     command
 }
 
-fn assert_equal_results(real_output: &str, project: &Project, min_probe_count: usize) {
-    let log = read_log(&mut project.start_executor(&[]).unwrap());
+fn assert_equal_results(real_output: &str, log: &[String], min_probe_count: usize) {
     let simulated: Vec<_> = log
         .iter()
         .filter(|line| line.starts_with("probe "))
         .collect();
-    let expected: Vec<_> = real_output.lines().collect();
+    let expected: Vec<_> = real_output
+        .lines()
+        .filter(|line| !line.starts_with("member "))
+        .collect();
     assert!(expected.len() >= min_probe_count, "{real_output}");
     assert!(!real_output.contains("PROBE FAILED"), "{real_output}");
     assert_eq!(simulated.len(), expected.len(), "{log:#?}");
@@ -58,11 +61,35 @@ fn assert_equal_results(real_output: &str, project: &Project, min_probe_count: u
     }
 }
 
+/// Libraries detect their scope by its members, as in `"onconnect" in self`.
+fn assert_no_additional_members(real_output: &str, log: &[String]) {
+    let bundler_globals = [
+        "Buffer",
+        "clearImmediate",
+        "global",
+        "process",
+        "setImmediate",
+    ];
+    let real_lines = BTreeSet::from_iter(real_output.lines());
+    let members = Vec::from_iter(log.iter().filter(|line| line.starts_with("member ")));
+    assert!(members.len() > 600, "{members:#?}");
+    let is_additional = |line: &&String| {
+        let name = line.rsplit(' ').next().unwrap();
+        !real_lines.contains(line.as_str()) && !bundler_globals.contains(&name)
+    };
+    // A page that is cross-origin isolated has it.
+    assert_eq!(
+        Vec::from_iter(members.into_iter().filter(is_additional)),
+        ["member page SharedArrayBuffer"]
+    );
+}
+
 #[test]
 fn every_probe_has_the_same_result_as_on_real_node() {
     let directory = tempfile::tempdir().unwrap();
     let output = run_command(&mut create_real_command(directory.path()));
-    assert_equal_results(&output, &NODE_PROBES, 80);
+    let log = read_log(&mut NODE_PROBES.start_executor(&[]).unwrap());
+    assert_equal_results(&output, &log, 80);
 }
 
 #[test]
@@ -72,5 +99,8 @@ fn every_probe_has_the_same_result_as_in_real_chromium() {
     command.arg(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
     bundle_module(directory.path(), "worker-script", "browser");
     command.arg(bundle_module(directory.path(), "page", "browser"));
-    assert_equal_results(&run_command(&mut command), &BROWSER_PROBES, 60);
+    let output = run_command(&mut command);
+    let log = read_log(&mut BROWSER_PROBES.start_executor(&[]).unwrap());
+    assert_equal_results(&output, &log, 60);
+    assert_no_additional_members(&output, &log);
 }

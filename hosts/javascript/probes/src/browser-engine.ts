@@ -1,4 +1,4 @@
 import { defineProbeEngine } from "./engine.js";
-import { BROWSER_PROBES } from "./browser-probes.js";
+import { BROWSER_PROBES, listMemberLines } from "./browser-probes.js";
 
-export default defineProbeEngine(BROWSER_PROBES);
+export default defineProbeEngine(BROWSER_PROBES, listMemberLines);

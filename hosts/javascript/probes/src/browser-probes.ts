@@ -11,7 +11,9 @@ import { MESSAGING_PROBES } from "./messaging.js";
 import { OPFS_PROBES } from "./opfs.js";
 import { PAGE_PROBES } from "./page-state.js";
 import { RECENT_BUILTIN_PROBES } from "./recent-builtins.js";
+import { listScopeMembers } from "./scope-members.js";
 import { WEBSOCKET_FAILURE_PROBES, WEBSOCKET_PROBES } from "./websocket.js";
+import { callWorker, connectSharedWorker, startWorker } from "./worker-client.js";
 import { XML_HTTP_REQUEST_PROBES } from "./xml-http-request.js";
 
 export const BROWSER_PROBES = {
@@ -30,3 +32,15 @@ export const BROWSER_PROBES = {
   ...GLOBAL_PROBES,
   ...RECENT_BUILTIN_PROBES,
 };
+
+/** Returns one line for each member of each kind of global scope. */
+export async function listMemberLines(): Promise<string[]> {
+  const membersByScope = {
+    page: listScopeMembers(),
+    dedicated: await callWorker(startWorker(), "listScopeMembers"),
+    shared: await callWorker(connectSharedWorker("members").port, "listScopeMembers"),
+  };
+  return Object.entries(membersByScope).flatMap(([scope, names]) =>
+    (names as string[]).map((name) => `member ${scope} ${name}`),
+  );
+}

@@ -7,7 +7,8 @@ import { defineEngine } from "syncsim";
 
 import { type Probes, runProbes } from "./probe.js";
 
-export const defineProbeEngine = (probes: Probes) =>
+/** The lines of `listMemberLines` depend on the version of Node, so they are only logged. */
+export const defineProbeEngine = (probes: Probes, listMemberLines?: () => Promise<string[]>) =>
   defineEngine({
     name: "sdk-probes",
     model: "custom",
@@ -18,6 +19,7 @@ export const defineProbeEngine = (probes: Probes) =>
         for (const line of lines) console.log(line);
         // The results become part of the trace hash.
         node.storage.put("results", lines.join());
+        for (const line of (await listMemberLines?.()) ?? []) console.log(line);
       }
       if (node.id === 0) void logResults();
       let isTouched = false;

@@ -1,8 +1,11 @@
 /** The script of the page that real.ts opens in Chromium. */
 
-import { BROWSER_PROBES } from "./browser-probes.js";
+import { BROWSER_PROBES, listMemberLines } from "./browser-probes.js";
 import { runProbes } from "./probe.js";
 
-void runProbes(BROWSER_PROBES, location.host).then((lines) =>
-  fetch("/results", { method: "POST", body: lines.join("\n") }),
-);
+async function sendResults(): Promise<void> {
+  const lines = [...(await runProbes(BROWSER_PROBES, location.host)), ...(await listMemberLines())];
+  await fetch("/results", { method: "POST", body: lines.join("\n") });
+}
+
+void sendResults();

@@ -15,7 +15,7 @@ export async function receiveMessage(target: EventTarget): Promise<unknown> {
 
 /** Returns the result of `command`, which comes through a port of its own. */
 export function callWorker(
-  worker: Worker,
+  worker: Worker | MessagePort,
   command: Command,
   parameter?: unknown,
 ): Promise<unknown> {

@@ -2,6 +2,7 @@
 
 import { getItems, openDatabase, waitForRequest, writeItems } from "./indexed-db.js";
 import { captureOutcome, describeReturnedClasses, waitForEvent } from "./probe.js";
+import { listScopeMembers } from "./scope-members.js";
 
 /** The types of the DOM lack what only a worker has. */
 interface AccessHandle {
@@ -28,6 +29,7 @@ const COMMANDS = {
   ],
   describeValue: (value: unknown) => [value instanceof Map, value instanceof Object],
   describeReturnedClasses,
+  listScopeMembers,
   async describeClassesAfterEvents(host: unknown) {
     const socket = new WebSocket(`ws://${String(host)}/echo`);
     const hasOwnClass = () => new URLSearchParams().getAll("name").constructor === Array;
@@ -84,10 +86,13 @@ export type Command = keyof typeof COMMANDS;
 
 type Call = MessageEvent<{ command: Command; parameter: unknown; reply: { port: MessagePort } }>;
 
-self.onmessage = async ({ data: { command, parameter, reply } }: Call) =>
+const answerCall = async ({ data: { command, parameter, reply } }: Call) =>
   reply.port.postMessage(await captureOutcome(() => COMMANDS[command](parameter)));
+if ("onmessage" in self) self.onmessage = answerCall;
 
 let connectionCount = 0;
 self.addEventListener("connect", (event) => {
-  (event as MessageEvent).ports[0]?.postMessage([self.name, ++connectionCount]);
+  const [port] = (event as MessageEvent).ports;
+  port?.postMessage([self.name, ++connectionCount]);
+  if (port) port.onmessage = answerCall;
 });

@@ -3,7 +3,7 @@
 import { defineEventHandlers } from "../network/events.js";
 import { LISTENER_METHODS } from "../web/listeners.js";
 
-/** Makes `global` stand for `events`. It gets `ononline` and the like, also for each of `types`. */
+/** Makes `global` stand for `events`. It gets `onerror`, `onunhandledrejection` and a handler for each of `types`. */
 export function installEventTarget(global: object, events: EventTarget, types: string[]): void {
   Object.assign(events, LISTENER_METHODS);
   Object.assign(global, {
@@ -11,7 +11,7 @@ export function installEventTarget(global: object, events: EventTarget, types: s
     removeEventListener: events.removeEventListener.bind(events),
     dispatchEvent: events.dispatchEvent.bind(events),
   });
-  const allTypes = ["online", "offline", "unhandledrejection", "message", "messageerror", ...types];
+  const allTypes = ["unhandledrejection", ...types];
   defineEventHandlers(events, allTypes);
   defineEventHandlers(events, ["error"], (handler, event) => {
     const { message, error } = event as { message?: string; error?: unknown };

@@ -23,6 +23,15 @@ const INDEXED_DB_NAMES = [
   ...["IDBTransaction", "IDBVersionChangeEvent"],
 ];
 const FILE_SYSTEM_NAMES = ["FileSystemHandle", "FileSystemDirectoryHandle", "FileSystemFileHandle"];
+const PAGE_EVENT_TYPES = [
+  "online",
+  "offline",
+  "message",
+  "messageerror",
+  "storage",
+  "focus",
+  "blur",
+];
 
 const PAGE_AND_WORKER_GLOBALS: LazyMembers = {
   BroadcastChannel: (realm) => modules.loadBroadcastChannel().createBroadcastChannelClass(realm),
@@ -90,7 +99,7 @@ export function installBrowserGlobals(realm: RealmServices, isBrowserBundle: boo
   if (realm.isBrowser) installBrowserTimers(realm);
   if (realm.page !== realm) return;
   Reflect.set(global, "window", global);
-  installEventTarget(global, realm.runtime.globalEvents, ["storage", "focus", "blur"]);
+  installEventTarget(global, realm.runtime.globalEvents, PAGE_EVENT_TYPES);
   defineMembers(realm, global, PAGE_GLOBALS);
   if (isBrowserBundle) defineMembers(realm, global, DOCUMENT_GLOBALS);
 }

@@ -18,6 +18,23 @@ import { getTab, type Profile, type Tab } from "./profile.js";
 
 type WorkerKind = "Dedicated" | "Shared";
 
+/** Libraries tell the kinds apart by these handlers, as in `"onconnect" in self`. */
+const EVENT_TYPES: Record<WorkerKind, string[]> = {
+  Dedicated: ["message", "messageerror"],
+  Shared: ["connect"],
+};
+const LOCATION_PARTS = [
+  "href",
+  "origin",
+  "protocol",
+  "host",
+  "hostname",
+  "port",
+  "pathname",
+  "search",
+  "hash",
+] as const;
+
 /** The classes that own a connection, and the method that closes it. */
 const CONNECTION_CLASSES = { WebSocket: "close", EventSource: "close", XMLHttpRequest: "abort" };
 
@@ -29,6 +46,11 @@ function resolveScript({ runtime }: RealmServices, address: unknown): [url: URL,
     `a worker whose script ${url.href} is not in the build`,
     "add its file to `syncsim.workers` in package.json",
   );
+}
+
+function createWorkerLocation(url: URL): object {
+  const parts = Object.fromEntries(LOCATION_PARTS.map((part) => [part, url[part]]));
+  return Object.freeze({ ...parts, toString: () => url.href });
 }
 
 /** Closes the connections of `realm` when it ends, after which it gets none of their events. */
@@ -81,7 +103,7 @@ class RunningWorker {
   constructor(parent: RealmServices, kind: WorkerKind, [url, bundle]: [URL, Bundle], name: string) {
     const realm = (this.realm = parent.createWorkerRealm(bundle));
     const { global, lifetime, runtime } = realm;
-    installEventTarget(global, this.events, ["connect"]);
+    installEventTarget(global, this.events, EVENT_TYPES[kind]);
     const scopeClass = Object.defineProperty(() => undefined, Symbol.hasInstance, {
       value: (value: unknown) => value === global,
     });
@@ -89,11 +111,12 @@ class RunningWorker {
       WorkerGlobalScope: scopeClass,
       [`${kind}WorkerGlobalScope`]: scopeClass,
       name,
-      location: url,
+      location: createWorkerLocation(url),
       close: () => runtime.tasks.queueTask(() => lifetime.end()),
     });
     // As in a page that is not cross-origin isolated. Libraries then do without `Atomics.wait`.
     Reflect.deleteProperty(global, "SharedArrayBuffer");
+    if (kind === "Shared") Reflect.deleteProperty(global, "Worker");
     confineConnections(realm);
     watchMissingApis(realm);
     for (const type of ["online", "offline"]) {

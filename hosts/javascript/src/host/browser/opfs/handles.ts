@@ -196,7 +196,7 @@ export function createStorageManager(realm: RealmServices): object {
         return new (getHandleClasses(realm).FileSystemDirectoryHandle)(ROOT_PATH);
       }),
     estimate: () => disk.runAsync(() => ({ quota: QUOTA_BYTES, usage: computeUsage() })),
-    persist: denyPersistence,
+    ...(realm.page === realm && { persist: denyPersistence }),
     persisted: denyPersistence,
   };
 }
