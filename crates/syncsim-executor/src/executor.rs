@@ -19,6 +19,7 @@ use syncsim_runner::{
 use crate::confinement::explain_start_error;
 use crate::extraction::Extraction;
 use crate::native::NativeRunner;
+use crate::programs::has_child_fork_server;
 use crate::wasm::WasmRunner;
 use crate::{Build, ExecutorError, PlanSource};
 
@@ -87,7 +88,7 @@ fn start_runner(
             ));
         }
         let (runner, report) = NativeRunner::start(build, level, abort_handle)?;
-        if report.level == ContainmentLevel::Sdk {
+        if report.level == ContainmentLevel::Sdk && !has_child_fork_server(build) {
             // Each execution starts the engine's process, so the server holds none of its state.
             return Ok((Box::new(runner), report));
         }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use syncsim_confinement::Policy;
 use syncsim_process::manifest::is_process_build;
+use syncsim_runner::SERVES_FORKS_KEY;
 use syncsim_runner::session::MAX_CHILD_PROGRAM_COUNT;
 
 use crate::Build;
@@ -27,6 +28,16 @@ pub(crate) fn list_programs(build: &Build) -> Vec<String> {
 /// Returns false if the engine is linked into the runner.
 pub(crate) fn has_child_processes(build: &Build) -> bool {
     is_process_build(build.get_metadata()) || !list_programs(build).is_empty()
+}
+
+/// Returns true if an engine of `build` runs in forks of a process that outlives the execution.
+pub(crate) fn has_child_fork_server(build: &Build) -> bool {
+    let parts = find_composition(build).unwrap_or_default().parts;
+    let mut metadata = parts
+        .iter()
+        .map(|part| &part.metadata)
+        .chain([build.get_metadata()]);
+    metadata.any(|metadata| metadata.contains_key(SERVES_FORKS_KEY))
 }
 
 /// Returns the programs of this machine, such as `node`, that `build` starts.

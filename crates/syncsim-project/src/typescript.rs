@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use include_dir::{Dir, include_dir};
-use syncsim_runner::PRELOAD_LIBRARY_KEY;
 use syncsim_runner::composition::Composition;
+use syncsim_runner::{PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
 
 use super::command::{create_stdio_build, run_tool};
 use super::npm_packages::install_declared_packages;
@@ -31,7 +31,7 @@ const NODE_VERSION_KEY: &str = "node_version";
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
-const NODE_COMMAND: [&str; 9] = [
+const NODE_COMMAND: [&str; 8] = [
     "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
@@ -47,7 +47,6 @@ const NODE_COMMAND: [&str; 9] = [
     "--single-threaded",
     // The process is pinned to one core.
     "--v8-pool-size=1",
-    "host.cjs",
 ];
 
 pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError> {
@@ -63,7 +62,6 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     let bundler = sdk_directory.join("bundler/bundle.js");
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
-    command.push(major_version.to_string());
     let mut metadata = BTreeMap::from([(NODE_VERSION_KEY.into(), node_version)]);
     let write_file = |name: &str, content: &[u8]| {
         fs::write(output_directory.path().join(name), content)
@@ -73,7 +71,11 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     if !ADDON.is_empty() {
         write_file(ADDON_FILE_NAME, ADDON)?;
         metadata.insert(PRELOAD_LIBRARY_KEY.into(), ADDON_FILE_NAME.into());
+        metadata.insert(SERVES_FORKS_KEY.into(), String::new());
+        // The fork server compiles all functions once. src/host/preparation.ts then turns this off.
+        command.push("--no-lazy".into());
     }
+    command.extend(["host.cjs".into(), major_version.to_string()]);
     create_stdio_build(
         &command,
         output_directory.path(),

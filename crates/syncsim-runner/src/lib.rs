@@ -199,5 +199,7 @@ impl AttemptFailureCause {
 }
 
 /// The key of a build's metadata whose value is the file name of a library that its child process
-/// preloads. Saved builds have this text, although no runner forks that process any more.
+/// preloads. Saved builds have this text, whether or not that process can be forked.
 pub const PRELOAD_LIBRARY_KEY: &str = "fork_server";
+/// A build's metadata has this key if its command can serve forks before it runs any engine code.
+pub const SERVES_FORKS_KEY: &str = "serves_forks";

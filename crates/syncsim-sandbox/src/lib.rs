@@ -18,7 +18,7 @@ mod wasm;
 mod wasm_hash_keys;
 
 pub use syncsim_runner::protocol::PROTOCOL_VERSION;
-use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::protocol::{EngineConfiguration, TaskSettings};
 
 pub use self::crash_drop::{NodePart, is_running_destructors, run_destructors, set_leaked_parts};
 #[cfg(unix)]
@@ -53,6 +53,8 @@ pub struct RunnerDefinition {
     pub has_child_process: bool,
     /// Runs once before the first task, in the directory of the build's files. Each task inherits what it does.
     pub prepare_server: fn() -> std::io::Result<()>,
+    /// Runs in the server before each task of a runner with `has_child_process`.
+    pub prepare_task: fn(&EngineConfiguration),
 }
 
 /// Emits what must exist once in a runner: the marker section, the allocator and the overrides.

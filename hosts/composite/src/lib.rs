@@ -10,10 +10,13 @@ mod part;
 mod process_host;
 mod remote;
 
+use std::path::Path;
+
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim_core::contract::Contract;
 use syncsim_core::model::Model;
-use syncsim_runner::composition::{Composition, VersionParts};
+use syncsim_runner::composition::{Composition, VersionParts, get_part_directory};
+use syncsim_runner::protocol::EngineConfiguration;
 use syncsim_stdio::{ModelFactory, ModelVisitor, visit_model};
 
 use self::contract::{combine_contracts, combine_versions};
@@ -24,6 +27,16 @@ use self::part::StartedPart;
 pub fn prepare_server() -> std::io::Result<()> {
     syncsim_process::prepare_server()?;
     remote::load_runners()
+}
+
+/// Starts the fork server of each engine of the build that can have one.
+pub fn prepare_task(configuration: &EngineConfiguration) {
+    syncsim_stdio::start_fork_server(&configuration.metadata, Path::new("."));
+    let composition = Composition::from_metadata(&configuration.metadata).and_then(Result::ok);
+    let composition = composition.filter(Composition::is_consistent);
+    for (index, part) in composition.unwrap_or_default().parts.iter().enumerate() {
+        syncsim_stdio::start_fork_server(&part.metadata, get_part_directory(index).as_ref());
+    }
 }
 
 /// Runs `task` on the parts of its build, or on its only engine if that is a child process.

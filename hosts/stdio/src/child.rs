@@ -6,10 +6,10 @@ use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
 
-use syncsim::runner::{RunnerError, Task};
+use syncsim::runner::{ChildForkServer, RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
-use syncsim_runner::PRELOAD_LIBRARY_KEY;
+use syncsim_runner::{PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
@@ -147,20 +147,17 @@ impl Drop for ChildSession {
     }
 }
 
-fn spawn_process(
-    task: &Task,
-    metadata: &BTreeMap<String, String>,
-    directory: &Path,
-    measures_coverage: bool,
-) -> Result<ChildProcess, RunnerError> {
-    let words = metadata.get("command");
-    let words: Vec<String> =
-        (words.and_then(|text| serde_json::from_str(text).ok())).unwrap_or_default();
-    let Some((program, arguments)) = words.split_first() else {
-        return Err(RunnerError::InvalidInput(
-            "the stdio runner has no command; make a build with `syncsim build`".to_owned(),
-        ));
-    };
+/// Starts the command of a build's `metadata` as the fork server of `directory`, if it can be one.
+pub fn start_fork_server(metadata: &BTreeMap<String, String>, directory: &Path) {
+    if metadata.contains_key(SERVES_FORKS_KEY) {
+        let directory = std::path::absolute(directory).unwrap_or_default();
+        ChildForkServer::start_if_absent(&directory, || create_command(metadata, &directory));
+    }
+}
+
+fn create_command(metadata: &BTreeMap<String, String>, directory: &Path) -> Option<Command> {
+    let words: Vec<String> = serde_json::from_str(metadata.get("command")?).ok()?;
+    let (program, arguments) = words.split_first()?;
     let mut command = Command::new(program);
     command.current_dir(directory);
     // Python randomizes the order of sets of strings unless it is told not to.
@@ -171,10 +168,27 @@ fn spawn_process(
         // The variable cannot quote the spaces of an absolute path.
         command.env("LD_PRELOAD", format!("./{library}"));
     }
+    Some(command)
+}
+
+fn spawn_process(
+    task: &Task,
+    metadata: &BTreeMap<String, String>,
+    directory: &Path,
+    measures_coverage: bool,
+) -> Result<ChildProcess, RunnerError> {
+    let Some(mut command) = create_command(metadata, directory) else {
+        return Err(RunnerError::InvalidInput(
+            "the stdio runner has no command; make a build with `syncsim build`".to_owned(),
+        ));
+    };
+    let program = command.get_program().to_owned();
     if measures_coverage {
         command.env(COVERAGE_VARIABLE, "1");
     }
-    let result = spawn_with_raised_data_limit(|| ChildProcess::spawn(command, task));
+    // Coverage is measured only in code that is compiled after the measurement has begun.
+    let server = ChildForkServer::find(directory).filter(|_| !measures_coverage);
+    let result = spawn_with_raised_data_limit(|| ChildProcess::spawn(command, server, task));
     result.map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \

@@ -34,7 +34,7 @@ use syncsim_core::model::notebook::NotebookModel;
 use syncsim_core::model::rows::RowModel;
 use syncsim_core::model::schema::SchemaModel;
 
-pub use self::child::ChildSession;
+pub use self::child::{ChildSession, start_fork_server};
 use self::custom_model::CustomModel;
 pub use self::declared_calls::{JsonParameter, JsonResult};
 pub use self::engine::{ModelFactory, get_model_name, parse_contract};

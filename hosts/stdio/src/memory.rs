@@ -152,9 +152,8 @@ impl MemoryMonitor {
         self.ignored_peak_bytes = self.ignored_peak_bytes.max(read_reaped_peak_bytes());
     }
 
-    /// Checks the peak of each process that has ended.
-    pub fn check_reaped_peaks(&self) -> Result<(), MemoryLimitError> {
-        let peak_bytes = read_reaped_peak_bytes();
+    /// Checks the highest peak among the processes that have ended.
+    pub fn check_reaped_peak(&self, peak_bytes: u64) -> Result<(), MemoryLimitError> {
         if peak_bytes <= self.ignored_peak_bytes {
             return Ok(());
         }

@@ -1,24 +1,24 @@
 //! The child process: its pipes, and what happens when it exits, blocks or grows too large.
 
 use std::io::{ErrorKind, PipeReader, PipeWriter, Read, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, Command};
+use std::process::Command;
+use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions, kill_process, setrlimit,
-    waitid, waitpid,
+    Pid, Resource, Rlimit, Signal, WaitOptions, kill_process, setrlimit, waitpid,
 };
-use syncsim::runner::{Task, is_stack_requested};
+use syncsim::runner::{ChildForkServer, Task, is_stack_requested};
 
 use crate::exit_signal::is_external_kill;
 use crate::late_programs::LatePrograms;
 use crate::memory::{MemoryLimitError, MemoryMonitor};
 use crate::protocol::binary;
 use crate::responders::Responders;
-use crate::spawn::spawn_with_pipes;
+use crate::spawn::ProcessHandle;
 use crate::usage::{Usage, find_engine_process, read_usage};
 
 /// A line may have this length under any memory limit.
@@ -66,7 +66,7 @@ pub enum ProcessError {
 }
 
 pub struct ChildProcess {
-    child: Child,
+    child: ProcessHandle,
     stdin: PipeWriter,
     stdout: PipeReader,
     /// `None` after its end of file.
@@ -91,7 +91,12 @@ pub struct ChildProcess {
 }
 
 impl ChildProcess {
-    pub fn spawn(mut command: Command, task: &Task) -> std::io::Result<Self> {
+    /// Starts a fork of `server`, or else `command`.
+    pub fn spawn(
+        mut command: Command,
+        server: Option<Arc<ChildForkServer>>,
+        task: &Task,
+    ) -> std::io::Result<Self> {
         // A hung child is aborted, once for each candidate while it is shrunk.
         let no_core_file = Rlimit {
             current: Some(0),
@@ -103,11 +108,12 @@ impl ChildProcess {
             fcntl_setfd(reader, FdFlags::empty())?;
             command.env(STACK_DESCRIPTOR_VARIABLE, reader.as_raw_fd().to_string());
         }
-        let (child, pipes) = spawn_with_pipes(command)?;
+        let stack_reader = stack_pipe.as_ref().map(|(reader, _)| reader.as_fd());
+        let (child, pipes) = ProcessHandle::start(command, server, stack_reader)?;
         // A child that does not read must not block the runner where it cannot time out.
         rustix::io::ioctl_fionbio(&pipes.stdin, true)?;
         Ok(Self {
-            memory: MemoryMonitor::new(child.id(), task.get_memory_limit_bytes()),
+            memory: MemoryMonitor::new(child.get_id(), task.get_memory_limit_bytes()),
             stderr: Some(pipes.stderr),
             child,
             stdin: pipes.stdin,
@@ -257,15 +263,15 @@ impl ChildProcess {
         // The runner then inherits each descendant, and with it the peaks of those that it has reaped.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        self.child.kill_and_reap();
         self.is_reaped = true;
         for id in descendant_ids {
             if kill_process(id, Signal::KILL).is_ok() {
                 let _ = waitpid(Some(id), WaitOptions::empty());
             }
         }
-        self.memory.check_reaped_peaks()
+        self.memory
+            .check_reaped_peak(self.child.read_reaped_peak_bytes())
     }
 
     /// Returns the last lines that the child wrote to stderr.
@@ -346,12 +352,10 @@ impl ChildProcess {
         }
     }
 
-    /// A launcher that exits with 0 may have left the engine running. The child is not reaped.
-    fn has_engine_exited(&self) -> bool {
-        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let status = waitid(WaitId::Pid(Pid::from_child(&self.child)), options);
-        (status.ok().flatten())
-            .is_some_and(|status| status.exit_status() != Some(0) || self.responders.have_exited())
+    /// A launcher that exits with 0 may have left the engine running.
+    fn has_engine_exited(&mut self) -> bool {
+        let success = self.child.poll_success();
+        success.is_some_and(|is_success| !is_success || self.responders.have_exited())
     }
 
     /// Returns how the child ended, after it has closed stdout or exited.
@@ -363,15 +367,16 @@ impl ChildProcess {
                 .map(|stderr| PollFd::new(stderr, PollFlags::IN))
                 .collect();
             match wait_for_descriptors(&mut descriptors)? {
-                0 if self.child.try_wait()?.is_some() => break,
+                0 if self.child.reap_if_ended()?.is_some() => break,
                 0 => self.check_usage(&mut idle_detector)?,
                 _ => self.read_stderr(),
             }
         }
         loop {
-            if let Some(status) = self.child.try_wait()? {
+            if let Some(status) = self.child.reap_if_ended()? {
                 self.is_reaped = true;
-                self.memory.check_reaped_peaks()?;
+                self.memory
+                    .check_reaped_peak(self.child.read_reaped_peak_bytes())?;
                 return Ok(match (status.code(), status.signal()) {
                     (Some(code), _) => ProcessError::Exited(code),
                     (None, signal) => ProcessError::Signaled(signal.unwrap_or(0)),
@@ -404,14 +409,6 @@ impl ChildProcess {
             return Err(ProcessError::Blocked);
         }
         Ok(())
-    }
-}
-
-impl Drop for ChildProcess {
-    fn drop(&mut self) {
-        // Reaping a child adds its CPU time and peak memory to the runner's.
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 

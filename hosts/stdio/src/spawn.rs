@@ -1,10 +1,14 @@
-//! Starts a child with its pipes, its core and its data limit.
+//! Starts a child, as a new process or as a fork, with its pipes, its core and its data limit.
 
 use std::io::{self, PipeReader, PipeWriter};
-use std::process::{Child, Command};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use syncsim::runner::spawn_child_process;
+use rustix::process::{Pid, Resource, Rlimit, WaitId, WaitIdOptions, getrlimit, setrlimit, waitid};
+use syncsim::runner::{
+    ChildForkServer, ForkStatus, abandon_execution, read_reaped_peak_bytes, spawn_child_process,
+};
 
 /// The runner's ends of a child's standard streams.
 pub struct Pipes {
@@ -13,23 +17,120 @@ pub struct Pipes {
     pub stderr: PipeReader,
 }
 
-pub fn spawn_with_pipes(mut command: Command) -> io::Result<(Child, Pipes)> {
-    pin_to_current_core();
-    #[cfg(target_os = "linux")]
-    adopt_orphans_in_child(&mut command);
-    let (child_stdin, stdin) = io::pipe()?;
-    let (stdout, child_stdout) = io::pipe()?;
-    let (stderr, child_stderr) = io::pipe()?;
-    let pipes = Pipes {
-        stdin,
-        stdout,
-        stderr,
-    };
-    command
-        .stdin(child_stdin)
-        .stdout(child_stdout)
-        .stderr(child_stderr);
-    Ok((spawn_child_process(&mut command)?, pipes))
+pub enum ProcessHandle {
+    Spawned(Child),
+    /// The server is its parent.
+    Forked {
+        server: Arc<ChildForkServer>,
+        process_id: u32,
+        /// Set once it has been reaped.
+        status: Option<ForkStatus>,
+    },
+}
+
+impl ProcessHandle {
+    /// Spawns `command` unless `server` gives a fork. `command` must already name `stack_pipe`.
+    pub fn start(
+        mut command: Command,
+        server: Option<Arc<ChildForkServer>>,
+        stack_pipe: Option<BorrowedFd<'_>>,
+    ) -> io::Result<(Self, Pipes)> {
+        let core_index = pin_to_current_core();
+        let (child_stdin, stdin) = io::pipe()?;
+        let (stdout, child_stdout) = io::pipe()?;
+        let (stderr, child_stderr) = io::pipe()?;
+        let pipes = Pipes {
+            stdin,
+            stdout,
+            stderr,
+        };
+        if let Some(server) = server {
+            let mut streams = vec![
+                child_stdin.as_fd(),
+                child_stdout.as_fd(),
+                child_stderr.as_fd(),
+            ];
+            streams.extend(stack_pipe);
+            let data_limit_bytes = getrlimit(Resource::Data).maximum.unwrap_or(u64::MAX);
+            // A late fork could still read these pipes, so a new process cannot take them over.
+            let process_id = server
+                .start_fork(&streams, core_index, data_limit_bytes)
+                .unwrap_or_else(|error| {
+                    abandon_execution(&format!("the engine's fork server did not answer: {error}"))
+                });
+            let handle = Self::Forked {
+                server,
+                process_id,
+                status: None,
+            };
+            return Ok((handle, pipes));
+        }
+        #[cfg(target_os = "linux")]
+        adopt_orphans_in_child(&mut command);
+        command
+            .stdin(child_stdin)
+            .stdout(child_stdout)
+            .stderr(child_stderr);
+        Ok((Self::Spawned(spawn_child_process(&mut command)?), pipes))
+    }
+
+    pub fn get_id(&self) -> u32 {
+        match self {
+            Self::Spawned(child) => child.id(),
+            Self::Forked { process_id, .. } => *process_id,
+        }
+    }
+
+    /// Returns `None` while the child runs, and otherwise whether it exited with 0. It does not reap a
+    /// spawned child, whose descendants can then still be found.
+    pub fn poll_success(&mut self) -> Option<bool> {
+        let Self::Spawned(child) = self else {
+            // A fork ends with its server.
+            let result = self.reap_if_ended();
+            return result.map_or(Some(false), |status| Some(status?.success()));
+        };
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = waitid(WaitId::Pid(Pid::from_child(child)), options).ok()??;
+        Some(status.exit_status() == Some(0))
+    }
+
+    pub fn reap_if_ended(&mut self) -> io::Result<Option<ExitStatus>> {
+        match self {
+            Self::Spawned(child) => child.try_wait(),
+            Self::Forked { server, status, .. } => {
+                *status = server.poll_fork()?;
+                Ok(status.map(|fork| fork.status))
+            }
+        }
+    }
+
+    /// Reaping a child adds its CPU time and peak memory to the runner's. An error means that it has ended.
+    pub fn kill_and_reap(&mut self) {
+        match self {
+            Self::Spawned(child) => {
+                let _ = child.kill();
+                let _ = child.wait();
+            }
+            Self::Forked { server, status, .. } => {
+                *status = status.or_else(|| server.end_fork().ok());
+            }
+        }
+    }
+
+    /// Returns the highest peak of resident memory among the reaped processes, the child included.
+    pub fn read_reaped_peak_bytes(&self) -> u64 {
+        let fork_peak_bytes = match self {
+            Self::Spawned(_) => None,
+            Self::Forked { status, .. } => status.map(|fork| fork.peak_memory_bytes),
+        };
+        read_reaped_peak_bytes().max(fork_peak_bytes.unwrap_or(0))
+    }
+}
+
+impl Drop for ProcessHandle {
+    fn drop(&mut self) {
+        self.kill_and_reap();
+    }
 }
 
 /// Makes the child the parent of each descendant whose own parent exits, so that the limits still find it.

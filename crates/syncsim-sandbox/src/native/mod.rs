@@ -2,6 +2,7 @@
 
 mod allocator;
 mod breakpoints;
+mod child_fork_server;
 mod crash;
 mod debugger;
 mod interception;
@@ -28,6 +29,7 @@ mod task;
 use std::process::exit;
 
 pub use self::allocator::{Allocator, run_on_observer_heap};
+pub use self::child_fork_server::{ChildForkServer, ForkStatus};
 pub use self::crash::{terminate_task, terminate_task_with_backtrace};
 pub use self::debugger::DEBUG_ARGUMENT;
 pub use self::platform::advise_huge_pages;

@@ -198,7 +198,7 @@ impl RunnerProcess {
         child.kill().ok()?;
         // The running task has asked the kernel for a `SIGKILL` when the server dies, but the
         // descendants of its child have not.
-        kill_session_members(child.id() as libc::pid_t);
+        kill_session_members(child.id() as libc::pid_t, &[]);
         let (sender, receiver) = mpsc::channel();
         let wait_for_exit = move || {
             let status = child.wait();

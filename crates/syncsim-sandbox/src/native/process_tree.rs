@@ -37,15 +37,15 @@ pub fn list_process_trees(root_ids: impl IntoIterator<Item = pid_t>) -> Vec<pid_
     process_ids
 }
 
-/// Kills every process of the session that `leader_id` leads, except for that leader.
+/// Kills every process of the session that `leader_id` leads, except for that leader and `spared_ids`.
 /// Returns their IDs. The leader must not have been reaped, so that its ID is still its own.
-pub(super) fn kill_session_members(leader_id: pid_t) -> Vec<pid_t> {
+pub(super) fn kill_session_members(leader_id: pid_t, spared_ids: &[pid_t]) -> Vec<pid_t> {
     let mut killed_ids = Vec::new();
     // A member may fork between a scan and its signal.
     loop {
         let previous_count = killed_ids.len();
         for id in list_session_processes(leader_id) {
-            if id != leader_id && !killed_ids.contains(&id) {
+            if id != leader_id && !spared_ids.contains(&id) && !killed_ids.contains(&id) {
                 // SAFETY: the call takes no pointer.
                 unsafe { libc::kill(id, libc::SIGKILL) };
                 killed_ids.push(id);

@@ -11,6 +11,7 @@ use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::termination::TerminationCause;
 use syncsim_runner::watchdog::{Activity, HandlerWatchdog};
 
+use super::child_fork_server::{end_forks, list_server_ids};
 use super::platform;
 use super::polling::{has_exited, poll_descriptors, retry_interrupted};
 use super::process_tree::{kill_session_members, list_process_trees};
@@ -185,6 +186,10 @@ pub fn reap_process(
         }
     }
     let (status, mut usage) = wait_for_process(process_id)?;
+    let (fork_cpu_micros, fork_memory_bytes) = end_forks();
+    usage.cpu_micros += fork_cpu_micros;
+    // As for a child that the task has reaped itself.
+    usage.peak_memory_bytes = usage.peak_memory_bytes.max(fork_memory_bytes);
     if level == ContainmentLevel::Sdk {
         let mut reap_orphans = |target| {
             while let Ok((_, orphan_usage)) = wait_for_process(target) {
@@ -196,7 +201,7 @@ pub fn reap_process(
         reap_orphans(-process_id);
         // A launcher such as `timeout` leaves the task's process group.
         if has_child_process() {
-            let killed_ids = kill_session_members(platform::get_process_id());
+            let killed_ids = kill_session_members(platform::get_process_id(), &list_server_ids());
             killed_ids.into_iter().for_each(reap_orphans);
         }
     }

@@ -160,6 +160,12 @@ impl Server {
             plan: plan.as_deref(),
             settings: request.settings,
         };
+        // The task reports a configuration that cannot be decoded.
+        if self.definition.has_child_process
+            && let Ok(configuration) = decode_value(request.configuration)
+        {
+            (self.definition.prepare_task)(&configuration);
+        }
         let run_task = self.definition.run_task;
         let mut forward_output = |chunk: &[u8]| {
             append_message(&mut self.responses, &Response::Output(chunk));

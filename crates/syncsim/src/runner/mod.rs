@@ -19,14 +19,16 @@ pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
 use syncsim_runner::remote::RemoteSetup;
 pub use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::TerminationCause;
+#[cfg(unix)]
+#[doc(hidden)]
+pub use syncsim_sandbox::{
+    ChildForkServer, ForkStatus, list_process_trees, read_reaped_peak_bytes,
+};
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};
 use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};
 #[cfg(unix)]
 pub use syncsim_sandbox::{is_stack_requested, spawn_child_process};
-#[cfg(unix)]
-#[doc(hidden)]
-pub use syncsim_sandbox::{list_process_trees, read_reaped_peak_bytes};
 
 use self::observer::TaskObserver;
 use crate::{Engine, EngineOptions};
@@ -47,19 +49,20 @@ const MAX_CHILD_FRAME_COUNT: usize = 24;
 #[macro_export]
 macro_rules! define_main {
     (select: $run:expr) => {
-        $crate::define_main!(@define $run, false, || Ok(()));
+        $crate::define_main!(@define $run, false, || Ok(()), |_| {});
     };
     (child_process: $run:expr) => {
-        $crate::define_main!(@define $run, true, || Ok(()));
+        $crate::define_main!(@define $run, true, || Ok(()), |_| {});
     };
-    (child_process: $run:expr, prepare_server: $prepare_server:expr) => {
-        $crate::define_main!(@define $run, true, $prepare_server);
+    (child_process: $run:expr, prepare_server: $prepare_server:expr, prepare_task: $prepare_task:expr) => {
+        $crate::define_main!(@define $run, true, $prepare_server, $prepare_task);
     };
-    (@define $run:expr, $has_child_process:literal, $prepare_server:expr) => {
+    (@define $run:expr, $has_child_process:literal, $prepare_server:expr, $prepare_task:expr) => {
         $crate::runner::define_runner!($crate::runner::RunnerDefinition {
             run_task: |bytes| $crate::runner::run_task(bytes, $run, $has_child_process),
             has_child_process: $has_child_process,
             prepare_server: $prepare_server,
+            prepare_task: $prepare_task,
         });
     };
     ($engine:ty) => {

@@ -2,7 +2,9 @@
 
 import { readFileSync } from "node:fs";
 import { SourceMap, type SourceMapPayload } from "node:module";
-import { Script } from "node:vm";
+import type { Script } from "node:vm";
+
+import { getScript } from "./scripts.js";
 
 import { changeHostObjects, guardHostObject } from "./isolation/host-objects.js";
 
@@ -30,7 +32,6 @@ export class Bundle {
   readonly #originalNames = new Map<string, string | undefined>();
   #code: string | undefined;
   #lines: string[] | undefined;
-  #script: Script | undefined;
   #sourceMap: SourceMap | undefined;
   #lineTable: Buffer | undefined;
 
@@ -45,7 +46,7 @@ export class Bundle {
 
   /** The code is compiled once, and evaluated in the context of each node. */
   getScript(): Script {
-    return (this.#script ??= new Script(this.#getCode(), { filename: this.fileName }));
+    return getScript(this.fileName);
   }
 
   readLines(): readonly string[] {
@@ -120,17 +121,24 @@ let bundles: Map<unknown, Bundle> | undefined;
 let workerFileNames: Record<string, string> | undefined;
 const wasmModules = new Map<string, object>();
 
-/** Returns the bundle whose file is `fileName`, if the build has it. */
-export function findBundle(fileName: unknown): Bundle | undefined {
-  bundles ??= new Map(
+function getBundlesByFileName(): Map<unknown, Bundle> {
+  return (bundles ??= new Map(
     Object.entries(JSON.parse(readFileSync("bundles.json", "utf8")) as BundleIndex).map(
       ([name, { platform, entryPath, sources }]) => [
         name,
         new Bundle(name, platform, entryPath, sources),
       ],
     ),
-  );
-  return bundles.get(fileName);
+  ));
+}
+
+export function listBundles(): Bundle[] {
+  return [...getBundlesByFileName().values()];
+}
+
+/** Returns the bundle whose file is `fileName`, if the build has it. */
+export function findBundle(fileName: unknown): Bundle | undefined {
+  return getBundlesByFileName().get(fileName);
 }
 
 export function getEngineBundle(): Bundle {

@@ -3,6 +3,7 @@
 import { startCoverage } from "./coverage.js";
 import { startWatchdog } from "./hang.js";
 import { catchTickExceptions } from "./microtasks.js";
+import { prepareExecution } from "./preparation.js";
 import { INCOMPATIBLE_HOST_STATUS } from "./protocol.js";
 import { serveRequests } from "./request-loop.js";
 import { getActiveRuntime } from "./runtime.js";
@@ -22,7 +23,6 @@ function checkNodeVersion(expectedMajorVersion: string | undefined): void {
 checkNodeVersion(process.argv[2]);
 // Node makes the pipe non-blocking when it creates this stream, which every `pipe` call reads.
 Object.defineProperty(process, "stdout", { value: undefined });
-startWatchdog();
 startCoverage();
 configureTiering();
 Error.stackTraceLimit = 30;
@@ -35,4 +35,7 @@ process.on("uncaughtException", reportException);
 process.on("unhandledRejection", (reason, promise) =>
   getActiveRuntime().reportRejection(reason, promise),
 );
+prepareExecution();
+// A fork inherits no thread.
+startWatchdog();
 serveRequests();

@@ -3,11 +3,10 @@
  * come from core-js: polyfills.json names the modules for each, which are evaluated on its first use.
  */
 
-import { readFileSync } from "node:fs";
 import { setFlagsFromString } from "node:v8";
-import { Script } from "node:vm";
 
 import { changeHostObjects, isHostObject } from "../isolation/host-objects.js";
+import { getScript } from "../scripts.js";
 import { BASE64_FAST_PATHS } from "./base64.js";
 import POLYFILLS from "./polyfills.json";
 
@@ -15,8 +14,6 @@ type Global = typeof globalThis;
 type ModuleLoaders = Record<string, () => void>;
 
 const BUNDLE = "polyfills.js";
-
-let script: Script | undefined;
 
 export function getIteratorPrototype(global: Global): object {
   return Object.getPrototypeOf(Object.getPrototypeOf(new global.Array().values())) as object;
@@ -34,7 +31,7 @@ function createModuleLoader(global: Global): (modules: string) => void {
   const originalPromise = global.Promise;
   let loaders: ModuleLoaders | undefined;
   return (modules) => {
-    script ??= new Script(readFileSync(BUNDLE, "utf8"), { filename: BUNDLE });
+    const script = getScript(BUNDLE);
     loaders ??= (
       global === globalThis ? script.runInThisContext() : script.runInContext(global)
     ) as ModuleLoaders;

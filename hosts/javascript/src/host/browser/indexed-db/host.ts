@@ -3,14 +3,13 @@
  * bundled with `fake-indexeddb` and evaluated in the realm, so their classes and values are its own.
  */
 
-import { readFileSync } from "node:fs";
 import { constants } from "node:os";
-import { Script } from "node:vm";
 
 import type { StoredRecord } from "fake-indexeddb:internals";
 
 import type { RealmServices } from "../../active-realm.js";
 import type { Call } from "../../protocol.js";
+import { getScript } from "../../scripts.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import { blobReadChecks } from "../../web/blob-read-checks.js";
 import { createDomException } from "../../web/dom-exception.js";
@@ -259,14 +258,13 @@ export class IndexedDbHost {
 
 type BundleFunction = (host: IndexedDbHost, promiseClass: unknown) => Record<string, unknown>;
 
-let script: Script | undefined;
 const realmGlobals = new WeakMap<RealmServices, Record<string, unknown>>();
 
 /** Returns `indexedDB` and the classes of its API, by name. */
 export function getIndexedDbGlobals(realm: RealmServices): Record<string, unknown> {
   let globals = realmGlobals.get(realm);
   if (!globals) {
-    script ??= new Script(readFileSync(BUNDLE, "utf8"), { filename: BUNDLE });
+    const script = getScript(BUNDLE);
     const evaluate = script.runInContext(realm.global) as BundleFunction;
     // Dexie replaces the global `Promise` while a transaction's callback runs.
     globals = evaluate(new IndexedDbHost(realm), realm.global.Promise);

@@ -1,0 +1,19 @@
+/** The native functions of hosts/javascript/addon. A build has that library only on Linux. */
+
+import { existsSync } from "node:fs";
+
+interface Addon {
+  /** Returns only in a fork, whose standard streams lead to the runner's task. */
+  serveForks: () => void;
+}
+
+const ADDON_PATH = `${__dirname}/huge-pages.so`;
+
+function loadAddon(): Addon | undefined {
+  if (!existsSync(ADDON_PATH)) return undefined;
+  const module = { exports: {} };
+  process.dlopen(module, ADDON_PATH);
+  return module.exports as Addon;
+}
+
+export const addon = loadAddon();
