@@ -45,4 +45,4 @@ None is below U+019B, and none occurs in a plan's values, so an engine must brin
 copy into schemas and messages. The six other uses that were tried still differed: `new RegExp`, the flags `iu`, `toUpperCase`, `normalize`, an identifier in evaluated code, and `Intl.Segmenter`.
 
 These tables are compiled into ICU's code, so `--icu-data-dir` does not replace them. V8 reads them for every regular expression with `\p` or the flags `iu`, and for identifiers, `URL` and `Intl`.
-Equal results would need our own implementation of all of these, with tables that differ from those of the user's real platform. `javascript_replay_differs_on_node_minor_version` is expected to fail.
+Equal results would need our own implementation of all of these, with tables that differ from those of the user's real platform. A build now [contains its Node](javascript-node-in-the-build.md) instead.

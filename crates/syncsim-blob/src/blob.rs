@@ -56,6 +56,18 @@ impl Blob {
         }
     }
 
+    /// Returns the current content of the file at `path`, which stays on the disk.
+    pub fn from_file(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(&file)?;
+        let id = BlobId {
+            digest: BuildDigest(hasher.finalize().into()),
+            size_bytes: hasher.count(),
+        };
+        Ok(Self::from_file_range(id, Arc::new(file), 0))
+    }
+
     pub fn from_file_range(id: BlobId, file: Arc<File>, offset: u64) -> Self {
         let location = Location::FileRange { file, offset };
         Self { id, location }

@@ -7,14 +7,13 @@ use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use serde::Deserialize;
-use syncsim_blob::BUILD_MAGIC;
-use syncsim_blob::map_in_parallel;
+use syncsim_blob::{BUILD_MAGIC, Blob, map_in_parallel};
 use walkdir::{DirEntry, WalkDir};
 
 use super::manifest::{UnsupportedVersion, check_listed_files, check_version, read_manifest};
 use syncsim_executor::Build;
 use syncsim_executor::ExecutorError::{self, InvalidInput};
-use syncsim_executor::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_file};
+use syncsim_executor::{EMPTY_DIRECTORY_MARKER, SizeBudget, store_blob, store_file};
 
 /// The prefix of files that are not committed yet. A killed process leaves them behind.
 pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
@@ -52,6 +51,7 @@ pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
         directory,
         &manifest.files,
         BTreeMap::new(),
+        BTreeMap::new(),
     )
 }
 
@@ -71,10 +71,12 @@ fn validate_manifest(manifest: &Manifest) -> Result<(), ManifestError> {
 }
 
 /// Returns a build that runs `command` among the files and directories `paths` of `directory`.
+/// `runtime_files` are further files of this machine, by their path in the build.
 pub fn create_stdio_build(
     command: &[String],
     directory: &Path,
     paths: &[String],
+    runtime_files: BTreeMap<String, PathBuf>,
     mut metadata: BTreeMap<String, String>,
 ) -> Result<Build, ExecutorError> {
     let mut file_paths = BTreeMap::new();
@@ -110,20 +112,29 @@ pub fn create_stdio_build(
         let content = store_file(Vec::new(), 0);
         Ok((format!("{prefix}{EMPTY_DIRECTORY_MARKER}"), content))
     }));
-    file_paths.values().for_each(|path| budget.add_file(path));
+    for path in file_paths.values().chain(runtime_files.values()) {
+        budget.add_file(path);
+    }
     budget.check_limit()?;
     let read_file = |(name, path): (String, PathBuf)| match std::fs::read(&path) {
         Ok(bytes) => Ok((name, store_file(bytes, budget.count_bytes()))),
-        Err(error) => Err(InvalidInput(format!(
-            "cannot add {}: {error}",
-            path.display()
-        ))),
+        Err(error) => Err(report_unreadable_file(&path, &error)),
+    };
+    // A runtime is large and rarely changes, so it is not copied into memory.
+    let open_file = |(name, path): (String, PathBuf)| match Blob::from_file(&path) {
+        Ok(blob) => Ok((name, store_blob(blob, budget.count_bytes()).into())),
+        Err(error) => Err(report_unreadable_file(&path, &error)),
     };
     let files = map_in_parallel(file_paths, read_file)
         .into_iter()
+        .chain(map_in_parallel(runtime_files, open_file))
         .chain(markers);
     metadata.insert("command".into(), serde_json::json!(command).to_string());
     Build::from_project_files(files.collect::<Result<_, _>>()?, metadata)
+}
+
+fn report_unreadable_file(path: &Path, error: &std::io::Error) -> ExecutorError {
+    InvalidInput(format!("cannot add {}: {error}", path.display()))
 }
 
 /// Follows links. Beneath `root`, it skips `.git`, output directories, the directories of a farm, and the build files,

@@ -6,6 +6,7 @@ mod cargo;
 mod command;
 mod lock_files;
 mod manifest;
+mod node_runtime;
 mod npm_packages;
 mod process;
 mod services;

@@ -8,9 +8,10 @@ use std::process::Command;
 
 use include_dir::{Dir, include_dir};
 use syncsim_runner::composition::Composition;
-use syncsim_runner::{PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
+use syncsim_runner::{LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
 
 use super::command::{create_stdio_build, run_tool};
+use super::node_runtime::{NODE_LIBRARY_DIRECTORY, NODE_PROGRAM_PATH, list_node_files};
 use super::npm_packages::install_declared_packages;
 use syncsim_executor::Build;
 use syncsim_executor::ExecutorError::{self, Host, InvalidInput};
@@ -26,7 +27,8 @@ const ADDON: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/huge-pages.so"));
 const WRITE_TRACKER_FILE_NAME: &str = "write-tracker.node";
 const WRITE_TRACKER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/write-tracker.node"));
 
-/// The key of the metadata whose value is the full version of Node that made the build.
+/// The key of the metadata whose value is the full version of Node that made the build. Only a build that
+/// runs the installed Node has it.
 const NODE_VERSION_KEY: &str = "node_version";
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
@@ -61,8 +63,17 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         .map_err(|error| Host(format!("cannot create a temporary directory: {error}")))?;
     let bundler = sdk_directory.join("bundler/bundle.js");
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
+    let node_files = list_node_files()?;
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
-    let mut metadata = BTreeMap::from([(NODE_VERSION_KEY.into(), node_version)]);
+    let mut metadata = BTreeMap::new();
+    if node_files.is_some() {
+        command[0] = format!("./{NODE_PROGRAM_PATH}");
+        // The default is a file of the machine that made this Node, or of the one that runs it.
+        command.push("--openssl-config=/dev/null".into());
+        metadata.insert(LIBRARY_DIRECTORY_KEY.into(), NODE_LIBRARY_DIRECTORY.into());
+    } else {
+        metadata.insert(NODE_VERSION_KEY.into(), node_version);
+    }
     let write_file = |name: &str, content: &[u8]| {
         fs::write(output_directory.path().join(name), content)
             .map_err(|error| Host(format!("cannot write {name}: {error}")))
@@ -80,11 +91,13 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         &command,
         output_directory.path(),
         &[String::new()],
+        node_files.unwrap_or_default(),
         metadata,
     )
 }
 
 /// Returns the versions of Node that made `build` and that is on the PATH. Of several parts, one with another version counts.
+/// Returns `None` if the build runs no installed Node.
 pub fn find_node_versions(build: &Build) -> Option<(String, String)> {
     let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
     let parts = composition.unwrap_or_default().parts;

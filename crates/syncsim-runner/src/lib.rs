@@ -203,3 +203,5 @@ impl AttemptFailureCause {
 pub const PRELOAD_LIBRARY_KEY: &str = "fork_server";
 /// A build's metadata has this key if its command can serve forks before it runs any engine code.
 pub const SERVES_FORKS_KEY: &str = "serves_forks";
+/// The key of a build's metadata whose value is its directory with the shared libraries of its command.
+pub const LIBRARY_DIRECTORY_KEY: &str = "library_directory";

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use syncsim::runner::{ChildForkServer, RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
-use syncsim_runner::{PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
+use syncsim_runner::{LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
@@ -167,6 +167,10 @@ fn create_command(metadata: &BTreeMap<String, String>, directory: &Path) -> Opti
     if let Some(library) = metadata.get(PRELOAD_LIBRARY_KEY) {
         // The variable cannot quote the spaces of an absolute path.
         command.env("LD_PRELOAD", format!("./{library}"));
+    }
+    if let Some(library_directory) = metadata.get(LIBRARY_DIRECTORY_KEY) {
+        // An absolute path could contain the variable's separator.
+        command.env("LD_LIBRARY_PATH", format!("./{library_directory}"));
     }
     Some(command)
 }

@@ -6,7 +6,6 @@ from pathlib import Path
 
 from support.commands import CHECKOUT, Result, run_campaign, run_syncsim
 from support.files import insert_after, write_file
-from support.outcome import SetupError
 
 CONFORMANCE = CHECKOUT / "tests/conformance"
 SMALL_SCENARIO = CHECKOUT / "scenarios/small.toml"
@@ -20,14 +19,6 @@ def run_engine(
     shutil.rmtree("output", ignore_errors=True)
     options = f"--engine engine --scenario {scenario} --seed-count {seed_count} --execution-count 1"
     return run_campaign(options, *arguments)
-
-
-def check_saved_failures(environment: dict[str, str] | None = None) -> None:
-    """The known failure is a file of `output` whose replay has another trace hash."""
-    if not list(Path("output/failures").glob("*.json")):
-        raise SetupError("output/failures has no file")
-    result = run_syncsim("replay output --timeout 20m", expected=(1, 3), env=environment)
-    result.expect_status(1, symptom="HARNESS ERROR nondeterminism")
 
 
 def create_typescript_template() -> None:

@@ -17,6 +17,7 @@ use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, read_scenario,
     resolve_path, start_executor,
 };
+use crate::typescript_node_version::create_fixed_node_script;
 
 pub static SDK_TEST: Project = Project::new("hosts/javascript/test", BuildTarget::Native);
 
@@ -322,8 +323,7 @@ fn example_of_the_manual_passes() {
 #[test]
 fn other_node_version_is_an_incompatible_host() {
     // This `node` tells the build that it is version 99, and otherwise runs the real one.
-    let script =
-        "#!/bin/sh\n[ $1 = --version ] && exec echo v99.0.0\nPATH=${PATH#*:} exec node \"$@\"";
+    let script = &create_fixed_node_script("v99.0.0");
     let directory = tempfile::tempdir().unwrap();
     create_project(directory.path());
     let mut install = Command::new("sh");
