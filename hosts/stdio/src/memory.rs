@@ -60,6 +60,7 @@ pub enum MemoryLimitError {
 
 pub struct MemoryMonitor {
     child_id: i32,
+    may_have_descendants: bool,
     pub limit_bytes: u64,
     /// The child and its descendants at the latest scan. Each precedes its children.
     pub process_ids: Vec<i32>,
@@ -72,9 +73,10 @@ pub struct MemoryMonitor {
 }
 
 impl MemoryMonitor {
-    pub fn new(child_id: u32, limit_bytes: u64) -> Self {
+    pub fn new(child_id: u32, may_have_descendants: bool, limit_bytes: u64) -> Self {
         Self {
             child_id: child_id as i32,
+            may_have_descendants,
             limit_bytes,
             process_ids: vec![child_id as i32],
             library_bytes: 0,
@@ -86,9 +88,11 @@ impl MemoryMonitor {
 
     /// Lists the processes again, and checks their peaks. The child must not have been reaped.
     pub fn scan_processes(&mut self) -> Result<(), MemoryLimitError> {
-        self.process_ids = list_process_trees([self.child_id]);
+        if self.may_have_descendants {
+            self.process_ids = list_process_trees([self.child_id]);
+            self.late_programs.report_new_programs(&self.process_ids);
+        }
         self.scanned_at = Instant::now();
-        self.late_programs.report_new_programs(&self.process_ids);
         self.check_peaks()
     }
 
@@ -129,6 +133,10 @@ impl MemoryMonitor {
 
     /// Returns 0 for a single process without memory files, because its peak covers it.
     fn measure_sum(&self) -> u64 {
+        // The JavaScript host, which has the only such child, offers no memory file either.
+        if !self.may_have_descendants {
+            return 0;
+        }
         let memory_files = self
             .process_ids
             .iter()

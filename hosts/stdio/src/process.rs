@@ -113,7 +113,11 @@ impl ChildProcess {
         // A child that does not read must not block the runner where it cannot time out.
         rustix::io::ioctl_fionbio(&pipes.stdin, true)?;
         Ok(Self {
-            memory: MemoryMonitor::new(child.get_id(), task.get_memory_limit_bytes()),
+            memory: MemoryMonitor::new(
+                child.get_id(),
+                !child.is_fork(),
+                task.get_memory_limit_bytes(),
+            ),
             stderr: Some(pipes.stderr),
             child,
             stdin: pipes.stdin,
@@ -232,7 +236,9 @@ impl ChildProcess {
                 Readiness::Stdout => {
                     self.read_stdout()?;
                     self.read_count = self.read_count.wrapping_add(1);
-                    if self.read_count.is_multiple_of(READS_PER_PEAK_CHECK) {
+                    // For a fork, each check would only find earlier what the next scan finds.
+                    if self.read_count.is_multiple_of(READS_PER_PEAK_CHECK) && !self.child.is_fork()
+                    {
                         self.memory.check_peaks()?;
                     }
                 }

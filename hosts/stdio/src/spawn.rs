@@ -81,6 +81,11 @@ impl ProcessHandle {
         }
     }
 
+    /// A fork starts no process, because its host offers an engine no such call.
+    pub fn is_fork(&self) -> bool {
+        matches!(self, Self::Forked { .. })
+    }
+
     /// Returns `None` while the child runs, and otherwise whether it exited with 0. It does not reap a
     /// spawned child, whose descendants can then still be found.
     pub fn poll_success(&mut self) -> Option<bool> {

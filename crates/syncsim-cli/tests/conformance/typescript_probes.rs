@@ -63,7 +63,9 @@ fn assert_equal_results(real_output: &str, log: &[String], min_probe_count: usiz
 
 /// Libraries detect their scope by its members, as in `"onconnect" in self`.
 fn assert_no_additional_members(real_output: &str, log: &[String]) {
+    // What bundlers and their polyfills add.
     let bundler_globals = [
+        "__core-js_shared__",
         "Buffer",
         "clearImmediate",
         "global",

@@ -1,6 +1,6 @@
 //! Child processes of the runner whose forks each serve one task, so that a runtime starts only once.
 //!
-//! Such a server runs no engine code. It gets a socket, on which a request is three words: a
+//! Such a server runs no engine code, and its forks start no process. It gets a socket, on which a request is three words: a
 //! [`RequestKind`], and the core and the data limit of a new fork. The last descriptor of a request is
 //! a pipe for the words of a [`Reply`]. The others are the fork's three standard streams and,
 //! optionally, its pipe for stack requests.

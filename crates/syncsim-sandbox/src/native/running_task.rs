@@ -158,7 +158,11 @@ impl RunningTask {
     /// A task without child processes causes no system call and no allocation here.
     fn scan_descendants(&mut self) {
         let mut child_ids = get_shared_state().list_child_processes().peekable();
-        if child_ids.peek().is_some()
+        if !get_shared_state().may_have_descendants.load(Relaxed) {
+            // Listing the machine's processes would take up to a tenth of the execution.
+            self.descendant_ids.clear();
+            self.descendant_ids.extend(child_ids);
+        } else if child_ids.peek().is_some()
             && (self.scanned_at).is_none_or(|time| time.elapsed() >= TREE_SCAN_INTERVAL)
         {
             self.descendant_ids = list_process_trees(child_ids);
@@ -200,8 +204,10 @@ pub fn reap_process(
         // The server is a subreaper, so it inherits the processes that the task left.
         reap_orphans(-process_id);
         // A launcher such as `timeout` leaves the task's process group.
-        if has_child_process() {
-            let killed_ids = kill_session_members(platform::get_process_id(), &list_server_ids());
+        let server_ids = list_server_ids();
+        let has_spawned = get_shared_state().may_have_descendants.load(Relaxed);
+        if has_child_process() && (has_spawned || server_ids.is_empty()) {
+            let killed_ids = kill_session_members(platform::get_process_id(), &server_ids);
             killed_ids.into_iter().for_each(reap_orphans);
         }
     }

@@ -29,6 +29,8 @@ pub struct SharedState {
     pub progress: Progress,
     /// The processes that the task spawned, followed by zeros.
     child_process_ids: [AtomicI32; MAX_PART_COUNT],
+    /// False if they are all forks of a `ChildForkServer`, which start no process.
+    pub may_have_descendants: AtomicBool,
     /// The CPU time of the task's forks in the process host, or 0 if it has none.
     pub guest_cpu_micros: AtomicU64,
     /// The most private memory that those forks have had together.
@@ -93,6 +95,7 @@ impl SharedState {
     pub fn reset(&self) {
         self.progress.reset();
         (self.child_process_ids.iter()).for_each(|id| id.store(0, Relaxed));
+        self.may_have_descendants.store(false, Relaxed);
         self.guest_cpu_micros.store(0, Relaxed);
         self.guest_memory_bytes.store(0, Relaxed);
         self.is_stack_requested.store(false, Relaxed);

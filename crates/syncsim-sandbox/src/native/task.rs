@@ -91,6 +91,7 @@ pub fn spawn_child_process(command: &mut Command) -> io::Result<Child> {
     let parent_id = platform::get_process_id();
     // SAFETY: the closure only makes system calls, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(move || platform::exit_with_parent(parent_id)) };
+    get_shared_state().may_have_descendants.store(true, Relaxed);
     let child = command.spawn()?;
     get_shared_state().add_child_process(child.id() as libc::pid_t);
     Ok(child)

@@ -11,15 +11,17 @@ import { runInNewContext } from "node:vm";
 import { addon } from "./addon.js";
 import { listBundles } from "./bundle.js";
 import { createSpareContexts } from "./contexts.js";
+import { collectHostChanges } from "./isolation/host-objects.js";
 import * as lazyModules from "./lazy-modules.js";
+import { getGuardedModule } from "./node/modules.js";
 import { getScript } from "./scripts.js";
-import { prepareStreams } from "./web/shared.js";
+import { loadLazyGlobals, prepareStreams } from "./web/shared.js";
 
 /** The runner sets it for a process that is to become a fork server. */
 const FORK_DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
-/** The modules and globals of Node that most engines use, and that Node loads on first use. */
-const NODE_MODULES = ["node:crypto", "node:http", "node:stream", "node:stream/web", "node:zlib"];
-const NODE_GLOBALS = ["AbortController", "atob", "CustomEvent", "DOMException"];
+/** Loading one of these has no effect that an engine can see. Others print a warning or patch classes, as `domain` does. */
+const PRELOADABLE_MODULES =
+  /^(assert|async_hooks|buffer|crypto|dns|events|fs|https?|net|os|path|perf_hooks|querystring|stream|string_decoder|timers|tls|tty|url|util|zlib)(\/|$)/;
 
 function compileBundles(): void {
   for (const fileName of [...listBundles().map((bundle) => bundle.fileName), "indexed-db.js"]) {
@@ -32,19 +34,25 @@ function compileBundles(): void {
 }
 
 function loadModules(): void {
-  for (const name of NODE_MODULES) process.getBuiltinModule(name);
-  for (const name of NODE_GLOBALS) Reflect.get(globalThis, name);
+  loadLazyGlobals();
   prepareStreams();
   for (const loadModule of Object.values(lazyModules)) loadModule();
+  for (const name of listBundles().flatMap((bundle) => bundle.listImportedModules()))
+    if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
   getScript("polyfills.js");
 }
 
 /** Each fork would otherwise copy the garbage, and move the survivors to the old generation. */
 function collectGarbage(): void {
   setFlagsFromString("--expose-gc");
-  const runCollector = runInNewContext("gc") as () => void;
+  const runCollector = runInNewContext("gc") as (options?: { type: "minor" }) => void;
   setFlagsFromString("--no-expose-gc");
   runCollector();
+  // The write tracker protects the pages of the old generation once two scavenges have passed.
+  for (let count = 0; count < 2; count++) {
+    runCollector({ type: "minor" });
+    collectHostChanges();
+  }
 }
 
 /** In a fork server, it returns only in each fork. Without the addon there are no forks, and nothing is prepared. */

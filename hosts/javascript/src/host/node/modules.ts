@@ -187,7 +187,6 @@ function guardExports(name: string, exports: object): void {
 /** Returns Node's own module `name`, after guarding the parts of it that engines get. */
 function loadGuardedModule(name: string): object {
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};
-  if (name === "async_hooks") enableAsyncContexts();
   if (/^(stream|crypto|fs|readline|zlib)/.test(name)) prepareStreams();
   // That module is also `assert.strict`.
   if (name === "assert")
@@ -203,10 +202,17 @@ function loadGuardedModule(name: string): object {
   return exports;
 }
 
-function createModule(realm: RealmServices, name: string): object {
-  if (name === "process" || name === "console") return realm.global[name];
+/** Loads the part of the module `name` that is the same for all realms. */
+export function getGuardedModule(name: string): object {
   const exports = guardedModules.get(name) ?? changeHostObjects(() => loadGuardedModule(name));
   guardedModules.set(name, exports);
+  return exports;
+}
+
+function createModule(realm: RealmServices, name: string): object {
+  if (name === "process" || name === "console") return realm.global[name];
+  if (name === "async_hooks") enableAsyncContexts();
+  const exports = getGuardedModule(name);
   if (PURE_MODULES.has(name)) return exports;
   const [parent = "", child] = name.split("/");
   if (child === "promises" && SIMULATED_EXPORTS[parent]) {

@@ -224,6 +224,11 @@ export function prepareSharedGlobals(): void {
   });
 }
 
+/** Loads, patches and guards the globals that would otherwise wait for their first use. */
+export function loadLazyGlobals(): void {
+  for (const name of LAZY_GLOBALS) loadSharedGlobal(name);
+}
+
 /** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
 function patchSharedGlobals(): void {
   pooledBufferClass = createPooledBufferClass();
