@@ -83,8 +83,8 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         write_file(ADDON_FILE_NAME, ADDON)?;
         metadata.insert(PRELOAD_LIBRARY_KEY.into(), ADDON_FILE_NAME.into());
         metadata.insert(SERVES_FORKS_KEY.into(), String::new());
-        // The fork server compiles all functions once. src/host/preparation.ts then turns this off.
-        command.push("--no-lazy".into());
+        // The fork server compiles all functions once. src/host/preparation.ts then turns these off.
+        command.extend(["--no-lazy", "--always-sparkplug"].map(String::from));
     }
     command.extend(["host.cjs".into(), major_version.to_string()]);
     create_stdio_build(

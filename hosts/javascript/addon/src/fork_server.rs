@@ -20,6 +20,7 @@ pub fn serve_forks() -> io::Result<()> {
     let descriptor = std::env::var(DESCRIPTOR_VARIABLE).map_err(io::Error::other)?;
     // SAFETY: the runner has passed this descriptor to the process, and nothing else in it uses it.
     let socket = unsafe { OwnedFd::from_raw_fd(descriptor.parse().map_err(io::Error::other)?) };
+    system::release_free_memory();
     let writable_mappings = system::allow_fork_of_all_mappings()?;
     system::wait_for_other_threads()?;
     let (mut fork_id, mut is_running) = (0, false);

@@ -60,6 +60,7 @@ unsafe extern "C" {
     safe fn getrusage(who: c_int, usage: &mut ResourceUsage) -> c_int;
     safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     fn madvise(start: *mut c_void, length: usize, advice: c_int) -> c_int;
+    safe fn malloc_trim(padding_bytes: usize) -> c_int;
     fn prctl(option: c_int, ...) -> c_int;
     fn recvmsg(socket: c_int, header: *mut MessageHeader<'_>, flags: c_int) -> isize;
     fn sched_setaffinity(process_id: c_int, byte_count: usize, mask: *const u64) -> c_int;
@@ -150,6 +151,11 @@ pub fn wait_for_other_threads() -> io::Result<()> {
         std::thread::sleep(std::time::Duration::from_millis(1));
     }
     Ok(())
+}
+
+/// Returns the freed memory of the parser to the kernel, so that it counts towards no fork's size.
+pub fn release_free_memory() {
+    malloc_trim(0);
 }
 
 /// Gives a fork the limits of a child that its task has spawned.

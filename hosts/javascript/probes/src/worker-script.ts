@@ -92,7 +92,8 @@ if ("onmessage" in self) self.onmessage = answerCall;
 
 let connectionCount = 0;
 self.addEventListener("connect", (event) => {
-  const [port] = (event as MessageEvent).ports;
-  port?.postMessage([self.name, ++connectionCount]);
-  if (port) port.onmessage = answerCall;
+  for (const port of (event as MessageEvent).ports) {
+    port.postMessage([self.name, ++connectionCount]);
+    port.onmessage = answerCall;
+  }
 });

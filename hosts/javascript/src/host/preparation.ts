@@ -34,11 +34,12 @@ function compileBundles(): void {
 }
 
 function loadModules(): void {
-  loadLazyGlobals();
+  // The guard finds the private classes of a module only if it reaches that module first by its own exports.
   prepareStreams();
-  for (const loadModule of Object.values(lazyModules)) loadModule();
   for (const name of listBundles().flatMap((bundle) => bundle.listImportedModules()))
     if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
+  loadLazyGlobals();
+  for (const loadModule of Object.values(lazyModules)) loadModule();
   getScript("polyfills.js");
 }
 
@@ -58,7 +59,9 @@ function collectGarbage(): void {
 /** In a fork server, it returns only in each fork. Without the addon there are no forks, and nothing is prepared. */
 export function prepareExecution(): void {
   if (!addon) return;
-  // Such a build starts Node with `--no-lazy`, so V8 compiles every function of a script up to here.
+  // Such a build starts Node with `--no-lazy --always-sparkplug`, so the whole host has baseline code. For a bundle,
+  // that would make each context allocate feedback for every function that it calls once.
+  setFlagsFromString("--no-always-sparkplug");
   compileBundles();
   setFlagsFromString("--lazy");
   loadModules();
