@@ -36,14 +36,4 @@ orders them, and docs/guarantees.md lists it. But two keys of one unit of 16 s b
 ## Not fixed for released programs
 
 They take a generation that holds a time for a count of keys, and exit with 2: "has had 16000 keys". An independent test with mixed releases showed that for `renew --new-key` of 823fabe and `add-team` of 0.2.0.
-[store_released_command_exceeds_key_limit](../tests/known-issues/bugs/store_released_command_exceeds_key_limit) is expected to fail.
-
-**Failed attempt: generations without clocks.** With the IDs, the time serves only earlier releases, so generations counted again, and a revocation skipped 64 of them. Released commands state no IDs, so a
-command extended each revocation that no node had heard of to their keys. That test and all others passed, but an independent test found three new bugs within 15 minutes, all with mixed releases:
-
-- `--old-keys` beside a silent node skips no generation, and left an unreported key of 0.2.0 valid. The time in the new key's generation had covered it.
-- The extension revoked the key that `--old-keys` had kept, which stopped every worker.
-- A released command drops the IDs from the registry, so a published revocation looked unreported, and the extension stopped every worker.
-
-It was reverted. A released certificate has only its generation to order it against a revocation, and 16,000 values hold neither a time nor a random ID. So either released commands issue no key, or a
-revocation misses or overshoots some of theirs. The refusal loses nothing, and CHANGELOG.md has the upgrade step.
+Those programs are [no longer supported](farm-versions.md#one-previous-version) beside a current farm.

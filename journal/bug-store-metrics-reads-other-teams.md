@@ -53,4 +53,14 @@ only from a higher version, and now also if it has none. Test: `directory_from_b
 certificate. A node cannot sign a view, and the team's view cannot bring it one, because the key to the whole registry inside is only in the whole. The releases promise that
 `add-team` needs no node, and themselves hand out every name, so refusing would break a documented procedure for less than it costs. The command warns instead.
 For the same reason, a node that missed the command hands out the names until it reaches a peer, as an independent test saw.
-[store_upgraded_registry_names_other_teams](../tests/known-issues/bugs/store_upgraded_registry_names_other_teams) is expected to fail.
+
+**Fixed later, in three parts.** "No fix exists" overlooked that a node need not answer at all.
+
+1. A node whose registry has no views sends an empty one to a team that it does not list. Such a team was added later, so it never had the names.
+2. Every publication starts the views, because nodes that cannot serve them are [no longer supported](farm-versions.md#one-previous-version). An operator's command that meets one stops.
+3. A node of protocol version 4 lacks the first part. So on a farm that has ever lacked views, `add-team` needs every node's confirmation, or version 5 enabled, or a stopped farm on loopback. Otherwise it exits with 4.
+
+Refusing only until the views have begun was rejected: `farm publish` can begin them while a node is away, and a node can come back with an old disk.
+Farms that were created with views still need no node for `add-team`.
+
+**Tests.** `node_that_has_missed_the_start_of_views_gives_a_new_team_nothing` and `team_is_not_added_while_a_silent_node_may_lack_the_views`.

@@ -50,3 +50,29 @@ its log before it is applied, and a released program would call that corruption.
 | Version 2, with the scheduler of shrink-preemption.md | 59,189, 59,218, 59,380 | 9.8, 10.4, 9.0 | 4.9, 5.3, 4.8 |
 
 The means differ by 8%, and the ranges overlap. JSON has 0.8% of a profile's samples. The peak rate was not measured.
+
+## One previous version
+
+With four versions, every program could talk to every other, and the checks built three old releases and audited an upgrade from each.
+Two known issues existed only between generations. From version 5 on, a program works with version 4 and no earlier one.
+
+| Code | Fate | Why |
+| --- | --- | --- |
+| The worker's conversion of newer verdicts for clients of version 1 | Deleted | A pending seed of such a campaign may now get one converted and one plain result. That is `nondeterminism` instead of `internal_error`, a harness error either way. |
+| The survey of an old node's blobs in `farm status`; fallbacks for its progress, terms, blob probes and history markers | Deleted | Every supported node answers those requests. |
+| The authority's handling of nodes without views | Deleted | It stops at such a node instead. That made the [leak of team names](bug-store-metrics-reads-other-teams.md) fixable. |
+| The leader's checks of whether version 4 is enabled | Two remain: before every request, and before the removal of unused builds | A request enables it if no earlier one has. |
+| The encodings of versions 1 to 3, and the state machine's branches for them | Kept | A stopped node's log has entries after its checkpoint, and each node has another checkpoint. They must be applied by the old rules, or the replicas diverge. |
+| JSON at `/v1/rpc` | Kept | The manual's `curl` line uses it, and it costs nothing. |
+| Campaign IDs without a key, the old default CPU timeout, no handler timeout in version 1 | Kept | Stored campaigns and output directories have them. |
+
+Rewriting all rows once would remove the old encodings from the read path, but not from the program, since the migration needs them. It lost again for
+the time that it takes.
+
+A first idea was to enable version 4 as soon as a node leads, because it refuses older peers. But it refuses only their *responses*: in a farm of versions 3, 4 and 5,
+the oldest node would still receive that entry and stop. So the negotiation is unchanged.
+
+An operator who upgrades an old farm node by node loses nothing. Each new node stays in recovery and logs which peer is too old, the farm stops when the old ones lose their
+majority, and it resumes with the last node, as after a power loss.
+
+The known issue about a discard in an old campaign needed release 0.2.0. Its test now uses a store directory of that release, and observes the cause: the campaign's `checked_edit_count` falls to 0.

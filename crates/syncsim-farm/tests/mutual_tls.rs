@@ -192,7 +192,7 @@ async fn oversized_and_malformed_requests_are_rejected() {
     let farm = TestFarm::start().await;
     let connection = farm.connect(&farm.load_client());
     for body in [vec![0xff; 3], Vec::new(), vec![13; MAX_MESSAGE_BYTES + 1]] {
-        let (status, _) = connection.post("/v1/rpc", body.into()).await.unwrap();
+        let (status, _) = connection.post("/v5/rpc", body.into()).await.unwrap();
         assert_eq!(status, 400);
     }
     assert!(
@@ -257,7 +257,7 @@ fn invalid_store_addresses_are_named() {
 async fn rejection_by_a_node_of_an_older_version_is_decoded() {
     let expected = FarmError::PermissionDenied("revoked".into());
     let farm = TestFarm::start_with_router(|cluster_id| {
-        let version = ProtocolVersion(3);
+        let version = ProtocolVersion::OLDEST_SUPPORTED;
         let reply = Reply {
             cluster_id,
             log_id: None,
@@ -274,4 +274,38 @@ async fn rejection_by_a_node_of_an_older_version_is_decoded() {
         .get_error(&farm.load_client(), &Request::GetFarmStatus)
         .await;
     assert_eq!(error, expected);
+}
+
+#[tokio::test]
+async fn node_of_an_unsupported_version_gets_no_request() {
+    let farm = TestFarm::start_with_router(|_| {
+        let handler = async || StatusCode::INTERNAL_SERVER_ERROR;
+        Router::new().route(
+            &format_rpc_path(ProtocolVersion(3)),
+            axum::routing::post(handler),
+        )
+    })
+    .await;
+    let result = farm
+        .connect(&farm.load_client())
+        .send_request(&Request::GetFarmStatus)
+        .await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("stop all store nodes"), "{error}");
+}
+
+#[tokio::test]
+async fn program_of_an_unsupported_version_is_refused_in_its_own_encoding() {
+    let farm = TestFarm::start().await;
+    let connection = farm.connect(&farm.load_client());
+    for version in ProtocolVersion::list_known() {
+        let body = version.encode(&Request::GetFarmStatus).unwrap();
+        let (_, body) = connection
+            .post(&format_rpc_path(version), body.into())
+            .await
+            .unwrap();
+        let result = version.decode::<Reply>(&body).unwrap().result;
+        let is_refused = matches!(&result, Err(FarmError::PermissionDenied(text)) if text.ends_with("upgrade it"));
+        assert_eq!(is_refused, version.0 < 4, "version {version}: {result:?}");
+    }
 }

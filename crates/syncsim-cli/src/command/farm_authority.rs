@@ -115,30 +115,38 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
     report_deliveries(&authority, directory, &deliveries, is_enforced)
 }
 
-/// The team's first connection gives the registry to the store nodes, so none needs to answer.
+/// The team's first connection gives the registry to the store nodes, so none needs to answer unless
+/// the farm has had a registry without views.
 pub async fn add_team(directory: &Path, team: &TeamName) -> CliResult<()> {
     let farm = FarmDirectory::new(directory);
     let (mut authority, _) = open_authority(&farm).await?;
-    if !authority.has_views() {
-        start_views(&mut authority, &farm).await?;
+    if authority.has_lacked_views() {
+        distribute_views(&mut authority, &farm).await?;
     }
     let config_path = authority.add_team(team)?;
     sync_tree(&directory.join("clients"))?;
     print_line(config_path.display())
 }
 
-/// A node gives any team the whole registry until it has one with views, so that must precede the key.
-async fn start_views(authority: &mut Authority, farm: &FarmDirectory) -> CliResult<()> {
-    if authority.can_serve_views() {
-        authority.publish().await?;
-    } else if has_run_from(authority, farm) && is_stopped_on_loopback(authority).await {
-        authority.start_views();
-    } else {
-        print_warning(
-            "the team gets the names of the other teams, because no store node has shown that all of them are upgraded",
-        );
+/// A node of protocol version 4 gives any team the whole registry until it has one with views, so
+/// that must precede the key.
+async fn distribute_views(authority: &mut Authority, farm: &FarmDirectory) -> CliResult<()> {
+    let deliveries = authority.publish().await?;
+    let unconfirmed = deliveries
+        .iter()
+        .find(|(_, delivery)| !matches!(delivery, Delivery::Confirmed));
+    let Some((id, _)) = unconfirmed else {
+        return Ok(());
+    };
+    let is_read_at_start = has_run_from(authority, farm) && is_stopped_on_loopback(authority).await;
+    if is_read_at_start || authority.query_view_guard().await? {
+        return Ok(());
     }
-    Ok(())
+    Err(CliError::Incomplete(format!(
+        "no team was added, because store node {id} has not confirmed the registry, and might give \
+         the new team the names of the others; start that node with this version of syncsim, and \
+         repeat the command"
+    )))
 }
 
 /// Returns the authority with what the store nodes know, and their answers.
@@ -267,7 +275,7 @@ fn check_data_survives(
         let registry = authority.get_registry();
         let has_lost_a_key = registry.is_revoked(&Identity::Store(node.id), FIRST_GENERATION);
         let lacks_data = match &node.status {
-            Some(status) => status.may_lack_own_data(has_lost_a_key),
+            Some(status) => status.may_lack_own_data(),
             None => has_lost_a_key || !has_intact_files(node.id),
         };
         node.id != replaced_id && lacks_data

@@ -86,7 +86,7 @@ fn add_proxy(workspace: &Workspace, source: u64, target: u64, max_bytes: &Arc<At
 }
 
 /// Starts three nodes, of which node 3 follows. Returns the limit of the proxies around node 3.
-pub fn start_farm_with_proxies(workspace: &Workspace) -> Arc<AtomicU64> {
+fn start_farm_with_proxies(workspace: &Workspace) -> Arc<AtomicU64> {
     workspace.run_command("farm init farm", 0);
     let max_bytes = Arc::new(AtomicU64::new(u64::MAX));
     for peer in [1, 2] {

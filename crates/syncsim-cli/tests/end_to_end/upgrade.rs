@@ -3,12 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
 
 use serde_json::{Value, json};
 
-use crate::farm::FarmGuard;
-use crate::store_faults::start_farm_with_proxies;
 use crate::workspace::{BackgroundCommand, Workspace, assert_contains, wait_until};
 
 const STORE_COUNT: usize = 3;
@@ -108,6 +105,22 @@ impl LoadedFarm {
     }
 }
 
+fn assert_verdicts_are_kept(early_verdicts: &[Value], verdicts: &[Value]) {
+    assert!(
+        verdicts
+            .iter()
+            .all(|line| line["verdict"] != "harness_error")
+    );
+    // An export may have no line for a pending seed, so the indexes of two exports differ.
+    for earlier in early_verdicts
+        .iter()
+        .filter(|line| line["verdict"] != "pending")
+    {
+        let later = verdicts.iter().find(|line| line["seed"] == earlier["seed"]);
+        assert_eq!(later, Some(earlier));
+    }
+}
+
 fn start_store(program: &Workspace, id: usize) -> BackgroundCommand {
     program.start_command(&format!("store --config farm/store-{id}/store.toml"))
 }
@@ -142,6 +155,9 @@ fn released_farm_upgrades_node_by_node_under_load() {
         farm.restart_store(id, &current);
     }
     while farm.get_leader() == last_id {
+        // A node that restarts at once would win each election, because it waits for no leader's lease.
+        farm.kill_store(last_id);
+        wait_until(|| (farm.get_leader() != last_id).then_some(()));
         farm.restart_store(last_id, &released);
     }
     let new_submit = "campaign submit --farm farm --scenario small.toml --seed-count 5";
@@ -165,16 +181,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
     assert_eq!(read_released_fields(&released, "queued"), expected);
     current.run_command(&format!("campaign wait {new_campaign} --farm farm"), 0);
     let verdicts = farm.export_verdicts(&released);
-    assert!(
-        verdicts
-            .iter()
-            .all(|line| line["verdict"] != "harness_error")
-    );
-    // An export may have no line for a pending seed, so the indexes of two exports differ.
-    for earlier in (early_verdicts.iter()).filter(|line| line["verdict"] != "pending") {
-        let later = verdicts.iter().find(|line| line["seed"] == earlier["seed"]);
-        assert_eq!(later, Some(earlier));
-    }
+    assert_verdicts_are_kept(&early_verdicts, &verdicts);
 
     farm.kill_store(last_id);
     let refusal = start_store(&released, last_id).wait_for_exit(Some(2));
@@ -213,16 +220,16 @@ fn backup_of_a_released_farm_is_restored() {
     let stores = start_stores(&released);
     let worker = start_worker(&released);
     let status_command = "farm status farm --wait 5m";
-    current.run_command(status_command, 0);
+    let get_leader = || released.query_json("farm status farm")["leader"].as_u64();
+    wait_until(get_leader);
     let run = format!("run --farm farm {FAILING_SPEC} --seed-count {SMALL_SEED_COUNT}");
     let summary = released.run_json_command(&format!("{run} --output-directory expected"), 1);
-    // A released node does not report its blobs.
-    let leader = current.run_json_command(status_command, 0)["leader"].as_u64();
+    // A node of 0.2.0 or earlier does not report its blobs.
     let count_blobs = |id: usize| {
         let names = current.list_directory(&format!("farm/store-{id}/data"));
         (names.iter().filter(|name| name.starts_with("build-"))).count()
     };
-    let backup_id = leader.unwrap() as usize;
+    let backup_id = wait_until(get_leader) as usize;
     wait_until(|| {
         (1..=STORE_COUNT)
             .all(|id| count_blobs(id) == count_blobs(backup_id))
@@ -253,25 +260,6 @@ fn read_released_fields(workspace: &Workspace, directory: &str) -> Vec<serde_jso
     verdicts
 }
 
-#[test]
-#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
-fn released_node_that_lacks_a_blob_has_not_caught_up() {
-    let workspace = Workspace::new();
-    let released = use_released_program(&workspace);
-    let _guard = FarmGuard(&released);
-    let max_bytes = start_farm_with_proxies(&released);
-    // Log entries pass, but no chunk does.
-    max_bytes.store(64 << 10, Ordering::Relaxed);
-    let submit = "campaign submit --farm farm --retry-timeout 5m --scenario small.toml";
-    released.run_command(submit, 0);
-    wait_until(|| {
-        let status = workspace.run_json_command("farm status farm --wait 1s", 4);
-        (status["stores"][2]["missing_blob_count"].as_u64()).filter(|&count| count > 0)
-    });
-    max_bytes.store(u64::MAX, Ordering::Relaxed);
-    workspace.run_command("farm status farm --wait 5m", 0);
-}
-
 /// Checks the files of `team` after a request, which gives it the registry of a store node.
 fn assert_no_other_team_is_named(workspace: &Workspace, team: &str) {
     let directory = format!("farm/clients/{team}");
@@ -283,20 +271,77 @@ fn assert_no_other_team_is_named(workspace: &Workspace, team: &str) {
 }
 
 #[test]
-#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
-fn team_that_is_added_to_an_upgraded_farm_learns_no_other_name() {
+fn team_that_is_added_to_a_farm_from_before_views_learns_no_other_name() {
     for stopped_count in [0, 1, STORE_COUNT] {
-        let current = Workspace::new();
-        let init = format!("farm init farm --store-count {STORE_COUNT} --team search");
-        use_released_program(&current).run_command(&init, 0);
-        let mut stores = Vec::from_iter((1..=STORE_COUNT).map(|id| start_store(&current, id)));
+        let workspace = create_farm_without_registry();
+        let mut stores = Vec::from_iter((1..=STORE_COUNT).map(|id| start_store(&workspace, id)));
         // The first status enables the version, and the second waits until each node has applied that.
         for _ in 0..2 {
-            current.run_command("farm status farm --wait 5m", 0);
+            workspace.run_command("farm status farm --wait 5m", 0);
         }
         stores.drain(..stopped_count);
-        current.run_command("farm add-team farm calendar", 0);
-        stores.extend((1..=stopped_count).map(|id| start_store(&current, id)));
-        assert_no_other_team_is_named(&current, "calendar");
+        workspace.run_command("farm add-team farm calendar", 0);
+        stores.extend((1..=stopped_count).map(|id| start_store(&workspace, id)));
+        assert_no_other_team_is_named(&workspace, "calendar");
     }
+}
+
+#[test]
+fn team_is_not_added_while_a_silent_node_may_lack_the_views() {
+    let workspace = create_farm_without_registry();
+    // The registry has views from now on, but no node has confirmed that.
+    workspace.run_command("farm publish farm", 4);
+    let refusal = workspace.run_command("farm add-team farm calendar", 4);
+    assert_contains(&refusal.stderr, "no team was added");
+    assert_eq!(workspace.list_directory("farm/clients"), ["search"]);
+}
+
+/// Returns a workspace whose `farm` has no registry, as one of the first release.
+fn create_farm_without_registry() -> Workspace {
+    let workspace = Workspace::new();
+    workspace.run_command(
+        &format!("farm init farm --store-count {STORE_COUNT} --team search"),
+        0,
+    );
+    let stores = (1..=STORE_COUNT).map(|id| format!("store-{id}"));
+    for name in stores.chain(["authority", "worker", "clients/search"].map(String::from)) {
+        fs::remove_file(workspace.get_path(&format!("farm/{name}/registry.json"))).unwrap();
+    }
+    workspace
+}
+
+#[test]
+#[ignore = "needs an older release, which scripts/test.d/upgrade.sh --all-releases builds"]
+fn unsupported_farm_is_refused_and_continues_after_a_stop() {
+    let current = Workspace::new();
+    let mut farm = LoadedFarm::start(use_released_program(&current));
+    let early_verdicts = farm.export_verdicts(&farm.released);
+    let list = "campaign list --farm farm --retry-timeout 2s";
+    assert_contains(&current.run_command(list, 4).stderr, "stop all store nodes");
+    let refusal = current.run_command("farm add-team farm calendar", 2);
+    assert_contains(&refusal.stderr, "stop all store nodes");
+
+    // A node that is upgraded alone waits, and says for what.
+    for id in 1..=STORE_COUNT {
+        farm.kill_store(id);
+        let store = farm.stores[id - 1].insert(start_store(&current, id));
+        if id < STORE_COUNT {
+            wait_until(|| {
+                store
+                    .read_log()
+                    .contains("stop all store nodes")
+                    .then_some(())
+            });
+        }
+    }
+    current.run_command("farm status farm --wait 5m", 0);
+    assert_contains(&farm.workers[0].wait_for_exit(Some(2)), "upgrade it");
+    assert_contains(&farm.released.run_command(list, 2).stderr, "upgrade it");
+
+    farm.released = current.clone();
+    farm.workers = vec![start_worker(&current)];
+    farm.wait_for_progress();
+    current.run_command(&format!("campaign cancel {} --farm farm", farm.campaign), 0);
+    assert_verdicts_are_kept(&early_verdicts, &farm.export_verdicts(&current));
+    current.run_command("farm add-team farm calendar", 0);
 }

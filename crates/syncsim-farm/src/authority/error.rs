@@ -1,6 +1,7 @@
 //! The errors of a farm's certificate authority.
 
 use crate::config::invalid_setting::InvalidSetting;
+use crate::encoding::OUTDATED_STORE_MESSAGE;
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::registry::MAX_GENERATION;
@@ -33,6 +34,8 @@ pub enum AuthorityError {
          authority/ directory that the rotation wrote"
     )]
     Superseded,
+    #[error("store node {0} {OUTDATED_STORE_MESSAGE}")]
+    OutdatedStore(StoreId),
 }
 
 fn get_issuing_command(identity: &Identity) -> &'static str {

@@ -135,6 +135,7 @@ impl FarmDirectory {
 impl Authority {
     /// Saves a new key for `team`, and returns the path of its configuration file.
     pub fn add_team(&mut self, team: &TeamName) -> Result<PathBuf, ConfigError> {
+        self.start_views();
         self.issue_key(&Identity::Client { team: team.clone() }, None)?;
         self.save()?;
         self.directory.write_client(&self.get_farm_access(), team)?;

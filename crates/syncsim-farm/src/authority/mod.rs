@@ -13,7 +13,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -34,7 +34,7 @@ pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
 /// The upper bits of a team's or the workers' generation are the Unix time of the last revocation,
 /// and these lower ones that of the key. So no key's clock reaches the next revocation. That order
-/// serves nodes of earlier releases, which ignore [`HolderRecord::revocation_ids`].
+/// revokes the certificates of earlier releases, which have no [`HolderRecord::revocation_ids`].
 const KEY_BIT_COUNT: u32 = 28;
 const MAX_CLOCK_MILLIS: u64 = (1 << 42) - 1;
 /// In these units, [`MAX_CLOCK_MILLIS`] just fits the upper and the lower bits.
@@ -56,10 +56,8 @@ pub struct Authority {
     saved_registry: Option<SignedRegistry>,
     /// Private keys that are not saved yet.
     new_keys: BTreeMap<Identity, KeyPair>,
-    /// The store nodes that have sent their registries, with whether each can serve views.
-    queried_stores: BTreeMap<StoreId, bool>,
-    /// Whether a store node has reported that all of them know protocol version 4.
-    is_upgrade_complete: bool,
+    /// The store nodes that have sent their registries.
+    queried_stores: BTreeSet<StoreId>,
     /// Where the store nodes that this command has revoked were running.
     revoked_addresses: Vec<(StoreId, String)>,
     /// Excludes other commands.

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio::time::timeout;
 
+use super::error::AuthorityError;
 use super::issuer::generate_key;
 use super::{Authority, DEFAULT_VALIDITY};
 use crate::client::{FarmClient, TransportError};
@@ -64,58 +65,64 @@ impl Authority {
         .await;
         let mut views = Vec::new();
         for (id, answer) in (1..).zip(answers) {
-            let (registries, status) = answer.unwrap_or_default();
-            if let Some((registry, retained_records)) = &registries {
-                self.merge_registry(registry)?;
-                self.merge_earlier_revocations(registry)?;
-                if let Some(records) = retained_records {
-                    self.merge_revocations(records)?;
+            let (registries, status) =
+                answer.unwrap_or((Err(ExchangeError::Transport(create_timeout_error())), None));
+            match &registries {
+                Ok((registry, retained_records)) => {
+                    self.merge_registry(registry)?;
+                    self.merge_earlier_revocations(registry)?;
+                    self.merge_revocations(retained_records)?;
+                    self.queried_stores.insert(id);
                 }
-                // The release that retains records is the first that serves views.
-                self.queried_stores.insert(id, retained_records.is_some());
+                Err(ExchangeError::Unsupported) => {
+                    return Err(AuthorityError::OutdatedStore(id).into());
+                }
+                Err(_) => {}
             }
             views.push(NodeView {
                 id,
-                has_sent_registry: registries.is_some(),
+                has_sent_registry: registries.is_ok(),
                 status,
             });
         }
         self.registry.is_rotation_provisional &= !self.has_queried_majority();
-        if self.has_old_store() {
-            self.registry.view_settings = None;
-        } else if !self.has_views() {
-            let answered =
-                (connections.iter().zip(&views)).filter(|(_, view)| view.has_sent_registry);
-            let queries = answered.map(|(connection, _)| has_enabled_version_4(connection));
-            self.is_upgrade_complete = join_all(queries).await.contains(&true);
-        }
         Ok(views)
     }
 
-    /// Returns whether each team gets a view of the registry instead of the whole.
-    pub fn has_views(&self) -> bool {
-        self.registry.view_settings.is_some()
+    /// Returns whether the farm has had a registry without views. A store node may still have it.
+    pub fn has_lacked_views(&self) -> bool {
+        self.registry
+            .view_settings
+            .as_ref()
+            .is_none_or(ViewSettings::has_informed_team)
     }
 
-    /// Returns whether the answers of the store nodes show that each of them can serve views.
-    pub fn can_serve_views(&self) -> bool {
-        let has_all_answers = self.queried_stores.len() == self.farm.store_addresses.len();
-        (has_all_answers || self.is_upgrade_complete) && !self.has_old_store()
+    /// Returns whether a store node reports that all of them keep a registry without views from a
+    /// team that it does not list. A node enables a version only once every node has reported it.
+    pub async fn query_view_guard(&mut self) -> Result<bool, ConfigError> {
+        let transport = self.connect()?;
+        let query = async |connection: &Connection| {
+            let reply = timeout(
+                REQUEST_TIMEOUT,
+                connection.send_request(&Request::GetEnabledVersion),
+            );
+            matches!(
+                reply.await,
+                Ok(Ok(Reply { result: Ok(Response::EnabledVersion(version)), .. }))
+                    if version >= ProtocolVersion(5)
+            )
+        };
+        Ok(join_all(transport.get_connections().iter().map(query))
+            .await
+            .contains(&true))
     }
 
     /// From now on, a new team does not get the names of the others.
     pub fn start_views(&mut self) {
-        if !self.has_views() {
+        if self.registry.view_settings.is_none() {
             let settings = ViewSettings::generate(self.registry.list_teams().cloned());
             self.registry.view_settings = Some(settings);
         }
-    }
-
-    /// Such a node gives a team the whole registry, and would take a rotated view for the whole.
-    fn has_old_store(&self) -> bool {
-        self.queried_stores
-            .values()
-            .any(|&serves_views| !serves_views)
     }
 
     /// Adopts the revocations of a store node that has not heard of a rotation.
@@ -129,9 +136,7 @@ impl Authority {
 
     /// Saves the registry and sends it to each store node.
     pub async fn publish(&mut self) -> Result<Vec<(StoreId, Delivery)>, ConfigError> {
-        if self.can_serve_views() {
-            self.start_views();
-        }
+        self.start_views();
         let transport = self.connect()?;
         let connections = transport.get_connections().iter();
         let deliveries = join_all(connections.map(|connection| self.deliver_registry(connection)));
@@ -176,9 +181,7 @@ impl Authority {
             Ok(Ok(_)) => Delivery::Refused(ExchangeError::Conflict),
             Ok(Err(ExchangeError::Transport(error))) => Delivery::Unreachable(error),
             Ok(Err(error)) => Delivery::Refused(error),
-            Err(_) => Delivery::Unreachable(TransportError(format!(
-                "no answer within {REQUEST_TIMEOUT:?}"
-            ))),
+            Err(_) => Delivery::Unreachable(create_timeout_error()),
         }
     }
 
@@ -193,7 +196,7 @@ impl Authority {
         ))
     }
 
-    /// Connects with a worker's role, which every release knows.
+    /// Connects with a worker's role, which gets the whole registry.
     fn connect(&mut self) -> Result<Arc<HttpTransport>, ConfigError> {
         self.connect_as(&Identity::Worker)
     }
@@ -221,29 +224,19 @@ impl Authority {
     }
 }
 
-/// A node enables a version only once every node has reported it.
-async fn has_enabled_version_4(connection: &Connection) -> bool {
-    let reply = connection.send_request(&Request::GetEnabledVersion);
-    matches!(
-        timeout(REQUEST_TIMEOUT, reply).await,
-        Ok(Ok(Reply { result: Ok(Response::EnabledVersion(version)), .. }))
-            if version >= ProtocolVersion(4)
-    )
+fn create_timeout_error() -> TransportError {
+    TransportError(format!("no answer within {REQUEST_TIMEOUT:?}"))
 }
 
-/// Returns a node's registry, and the records that it retains unless it runs an earlier release.
+/// Returns a node's registry, and the records that it retains.
 async fn fetch_registries(
     connection: &Connection,
-) -> Option<(SignedRegistry, Option<HolderRecords>)> {
-    // Sending first would replace the revocations of a node of an earlier release with a rotation.
+) -> Result<(SignedRegistry, HolderRecords), ExchangeError> {
     let registry = match connection.fetch_registry().await {
         // A node that has no registry yet answers with an empty one.
         Err(ExchangeError::Invalid(_)) => connection.exchange_registry().await,
         result => result,
     };
     // In this order, no record moves from the registry to the retained ones unseen.
-    match connection.fetch_retained_records().await {
-        Err(ExchangeError::Unsupported) => Some((registry.ok()?, None)),
-        result => Some((registry.ok()?, Some(result.ok()?))),
-    }
+    Ok((registry?, connection.fetch_retained_records().await?))
 }

@@ -1,6 +1,6 @@
 //! The authority's files, and the files that it writes into the directories of the roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -58,8 +58,7 @@ impl Authority {
             saved_registry: None,
             new_keys: BTreeMap::new(),
             wall_clock: SystemTime::now,
-            queried_stores: BTreeMap::new(),
-            is_upgrade_complete: false,
+            queried_stores: BTreeSet::new(),
             revoked_addresses: Vec::new(),
             _lock: lock_directory(&path)?,
         };
@@ -99,8 +98,7 @@ impl Authority {
             saved_registry,
             new_keys: BTreeMap::new(),
             wall_clock: SystemTime::now,
-            queried_stores: BTreeMap::new(),
-            is_upgrade_complete: false,
+            queried_stores: BTreeSet::new(),
             revoked_addresses: Vec::new(),
             _lock: lock,
         };

@@ -18,8 +18,6 @@ use crate::message::{
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// The fsyncs of several blobs overlap.
 const CONCURRENT_BLOB_COUNT: usize = 8;
-/// A larger root is a whole build.
-const MAX_BLOB_LIST_BYTES: u64 = 4 << 20;
 /// Each leader change during an upload costs one round.
 const MAX_UPLOAD_ROUND_COUNT: usize = 10;
 /// A long upload repeats its commit this often, because the leader keeps an uncommitted blob for
@@ -171,37 +169,6 @@ impl FarmClient {
             .try_collect()
             .await?;
         Ok([root].into_iter().chain(blobs).collect())
-    }
-
-    /// Returns the root of a build and the blobs that it lists. If no node has the root, it returns only that.
-    pub async fn list_blobs(&self, build: BuildDigest) -> Result<Vec<BuildDigest>, ClientError> {
-        let root_id = self.get_root_id(build).await?;
-        if root_id.size_bytes > MAX_BLOB_LIST_BYTES {
-            return Ok(vec![build]);
-        }
-        let ids = match self.download_blob(root_id).await {
-            Ok(root) => decode_blob_ids(&root)?,
-            Err(error) if !self.is_blob_lost(root_id).await => return Err(error),
-            Err(_) => Vec::new(),
-        };
-        Ok([root_id].iter().chain(&ids).map(|id| id.digest).collect())
-    }
-
-    async fn is_blob_lost(&self, blob: BlobId) -> bool {
-        for store in 1..=self.get_store_count() {
-            if !matches!(self.has_blob(store, blob.digest).await, Ok(false)) {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Asks one node, once, whether it serves the first chunk of the blob `build`.
-    pub async fn has_blob(&self, store: StoreId, build: BuildDigest) -> Result<bool, ClientError> {
-        match (self.call_store(store, &Request::GetBuildChunk { build, index: 0 })).await {
-            Err(ClientError::Farm(FarmError::NotFound(_))) => Ok(false),
-            result => result.map(|_| true),
-        }
     }
 
     async fn get_root_id(&self, build: BuildDigest) -> Result<BlobId, ClientError> {

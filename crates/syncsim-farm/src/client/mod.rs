@@ -288,14 +288,13 @@ impl FarmClient {
         self.contains_log_id(store, confirmed).await
     }
 
-    /// Returns `true` also if `store` cannot tell, because it or the entry precedes version 4.
+    /// Returns `true` also if `store` cannot tell, because the entry precedes version 4.
     async fn contains_log_id(&self, store: StoreId, log_id: LogId) -> Result<bool, ClientError> {
         let index = log_id.index;
         let reply = (self.send_request(store, &Request::GetLogTerm { index })).await?;
         match reply.result {
             Ok(Response::LogTerm(term)) => Ok(term.is_none_or(|term| term == log_id.term)),
             Ok(_) => Err(create_mismatch_error()),
-            Err(FarmError::Refused(_)) => Ok(true),
             Err(error) => Err(error.into()),
         }
     }
@@ -343,16 +342,11 @@ impl FarmClient {
         }
     }
 
-    /// Asks one node, once, what it has saved. A node before version 4 tells nothing of its blobs.
+    /// Asks one node, once, what it has saved.
     pub async fn get_node_progress(&self, store: StoreId) -> Result<NodeProgress, ClientError> {
-        match self.call_store(store, &Request::GetNodeProgress).await {
-            Ok(Response::NodeProgress(progress)) => Ok(progress),
-            Ok(_) => Err(create_mismatch_error()),
-            Err(ClientError::Farm(FarmError::Refused(_))) => Ok(NodeProgress {
-                last_applied: self.get_node_status(store).await?.last_applied,
-                missing_blob_count: 0,
-            }),
-            Err(error) => Err(error),
+        match self.call_store(store, &Request::GetNodeProgress).await? {
+            Response::NodeProgress(progress) => Ok(progress),
+            _ => Err(create_mismatch_error()),
         }
     }
 

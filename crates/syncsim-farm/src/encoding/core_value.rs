@@ -92,8 +92,3 @@ pub fn deserialize<'de, T: CoreValue, D: Deserializer<'de>>(input: D) -> Result<
         (json, _) => serde_json::from_slice(json).map_err(D::Error::custom),
     }
 }
-
-/// Returns whether `version` has every variant in `value`.
-pub fn is_known_in<T: CoreValue>(value: &T, version: ProtocolVersion) -> bool {
-    version > ProtocolVersion::FIRST || VERSION_1.encode_value(T::TYPE_NAME, value).is_ok()
-}

@@ -24,6 +24,10 @@ use serde_json::Value;
 
 pub use self::added_field::{since_version_2, since_version_3, since_version_4, since_version_5};
 
+/// What to say of a store node below [`ProtocolVersion::OLDEST_SUPPORTED`].
+pub const OUTDATED_STORE_MESSAGE: &str = "runs syncsim 0.2.0 or earlier, which cannot work with \
+    this version; stop all store nodes, and start them with this version";
+
 /// The layout of messages and stored data, and the verdicts that they can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -39,6 +43,9 @@ impl ProtocolVersion {
     pub const FIRST: Self = Self(1);
     /// The version of the second release.
     pub const SECOND: Self = Self(2);
+    /// The lowest version of a program that can work with this one. Lower versions remain only in
+    /// stored data and in JSON requests.
+    pub const OLDEST_SUPPORTED: Self = Self(4);
     /// The highest version that this program knows.
     pub const CURRENT: Self = Self(5);
 

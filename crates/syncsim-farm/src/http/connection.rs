@@ -21,7 +21,7 @@ use super::{
 };
 use crate::client::{Transport, TransportError};
 use crate::config::FarmAccess;
-use crate::encoding::ProtocolVersion;
+use crate::encoding::{OUTDATED_STORE_MESSAGE, ProtocolVersion};
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
@@ -153,19 +153,20 @@ impl Connection {
                 });
             }
         }
+        if min_version <= ProtocolVersion::OLDEST_SUPPORTED {
+            return Err(TransportError(format!(
+                "the store node at {address} {OUTDATED_STORE_MESSAGE}"
+            )));
+        }
         // One older node keeps the whole farm at its version, so no other node would accept it.
         let message = format!(
             "the store node at {address} has an older version of syncsim; upgrade all store nodes \
              before the clients"
         );
-        let status_reply = Box::pin(self.send_request(&Request::GetNodeStatus));
-        match min_version {
-            ProtocolVersion::FIRST => Err(TransportError(message)),
-            _ => Ok(Reply {
-                result: Err(FarmError::Refused(message)),
-                ..status_reply.await?
-            }),
-        }
+        Ok(Reply {
+            result: Err(FarmError::Refused(message)),
+            ..Box::pin(self.send_request(&Request::GetNodeStatus)).await?
+        })
     }
 
     /// Starts to connect in the background, unless the connection is open or being opened.

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use super::{Connection, JSON_CONTENT_TYPE, TlsContext};
 use crate::client::TransportError;
 use crate::config::FarmAccess;
+use crate::encoding::OUTDATED_STORE_MESSAGE;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::registry::{HolderRecords, RegistryError, SignedRegistry};
@@ -29,7 +30,7 @@ const NOTIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 pub enum ExchangeError {
     #[error(transparent)]
     Transport(#[from] TransportError),
-    #[error("it runs a release that has no registry; upgrade it")]
+    #[error("it {OUTDATED_STORE_MESSAGE}")]
     Unsupported,
     #[error("it answered with status {status}: {message}")]
     Failed { status: StatusCode, message: String },

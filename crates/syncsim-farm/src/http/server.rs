@@ -277,6 +277,13 @@ async fn read_request(
                 "{error}; a request has at most {MAX_MESSAGE_BYTES} bytes"
             ))
         })?;
+    // JSON names its fields, so scripts that use an earlier version's path keep working.
+    if !is_json && version < ProtocolVersion::OLDEST_SUPPORTED {
+        return Err(FarmError::PermissionDenied(format!(
+            "this syncsim has protocol version {version}, but the farm needs at least {}; upgrade it",
+            ProtocolVersion::OLDEST_SUPPORTED
+        )));
+    }
     let request: Request = if is_json {
         serde_json::from_slice(&body).map_err(|error| error.to_string())
     } else {

@@ -39,8 +39,7 @@ pub struct CampaignSpec {
     /// The limits of a seed's first attempt. Each CPU timeout doubles the next one.
     #[serde(with = "core_value")]
     pub limits: ExecutionLimits,
-    /// The submitter's version. The campaign needs a farm and workers that have at least this one,
-    /// and gets only verdicts that it has.
+    /// The submitter's version. The campaign needs a farm and workers that have at least this one.
     #[serde(default, with = "since_version_2")]
     pub protocol_version: ProtocolVersion,
 }
@@ -124,6 +123,16 @@ impl CampaignSpec {
             return Ok(());
         };
         Err(FarmError::InvalidRequest(message))
+    }
+
+    /// Returns the limits of a seed's first attempt. Version 1 has no handler timeout, so one handler
+    /// of such a campaign may use the execution's whole CPU time.
+    pub fn get_initial_limits(&self) -> ExecutionLimits {
+        let mut limits = self.limits;
+        if self.protocol_version == ProtocolVersion::FIRST {
+            limits.handler_timeout_millis = limits.cpu_timeout_millis;
+        }
+        limits
     }
 
     /// Returns whether both campaigns execute and shrink the same seeds in the same way, whatever

@@ -60,18 +60,16 @@ pub struct NodeStatus {
     pub role: NodeRole,
     pub leader: Option<StoreId>,
     pub last_applied: Option<LogId>,
-    /// Whether the node has started without its data, and has not copied all of it yet. A node of
-    /// an earlier version does not tell.
+    /// Whether the node has started without its data, and has not copied all of it yet. Every
+    /// supported version sends a value.
     #[serde(default, with = "since_version_4")]
     pub is_rebuilding: Option<bool>,
 }
 
 impl NodeStatus {
     /// Returns whether the node may lack data that it, or the machine that it replaces, has confirmed.
-    pub fn may_lack_own_data(&self, is_replacement: bool) -> bool {
-        self.is_rebuilding.unwrap_or(
-            self.role == NodeRole::Recovering && (is_replacement || self.last_applied.is_none()),
-        )
+    pub fn may_lack_own_data(&self) -> bool {
+        self.is_rebuilding.unwrap_or(true)
     }
 }
 

@@ -129,7 +129,9 @@ impl Request {
     /// Returns the lowest version in which the request keeps its meaning.
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
-            Self::SubmitCampaign { spec, .. } => spec.protocol_version,
+            Self::SubmitCampaign { spec, .. } => {
+                spec.protocol_version.max(ProtocolVersion::OLDEST_SUPPORTED)
+            }
             Self::ListMachines { .. }
             | Self::SaveBlob(_)
             | Self::CommitBlobList(_)
@@ -137,11 +139,11 @@ impl Request {
             | Self::ExchangeTasks(_)
             | Self::SaveConclusions { .. }
             | Self::ListConclusions { .. }
-            | Self::DiscardResults { .. } => ProtocolVersion(3),
-            Self::GetLogTerm { .. } | Self::GetNodeProgress | Self::GetEnabledVersion => {
-                ProtocolVersion(4)
-            }
-            Self::Exchange(_)
+            | Self::DiscardResults { .. }
+            | Self::GetLogTerm { .. }
+            | Self::GetNodeProgress
+            | Self::GetEnabledVersion
+            | Self::Exchange(_)
             | Self::GetBuild { .. }
             | Self::PutBuildChunk { .. }
             | Self::CommitBuild(_)
@@ -153,7 +155,7 @@ impl Request {
             | Self::ListVerdicts { .. }
             | Self::ListFailures { .. }
             | Self::GetFarmStatus
-            | Self::GetNodeStatus => ProtocolVersion::FIRST,
+            | Self::GetNodeStatus => ProtocolVersion::OLDEST_SUPPORTED,
         }
     }
 

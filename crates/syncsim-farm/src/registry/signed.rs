@@ -140,13 +140,15 @@ impl SignedRegistry {
         &self.text
     }
 
-    /// Returns the content of `registry.json` that `holder` may have.
+    /// Returns the content of `registry.json` that `holder` may have, which is empty if it may have none.
     pub(crate) fn format_for(&self, holder: &Identity) -> String {
-        let Some(settings) = (self.content.view_settings.as_ref()).filter(|_| holder.is_team())
-        else {
-            return self.text.clone();
-        };
         let team = Some(holder).filter(|team| self.content.holders.contains_key(team));
+        let settings = match &self.content.view_settings {
+            Some(settings) if holder.is_team() => settings,
+            // The team was added after this registry, so it has never had the names in it.
+            None if holder.is_team() && team.is_none() => return String::new(),
+            _ => return self.text.clone(),
+        };
         let signature = self
             .attachments
             .view_signatures

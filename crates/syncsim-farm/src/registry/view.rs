@@ -19,8 +19,7 @@ pub struct ViewSettings {
     /// Encrypts the whole registry in a view.
     #[serde(with = "hex")]
     key: [u8; 32],
-    /// The teams that got the whole registry before it had views. They keep each other's names,
-    /// because a client of an earlier release refuses a registry that lacks a holder which it knows.
+    /// The teams that got the whole registry before it had views. They keep each other's names.
     informed_teams: BTreeSet<Identity>,
 }
 
@@ -41,6 +40,10 @@ impl ViewSettings {
             key,
             informed_teams: informed_teams.into_iter().collect(),
         }
+    }
+
+    pub(crate) fn has_informed_team(&self) -> bool {
+        !self.informed_teams.is_empty()
     }
 
     pub(super) fn encrypt(&self, text: &str) -> EncryptedRegistry {

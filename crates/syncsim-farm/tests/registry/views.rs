@@ -16,6 +16,17 @@ fn add_team(farm: &TestFarm, name: &str) -> Identity {
     Identity::Client { team }
 }
 
+/// Adds a team as release 0.2.0 did.
+fn add_team_without_views(farm: &TestFarm, name: &str) -> Identity {
+    let team = Identity::Client {
+        team: name.parse().unwrap(),
+    };
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.issue_key(&team, None).unwrap();
+    authority.save().unwrap();
+    team
+}
+
 /// Returns the registry that `client` has saved, and the one that the node sends to it.
 async fn read_registries(client: &FarmAccess) -> [String; 2] {
     let connection = connect(client);
@@ -67,7 +78,7 @@ async fn team_passes_the_revocation_of_another_team_to_a_node() {
 async fn teams_from_before_views_keep_only_the_names_that_they_had() {
     let (farm, listener) = TestFarm::create().await;
     farm.remove_registry();
-    add_team(&farm, "early-team");
+    add_team_without_views(&farm, "early-team");
     farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
     let client = farm.copy_role(&get_team());
     farm.run_command(|_| Ok(())).await;
@@ -87,7 +98,7 @@ async fn teams_from_before_views_keep_only_the_names_that_they_had() {
 async fn view_in_a_restored_directory_revokes_no_key_of_another_team() {
     let (farm, listener) = TestFarm::create().await;
     farm.remove_registry();
-    let other_team = add_team(&farm, "other-team");
+    let other_team = add_team_without_views(&farm, "other-team");
     farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
     let restored = farm.copy_directory();
     farm.run_command(|authority| {
@@ -131,17 +142,32 @@ async fn only_a_team_takes_a_view_as_its_registry() {
 async fn directory_from_before_views_with_a_higher_version_keeps_them() {
     let (farm, listener) = TestFarm::create().await;
     farm.remove_registry();
-    add_team(&farm, "early-team");
+    add_team_without_views(&farm, "early-team");
     farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
     let restored = farm.copy_directory();
     farm.run_command(|_| Ok(())).await;
     let late_client = farm.copy_role(&add_team(&farm, "late-team"));
     farm.run_command(|_| Ok(())).await;
     for _ in 0..5 {
-        add_team(&restored, "early-team");
+        add_team_without_views(&restored, "early-team");
     }
     restored.run_command(|_| Ok(())).await;
     for text in read_registries(&late_client).await {
         assert!(!text.contains("early-team"), "{text}");
     }
+}
+
+#[tokio::test]
+async fn node_that_has_missed_the_start_of_views_gives_a_new_team_nothing() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.remove_registry();
+    add_team_without_views(&farm, "early-team");
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let old_team = farm.copy_role(&get_team());
+    let new_team = farm.copy_role(&add_team(&farm, "late-team"));
+    let other_name = get_team().to_dns_name();
+    for text in read_registries(&new_team).await {
+        assert!(!text.contains(&other_name), "{text}");
+    }
+    assert!(read_registries(&old_team).await[1].contains(&other_name));
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use openraft::{EntryPayload, LogIdOptionExt};
-use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::StoreId;
 use syncsim_farm::message::{BuildChunk, BuildManifest, get_chunk_range};
 use syncsim_runner::BuildDigest;
@@ -61,16 +60,12 @@ async fn read_peer_chunk(
 }
 
 async fn probe_peer(node: &Node, source: StoreId, build: BuildDigest) -> ProbeAnswer {
-    let request = match node.peers.get_version(source) >= Some(ProtocolVersion(4)) {
-        true => PeerRequest::ProbeBlob { build },
-        false => PeerRequest::ReadBuildChunk { build, index: 0 },
-    };
+    let request = PeerRequest::ProbeBlob { build };
     let (is_present, is_running) = match node.peers.call(source, PeerChannel::Bulk, request).await {
         Ok(PeerResponse::BlobProbed {
             is_present,
             is_running,
         }) => (is_present, is_running),
-        Ok(PeerResponse::BuildChunk { chunk, is_running }) => (chunk.is_some(), is_running),
         _ => return ProbeAnswer::Unknown,
     };
     match (is_present, is_running) {

@@ -20,8 +20,8 @@ const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 /// The layout of the envelope and of the existing variants. New variants go last.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
-/// It is followed by the sender's highest protocol version, which a node of version 1 omits and
-/// ignores. Log entries and rows travel in their stored encoding, and each tells its own version.
+/// It is followed by the sender's highest protocol version, which a node of version 1 omits.
+/// Log entries and rows travel in their stored encoding, and each tells its own version.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
     pub format_version: u32,
@@ -62,21 +62,21 @@ pub(crate) enum PeerRequest {
         build: BuildDigest,
         index: u32,
     },
-    /// Like `SaveBuild`, for all blobs of a build. It needs protocol version 3.
+    /// Like `SaveBuild`, for all blobs of a build.
     SaveBlobs {
         manifests: Vec<BuildManifest>,
         committed_index: Option<u64>,
     },
-    /// Asks for the last applied entry up to `max_index`. It needs protocol version 4.
+    /// Asks for the last applied entry up to `max_index`.
     GetAppliedTerm {
         max_index: u64,
     },
-    /// Asks whether a node has a blob. It needs protocol version 4.
+    /// Asks whether a node has a blob.
     ProbeBlob {
         build: BuildDigest,
     },
     /// Asks for a node's history marker, and whether its log contradicts `marker`; see
-    /// [`crate::recovery::marker`]. It needs protocol version 4.
+    /// [`crate::recovery::marker`].
     CompareMarker {
         marker: Option<id::LogId>,
     },

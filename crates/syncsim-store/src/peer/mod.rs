@@ -15,7 +15,7 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use syncsim_farm::client::TransportError;
-use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::encoding::{OUTDATED_STORE_MESSAGE, ProtocolVersion};
 use syncsim_farm::id::{ClusterId, StoreId};
 use tokio::time::{Instant, timeout};
 
@@ -103,11 +103,6 @@ pub(crate) enum PeerError {
 impl PeerError {
     pub fn is_unanswered(&self) -> bool {
         matches!(self, Self::Transport(_) | Self::Timeout)
-    }
-
-    /// Returns whether the peer could not decode the request, because its program is older.
-    pub fn is_unknown_request(&self) -> bool {
-        matches!(self, Self::Remote(reason) if reason.starts_with(INVALID_MESSAGE_PREFIX))
     }
 }
 
@@ -250,6 +245,12 @@ impl Peers {
         }
         let (envelope, trailer): (Envelope<T>, _) =
             postcard::take_from_bytes(bytes).map_err(describe)?;
+        let version = postcard::from_bytes(trailer).unwrap_or_default();
+        if version < ProtocolVersion::OLDEST_SUPPORTED {
+            return Err(PeerError::InvalidMessage(InvalidMessage::Foreign {
+                description: format!("store node {sender} {OUTDATED_STORE_MESSAGE}"),
+            }));
+        }
         (self.validator.validate_boot_vector(&envelope.boot_vector))
             .and_then(|()| validate_body(self.validator, &envelope.body))
             .map_err(PeerError::InvalidMessage)?;
@@ -267,7 +268,6 @@ impl Peers {
         if boot.vector.get(sender) != envelope.sender_boot_id {
             return Err(PeerError::Restarted { node_id: sender });
         }
-        let version = postcard::from_bytes(trailer).unwrap_or_default();
         self.versions.lock().unwrap().insert(sender, version);
         Ok(envelope.body)
     }

@@ -6,7 +6,6 @@
 //! differs from its peers in the term of an applied entry, or contradicts their [`super::marker`].
 
 use futures_util::future::try_join_all;
-use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::LogId;
 
 use super::marker::{contradicts_marker, find_marker};
@@ -91,9 +90,6 @@ async fn compare_marker(
     peer_id: u64,
     marker: Option<LogId>,
 ) -> Result<MarkerComparison, PeerError> {
-    if node.peers.get_version(peer_id) < Some(ProtocolVersion(4)) {
-        return Ok(MarkerComparison::default());
-    }
     let request = PeerRequest::CompareMarker { marker };
     match (node.peers.call(peer_id, PeerChannel::Control, request)).await {
         Ok(PeerResponse::MarkerCompared {
@@ -104,15 +100,13 @@ async fn compare_marker(
             is_contradicted,
         }),
         Ok(_) => Err(PeerError::UnexpectedResponse),
-        Err(error) if error.is_unknown_request() => Ok(MarkerComparison::default()),
         Err(error) => Err(error),
     }
 }
 
 /// Compares the last log index that both nodes have applied.
 async fn has_other_history(node: &Node, peer_id: u64) -> Result<bool, PeerError> {
-    let is_supported = node.peers.get_version(peer_id) >= Some(ProtocolVersion(4));
-    let Some(applied) = node.state.get_applied_log_id().filter(|_| is_supported) else {
+    let Some(applied) = node.state.get_applied_log_id() else {
         return Ok(false);
     };
     let request = PeerRequest::GetAppliedTerm {

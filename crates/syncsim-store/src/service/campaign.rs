@@ -9,7 +9,6 @@ use syncsim_farm::message::{CampaignSpec, ConclusionEntry, FarmError, Response};
 use tokio::time::timeout;
 
 use super::RequestContext;
-use super::version::enable_common_version;
 use crate::error::StoreError;
 use crate::state::campaign::Campaign;
 use crate::state::command::Operation;
@@ -74,8 +73,6 @@ impl RequestContext<'_> {
                 "idempotency_key has {key_bytes} bytes, but must have 1 to {MAX_NAME_BYTES}"
             )));
         }
-        // The campaign's ID gets its key from version 2 on, whatever the client's version.
-        enable_common_version(self.node, self.leadership).await;
         let spec = self.adopt_saved_spec(&idempotency_key, spec).await?;
         self.leadership
             .scheduler
@@ -134,12 +131,10 @@ impl RequestContext<'_> {
     pub(super) async fn save_conclusions(
         &self,
         campaign: CampaignId,
-        mut entries: Vec<ConclusionEntry>,
+        entries: Vec<ConclusionEntry>,
     ) -> Result<Response, FarmError> {
-        let seeds = (self.read_campaign(campaign, |_, campaign| Ok(campaign.seeds))).await?;
+        self.read_campaign(campaign, |_, _| Ok(())).await?;
         self.require_free_space()?;
-        // A follower of release 0.2.0 stops at a seed outside the campaign.
-        entries.retain(|entry| seeds.get_index(entry.seed).is_some());
         let operation = Operation::SaveConclusions {
             team: self.get_team()?,
             campaign,

@@ -20,7 +20,6 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::future::try_join_all;
 use openraft::rt::WatchReceiver;
-use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{self, CampaignId};
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::message::{ExchangeRequest, FarmError, Reply, Request, Response};
@@ -241,8 +240,7 @@ impl RequestContext<'_> {
             mut response,
             unsaved_leases,
         } = leadership.scheduler.answer_exchange(worker).await;
-        if !unsaved_leases.is_empty() && self.node.state.get_enabled_version() >= ProtocolVersion(4)
-        {
+        if !unsaved_leases.is_empty() {
             let _pending_commit = leadership.scheduler.begin_commit(worker_id);
             let save_lease = |lease| self.propose(Operation::SaveLease(lease));
             try_join_all(unsaved_leases.into_iter().map(save_lease)).await?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use syncsim_farm::encoding::{ProtocolVersion, encode_canonically};
+use syncsim_farm::encoding::encode_canonically;
 use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::limits::MAX_WAIT;
 use syncsim_farm::message::{
@@ -106,9 +106,7 @@ impl RequestContext<'_> {
             };
             let key = (team.clone(), batch.machine);
             let known_machines = &self.leadership.queue_machines;
-            if self.node.state.get_enabled_version() < ProtocolVersion(4)
-                || known_machines.lock().unwrap().contains(&key)
-            {
+            if known_machines.lock().unwrap().contains(&key) {
                 continue;
             }
             let machine = batch.machine;

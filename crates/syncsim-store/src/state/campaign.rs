@@ -146,7 +146,7 @@ impl Rows {
         }
     }
 
-    /// Returns whether workers report the newer outcomes of `campaign` as `internal_error`. Its results
+    /// Returns whether earlier workers may have reported the newer outcomes of `campaign` as `internal_error`. Its results
     /// then differ from those of a campaign with the same input for which they do not.
     pub(super) fn has_downgraded_results(&self, campaign: &Campaign) -> Result<bool, StoreError> {
         let version = match campaign.protocol_version {

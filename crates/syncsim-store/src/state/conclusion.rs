@@ -30,7 +30,7 @@ impl Transaction<'_> {
                 format!("a conclusion has {size} bytes; the limit is {MAX_CONCLUSION_BYTES}");
             return Err(FarmError::InvalidRequest(message).into());
         }
-        // The log of an earlier release may have a seed outside the campaign, which has no block.
+        // A seed outside the campaign has no block.
         entries.retain(|entry| campaign.seeds.get_index(entry.seed).is_some());
         for entry in entries {
             let block = self

@@ -4,7 +4,6 @@
 mod admission;
 mod build_table;
 mod departure;
-mod downgrade;
 mod drain;
 mod local_lease;
 mod memory_budget;

@@ -17,7 +17,6 @@ use tokio::time::Instant;
 
 use super::WorkerOptions;
 use super::build_table::BuildTable;
-use super::downgrade::{downgrade_outcome, get_campaign_limits};
 use super::drain::Drain;
 use super::local_lease::{KillHandling, LeaseProgress, LocalLease};
 use super::memory_budget::MemoryBudget;
@@ -352,7 +351,7 @@ impl WorkerLogic {
         has_kernel_kill: bool,
         now: Instant,
     ) {
-        for (seed, mut outcome) in outcomes {
+        for (seed, outcome) in outcomes {
             assert_eq!(
                 self.leases[index].lease.seeds.get_index(seed),
                 Some(0),
@@ -374,7 +373,6 @@ impl WorkerLogic {
                 self.memory
                     .record_peak(local.lease.campaign, report.peak_memory_bytes);
             }
-            downgrade_outcome(&mut outcome, local.spec.protocol_version);
             self.outbox.add_outcome(&local.lease, seed, outcome);
             local.remove_first_seed();
         }
@@ -498,7 +496,10 @@ impl WorkerLogic {
             };
             local.progress = LeaseProgress::Running { slot_index };
             let timeout_factor = 2u64.saturating_pow(local.lease.timeout_count.into());
-            let limits = get_campaign_limits(&local.spec).multiply_timeouts(timeout_factor);
+            let limits = local
+                .spec
+                .get_initial_limits()
+                .multiply_timeouts(timeout_factor);
             let spec = local.spec.clone();
             self.commands.push(Command::RunJob(Job {
                 slot_index,

@@ -3,34 +3,55 @@ seeds that run again checks an edit."""
 
 import http.client
 import json
-import os
-import signal
 import socket
 import ssl
-import time
+import tarfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 from support.category import Category
 from support.commands import run_syncsim
 from support.farm import Farm
-from support.outcome import SetupError
-from support.releases import select_programs
+from support.outcome import SetupError, check_outcome
 
 CATEGORY = Category.WRONG_FAILURE
 MACHINE_ID = "00000000000a0d17"
 
 
-def send_wrong_result(campaign: int) -> None:
-    """Reports another trace hash for seed 0, which checks no edit, as the machine `faulty`."""
-    result = {"seed": "0", "execution_id": "1" * 16, "outcome": "pass", "trace_hash": "1" * 32}
+# A store directory of release 0.2.0. In the only campaign of team `first`, seed 0 has passed with 7
+# checked edits, and the other two have harness errors.
+DATA_ARCHIVE = Path(__file__).with_name("data.tar.xz")
+
+
+def read_farm_table() -> dict[str, Any]:
+    table: dict[str, Any] = tomllib.loads(Path("farm/worker/worker.toml").read_text())["farm"]
+    return table
+
+
+def send_request(role_directory: str, request: dict[str, Any]) -> Any:
+    context = ssl.create_default_context(cafile=f"{role_directory}/ca.pem")
+    context.load_cert_chain(f"{role_directory}/certificate.pem", f"{role_directory}/private.key")
+    [address] = read_farm_table()["store_addresses"]
+    connection = http.client.HTTPConnection("node-1.store.syncsim.invalid")
+    stream = socket.create_connection(address.split(":"))
+    connection.sock = context.wrap_socket(stream, server_hostname=connection.host)
+    connection.request("POST", "/v3/rpc", json.dumps(request), {"content-type": "application/json"})
+    if (response := connection.getresponse()).status != 200:
+        raise SetupError(f"the request has failed: {response.read()!r}")
+    return json.load(response)["result"]["Ok"]
+
+
+def send_wrong_results(campaign: int, seeds: list[str]) -> None:
+    """Reports one result for each of `seeds` as the machine `other`."""
+    result = {"execution_id": "1" * 16, "outcome": "pass", "trace_hash": "1" * 32}
     counts = dict.fromkeys(("client_count", "edit_count", "event_count"), 1)
     counters = ("required_edit", "checked_edit", "clock_call", "entropy_call")
     batch = {
         "campaign": campaign,
         "machine": MACHINE_ID,
-        "machine_name": "faulty",
-        "results": [{**result, **counts, "checkpoints": [0] * 16}],
+        "machine_name": "other",
+        "results": [{**result, **counts, "seed": seed, "checkpoints": [0] * 16} for seed in seeds],
         "attempts": [],
         "shrinks": [],
         "coverage": {
@@ -46,33 +67,25 @@ def send_wrong_result(campaign: int) -> None:
         **{name: [] for name in ("leases", "builds", "known_campaigns", "timings")},
         "peer_address": None,
     }
-    context = ssl.create_default_context(cafile="farm/worker/ca.pem")
-    context.load_cert_chain("farm/worker/certificate.pem", "farm/worker/private.key")
-    [address] = tomllib.loads(Path("farm/worker/worker.toml").read_text())["farm"][
-        "store_addresses"
-    ]
-    connection = http.client.HTTPConnection("node-1.store.syncsim.invalid")
-    stream = socket.create_connection(address.split(":"))
-    connection.sock = context.wrap_socket(stream, server_hostname=connection.host)
-    body = json.dumps({"exchange": {"batches": [batch], "worker": worker}})
-    connection.request("POST", "/v3/rpc", body, {"content-type": "application/json"})
-    if (response := connection.getresponse()).status != 200:
-        raise SetupError(f"the exchange has failed: {response.read()!r}")
+    send_request("farm/worker", {"exchange": {"batches": [batch], "worker": worker}})
 
 
 def test_behavior(is_control: bool) -> None:
-    with select_programs(is_released=not is_control):
-        farm = Farm()
-        store = farm.start_process("initial-store", "store --config farm/store-1/store.toml")
-        farm.start_worker("healthy")
-        campaign = farm.submit_campaign("--seed-count 20 --scenario quick")
-        farm.run_command("campaign wait --timeout 5m", campaign)
-    send_wrong_result(campaign)
-    os.kill(store, signal.SIGKILL)
-    os.waitpid(store, 0)
+    farm = Farm()
+    run_syncsim("farm add-team farm first")
+    with tarfile.open(DATA_ARCHIVE) as archive:
+        archive.extractall("farm/store-1")
+    identity_path = Path("farm/store-1/data/store.json")
+    identity_file = json.loads(identity_path.read_text())
+    identity_file["identity"]["cluster_id"] = read_farm_table()["cluster_id"]
+    identity_path.write_text(json.dumps(identity_file))
     farm.start_stores()
-    while not is_control and "protocol version 5" not in Path("store-1.log").read_text():
-        time.sleep(0.1)
-    run_syncsim("farm discard-results farm --machine faulty")
-    result = farm.run_command("campaign wait --timeout 5m", campaign, expected=(0, 3))
-    result.expect_status(0, symptom="checked nothing")
+
+    page = send_request("farm/clients/first", {"list_campaigns": {"first": 0}})
+    campaign = page["campaigns"]["campaigns"][0]["id"]
+    send_wrong_results(campaign, [] if is_control else ["1"])
+    run_syncsim("farm discard-results farm --machine other", expected=(0, 2))
+    request = {"get_campaign": {"campaign": campaign, "wait_millis": 0}}
+    coverage = send_request("farm/clients/first", request)["campaign"]["coverage"]
+    count = coverage["checked_edit_count"]
+    check_outcome(f"checked_edit_count is {count}", is_correct=count == 7, has_symptom=count == 0)

@@ -1,7 +1,6 @@
 //! `syncsim farm status`.
 
 mod diagnosis;
-mod old_nodes;
 mod queues;
 
 use std::path::{Path, PathBuf};
@@ -14,12 +13,11 @@ use syncsim_farm::config::{ClientConfig, ConfigFile, FarmAccess, FarmDirectory};
 use syncsim_farm::http::TlsContext;
 use syncsim_farm::id::{ClusterId, LogId, StoreId};
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{BlockedTeam, FleetStatus, NodeProgress, NodeRole, TeamQueue};
+use syncsim_farm::message::{BlockedTeam, FleetStatus, NodeRole, TeamQueue};
 use syncsim_farm::registry::Expiry;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
 use self::diagnosis::{Diagnosis, diagnose_farm};
-use self::old_nodes::BlobSurvey;
 use self::queues::{add_other_teams, list_expiries};
 use crate::campaign::{FarmConnection, renew_local_farm};
 use crate::error::{CliResult, ExitStatus};
@@ -149,15 +147,6 @@ pub async fn print_farm_status(
     };
     let mut confirmed = None;
     let mut leader_start = None;
-    // It asks for every campaign and blob, which only `wait` justifies.
-    let mut survey = wait.map(|_| {
-        let teams = farm.list_teams();
-        let paths = teams.iter().map(|team| farm.get_client_config_path(team));
-        BlobSurvey::new(match teams.is_empty() {
-            true => vec![config_path.clone()],
-            false => paths.collect(),
-        })
-    });
     let mut report = loop {
         let processes = list_node_processes(path);
         let report = query_farm(
@@ -166,7 +155,6 @@ pub async fn print_farm_status(
             &directory_argument,
             processes,
             &mut confirmed,
-            &mut survey,
         )
         .await;
         // Under load a healthy follower lags for a moment, which needs no advice.
@@ -209,7 +197,6 @@ async fn query_farm(
     directory_argument: &str,
     processes: Vec<NodeProcess>,
     confirmed: &mut Option<LogId>,
-    survey: &mut Option<BlobSurvey>,
 ) -> FarmReport {
     let find_address = |id| tls.find_address(&Identity::Store(id));
     let query_node = |(id, _)| {
@@ -246,23 +233,10 @@ async fn query_farm(
         });
         let node = answer.ok();
         let role = node.as_ref().map(|node| node.role);
-        let mut progress = match role {
+        let progress = match role {
             None | Some(NodeRole::Recovering) => None,
             Some(_) => client.get_node_progress(id).await.ok(),
         };
-        if let (Some(survey), Some(reported), Some(confirmed)) =
-            (&mut *survey, progress, *confirmed)
-            && node
-                .as_ref()
-                .is_some_and(|node| node.is_rebuilding.is_none())
-            && reported.has_caught_up(confirmed)
-        {
-            let count = survey.count_missing_blobs(id).await.ok();
-            progress = count.map(|missing_blob_count| NodeProgress {
-                missing_blob_count,
-                ..reported
-            });
-        }
         let replica = result
             .iter()
             .flat_map(|status| &status.replicas)
@@ -274,7 +248,7 @@ async fn query_farm(
             is_revoked: tls.has_revoked(&Identity::Store(id)),
             error,
             role,
-            is_rebuilding: (node.as_ref()).is_some_and(|node| node.may_lack_own_data(false)),
+            is_rebuilding: (node.as_ref()).is_some_and(|node| node.may_lack_own_data()),
             last_applied: (progress.and_then(|progress| progress.last_applied))
                 .or(node.and_then(|node| node.last_applied)),
             lag_entry_count,

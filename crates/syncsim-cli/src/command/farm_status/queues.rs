@@ -11,10 +11,7 @@ use syncsim_farm::registry::Expiry;
 use tokio::task::JoinSet;
 
 /// Returns `None` if the certificate at `config_path` is unreadable, revoked or expired.
-pub(super) fn create_team_client(
-    config_path: &Path,
-    retry_timeout: Duration,
-) -> Option<FarmClient> {
+fn create_team_client(config_path: &Path, retry_timeout: Duration) -> Option<FarmClient> {
     let access = ClientConfig::load(config_path).ok()?.farm;
     let tls = TlsContext::load(&access).ok()?;
     if tls.is_revoked() || tls.get_own_expiry().has_passed() {
@@ -51,11 +48,8 @@ pub(super) async fn add_other_teams(
         queues.extend(status.queues);
         blocked_teams.extend(status.blocked_teams);
     }
-    // A leader of an earlier release lists every team in each answer, with the reason only for the own one.
     queues.sort_by_key(|queue| queue.team.clone());
-    queues.dedup_by_key(|queue| queue.team.clone());
-    blocked_teams.sort_by_key(|blocked| (blocked.team.clone(), blocked.reason.is_none()));
-    blocked_teams.dedup_by_key(|blocked| blocked.team.clone());
+    blocked_teams.sort_by_key(|blocked| blocked.team.clone());
 }
 
 /// Returns the expiries that `tls` knows, and those of the other teams of `farm`.
