@@ -18,6 +18,7 @@ run_mypy tests/conformance/access
 run_mypy tests/conformance/deployment
 run_mypy tests/conformance/streams
 run_mypy tests/conformance/storage-faults
+run_mypy tests/conformance/mixed-clients/python
 run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
 run_mypy tests/conformance/process/proxy

@@ -4,7 +4,7 @@ set -euo pipefail
 
 sdk=hosts/javascript
 template=$sdk/target/template
-projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$template" tests/conformance/typescript "$sdk/test/declared-faults" "$sdk/test/deployment" "$sdk/test/tabs" "$sdk/test/connections" "$sdk/test/local-storage" "$sdk/test/browser-defects" "$sdk/test/node-defects" examples/schema/typescript tests/audit/farm_audit/hosts/javascript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker)
+projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$template" tests/conformance/typescript tests/conformance/mixed-clients/{browser,desktop} "$sdk/test/declared-faults" "$sdk/test/deployment" "$sdk/test/tabs" "$sdk/test/connections" "$sdk/test/local-storage" "$sdk/test/browser-defects" "$sdk/test/node-defects" examples/schema/typescript tests/audit/farm_audit/hosts/javascript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker)
 scripts/install-npm-packages "$sdk" "$sdk/probes" adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client adapters/y-sweet/client tests/mutation/stryker
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 

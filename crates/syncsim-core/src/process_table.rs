@@ -10,6 +10,8 @@ const ORDINAL_SHIFT: u32 = 16;
 pub(crate) struct ProcessRow {
     pub plan: ProcessPlan,
     pub node: NodeId,
+    /// The name of its client's kind, if the plan has one.
+    pub client_kind: Option<String>,
     /// Identifies the process in random keys and in the trace hash. Unlike its index, it does not
     /// change when another node leaves the plan.
     pub number: u32,
@@ -45,7 +47,8 @@ impl ProcessTable {
         let mut node_processes = vec![Vec::new(); highest_number.unwrap_or(0) as usize + 1];
         let create_row = |(index, mut plan): (usize, ProcessPlan)| {
             let process = ProcessIndex::from_usize(index);
-            let node = devices[plan.device.to_usize()].node;
+            let device = &devices[plan.device.to_usize()];
+            let node = device.node;
             let earlier_processes = &mut node_processes[node.to_number() as usize];
             let ordinal = earlier_processes.len() as u32;
             earlier_processes.push(process);
@@ -54,6 +57,7 @@ impl ProcessTable {
             ProcessRow {
                 plan,
                 node,
+                client_kind: device.client_kind.clone(),
                 number: ordinal << ORDINAL_SHIFT | node.to_number(),
                 next_on_device: process,
             }
@@ -113,12 +117,15 @@ impl ProcessTable {
         (is_ambiguous && !row.plan.name.is_empty()).then_some(&row.plan.name)
     }
 
-    /// Returns, for example, `client 3` or `client 3 (tab-2)`.
+    /// Returns, for example, `client 3`, `client 3 (tab-2)` or `client 3 (tab-2) [web]`.
     pub fn describe_process(&self, process: ProcessIndex) -> String {
-        let node = self.rows[process].node;
-        match self.find_process_name(process) {
-            Some(name) => format!("{node} ({name})"),
-            None => node.to_string(),
-        }
+        let row = &self.rows[process];
+        let mut text = row.node.to_string();
+        text.extend(
+            self.find_process_name(process)
+                .map(|name| format!(" ({name})")),
+        );
+        text.extend(row.client_kind.iter().map(|name| format!(" [{name}]")));
+        text
     }
 }

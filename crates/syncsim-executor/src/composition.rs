@@ -1,4 +1,4 @@
-//! Combines builds into one that has several services or versions.
+//! Combines builds into one that has several services, versions or kinds of client.
 
 use std::collections::BTreeMap;
 
@@ -62,17 +62,21 @@ pub fn combine_versions(newest: &Build, previous: &Build) -> Result<Build, Execu
     composer.finish()
 }
 
-/// Returns the build whose clients run `client`, and whose backend is the named `services`. Each is
-/// an index into `builds`, all of which have one engine.
+/// Returns the build with the clients and the services of `version`. Each of its parts is an
+/// index into `builds`, all of which have one engine.
 pub fn combine_services(builds: &[Build], version: VersionParts) -> Result<Build, ExecutorError> {
     let mut composer = Composer::default();
     for (index, build) in builds.iter().enumerate() {
         composer.add_part(build)?;
+        let kind = version.client_kinds.iter().find(|kind| kind.1 == index);
         let service = version.services.iter().find(|service| service.1 == index);
         let service = service.filter(|_| index != version.client);
+        let name = kind
+            .map(|kind| &kind.0.name)
+            .or(service.map(|service| &service.0));
         composer.add_options(
             build,
-            &service.map_or(String::new(), |service| format!("{}:", service.0)),
+            &name.map_or(String::new(), |name| format!("{name}:")),
         );
     }
     composer.composition.versions.push(version);
@@ -90,7 +94,7 @@ impl Composer {
         let Some(composition) = find_composition(build) else {
             self.composition.versions.push(VersionParts {
                 client: offset,
-                services: Vec::new(),
+                ..VersionParts::default()
             });
             return self.add_part(build);
         };
@@ -106,11 +110,7 @@ impl Composer {
             );
         }
         for mut version in composition.versions {
-            version.client += offset;
-            version
-                .services
-                .iter_mut()
-                .for_each(|service| service.1 += offset);
+            version.shift_parts(offset);
             self.composition.versions.push(version);
         }
         Ok(())

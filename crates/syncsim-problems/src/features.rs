@@ -6,7 +6,7 @@ use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Coverage;
 use syncsim_executor::ExecutedLines;
-use syncsim_runner::failure::get_step_kind_name;
+use syncsim_runner::failure::{get_step_kind_name, list_client_kind_labels};
 
 const MAX_KIND_COUNT: usize = 3;
 const EDIT_COUNTS: [usize; 5] = [1, 2, 3, 4, 8];
@@ -59,6 +59,7 @@ pub fn list_plan_features(plan: &Plan) -> BTreeSet<Feature> {
             features.insert(Feature::Restart { is_backend });
         }
     }
+    features.extend(list_client_kind_labels(plan).map(|label| Feature::StepKind(label, 1)));
     let counts = EDIT_COUNTS.into_iter();
     features.extend((counts.filter(|&count| authors.len() >= count)).map(Feature::EditCount));
     let has_several_authors = authors.iter().any(|author| *author != authors[0]);

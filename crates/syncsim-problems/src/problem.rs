@@ -214,6 +214,9 @@ fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>
                 .is_none_or(|edit| edit.target.is_some())
         })
         .map(get_step_kind_name)
+        .chain(syncsim_runner::failure::list_client_kind_labels(
+            &example.1.plan,
+        ))
         .filter(is_needed)
         .collect();
     let mut suspects = collector.map_or_else(Vec::new, |collector| {

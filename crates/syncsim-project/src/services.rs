@@ -1,11 +1,11 @@
-//! Builds a project whose `syncsim.toml` names the projects of its client and its services.
+//! Builds a project whose `syncsim.toml` names the projects of its clients and its services.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-use syncsim_core::contract::{DeploymentError, Service};
-use syncsim_runner::composition::VersionParts;
+use syncsim_core::contract::{ClientShare, ClientShareError, DeploymentError, Service};
+use syncsim_runner::composition::{PREVIOUS_PREFIX, VersionParts};
 use toml::Spanned;
 
 use super::manifest::{
@@ -20,8 +20,36 @@ use syncsim_executor::{combine_services, find_composition};
 #[serde(deny_unknown_fields)]
 struct Manifest {
     version: Spanned<u32>,
-    client: Spanned<PathBuf>,
-    services: Spanned<Vec<ServiceEntry>>,
+    client: Option<Spanned<PathBuf>>,
+    #[serde(default)]
+    clients: Vec<ClientEntry>,
+    services: Option<Spanned<Vec<ServiceEntry>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClientEntry {
+    name: Spanned<String>,
+    project: Spanned<PathBuf>,
+    weight: Option<u32>,
+    max_count: Option<u32>,
+}
+
+impl Manifest {
+    fn list_services(&self) -> &[ServiceEntry] {
+        self.services
+            .as_ref()
+            .map_or(&[], |services| services.get_ref())
+    }
+
+    fn list_client_shares(&self) -> Vec<ClientShare> {
+        let create_share = |entry: &ClientEntry| ClientShare {
+            name: entry.name.get_ref().clone(),
+            weight: entry.weight.unwrap_or(1),
+            max_count: entry.max_count,
+        };
+        self.clients.iter().map(create_share).collect()
+    }
 }
 
 #[derive(Deserialize)]
@@ -38,10 +66,24 @@ enum Problem {
     Malformed(toml::de::Error),
     #[error(transparent)]
     Version(UnsupportedVersion),
-    #[error("services is empty, expected at least one `[[services]]` table")]
+    #[error("services is empty or missing, expected at least one `[[services]]` table")]
     NoService,
     #[error(transparent)]
     Name(DeploymentError),
+    #[error(
+        "there is no client, expected `client = \"DIRECTORY\"` or at least one `[[clients]]` table"
+    )]
+    NoClient,
+    #[error(
+        "`client` and `[[clients]]` exclude each other; make this project an entry of `[[clients]]`"
+    )]
+    TwoClientForms,
+    #[error(transparent)]
+    ClientShare(ClientShareError),
+    #[error(
+        "the client has the name {0:?}, which as the prefix of an engine option already selects a service or the previous version"
+    )]
+    AmbiguousName(String),
     #[error("{0:?} does not exist, expected a project directory or a file from `syncsim build`")]
     MissingProject(PathBuf),
     #[error("{0:?} has services or versions of its own, expected one engine")]
@@ -55,7 +97,9 @@ enum Problem {
 /// Returns whether the manifest in `directory` names other projects.
 pub fn has_services(directory: &Path) -> bool {
     let table = read_manifest_table(directory);
-    table.contains_key("services") || table.get("client").is_some_and(toml::Value::is_str)
+    table.contains_key("services")
+        || table.contains_key("clients")
+        || table.get("client").is_some_and(toml::Value::is_str)
 }
 
 /// `build_part` builds the project in a directory.
@@ -69,8 +113,9 @@ pub fn build_service_project(
         report_manifest_problem(directory, format_args!("line {line_number}: {problem}"))
     };
     let manifest = parse_manifest(&text).map_err(report)?;
-    let services = manifest.services.get_ref();
-    let projects = [&manifest.client].into_iter();
+    let services = manifest.list_services();
+    let kind_projects = manifest.clients.iter().map(|entry| &entry.project);
+    let projects = manifest.client.iter().chain(kind_projects);
     let mut parts: Vec<(PathBuf, &Spanned<PathBuf>)> = Vec::new();
     let mut indexes = Vec::new();
     for project in projects.chain(services.iter().map(|service| &service.project)) {
@@ -99,11 +144,24 @@ pub fn build_service_project(
             None => Ok(build),
         }
     };
-    let builds = parts.iter().map(load_part).collect::<Result<Vec<_>, _>>()?;
+    let mut builds = parts.iter().map(load_part).collect::<Result<Vec<_>, _>>()?;
+    // Each kind of client has a part of its own, so that it has its own engine options.
+    for kind_index in 0..manifest.clients.len() {
+        if indexes[kind_index + 1..].contains(&indexes[kind_index]) {
+            builds.push(builds[indexes[kind_index]].clone());
+            indexes[kind_index] = builds.len() - 1;
+        }
+    }
+    let service_indexes = indexes.split_off(indexes.len() - services.len());
     let names = services.iter().map(|entry| entry.name.get_ref().clone());
     let version = VersionParts {
-        client: indexes.remove(0),
-        services: names.zip(indexes).collect(),
+        client: indexes[0],
+        client_kinds: manifest
+            .list_client_shares()
+            .into_iter()
+            .zip(indexes)
+            .collect(),
+        services: names.zip(service_indexes).collect(),
     };
     combine_services(&builds, version)
 }
@@ -113,9 +171,11 @@ fn parse_manifest(text: &str) -> Result<Manifest, (Range<usize>, Problem)> {
         .map_err(|error| (error.span().unwrap_or(0..0), Problem::Malformed(error)))?;
     check_version(*manifest.version.get_ref())
         .map_err(|error| (manifest.version.span(), Problem::Version(error)))?;
-    let entries = manifest.services.get_ref();
+    check_clients(&manifest)?;
+    let entries = manifest.list_services();
     if entries.is_empty() {
-        return Err((manifest.services.span(), Problem::NoService));
+        let span = manifest.services.as_ref().map_or(0..0, Spanned::span);
+        return Err((span, Problem::NoService));
     }
     let services = entries
         .iter()
@@ -130,6 +190,34 @@ fn parse_manifest(text: &str) -> Result<Manifest, (Range<usize>, Problem)> {
         (entries[index].name.span(), Problem::Name(error))
     })?;
     Ok(manifest)
+}
+
+fn check_clients(manifest: &Manifest) -> Result<(), (Range<usize>, Problem)> {
+    match (&manifest.client, &manifest.clients[..]) {
+        (None, []) => return Err((0..0, Problem::NoClient)),
+        (Some(client), [_, ..]) => return Err((client.span(), Problem::TwoClientForms)),
+        (Some(_), []) | (None, [_, ..]) => {}
+    }
+    ClientShare::check_all(&manifest.list_client_shares()).map_err(|error| {
+        (
+            manifest.clients[error.0].name.span(),
+            Problem::ClientShare(error),
+        )
+    })?;
+    let is_ambiguous = |name: &&Spanned<String>| {
+        let mut services = manifest.list_services().iter();
+        PREVIOUS_PREFIX.strip_suffix(':') == Some(name.get_ref())
+            || services.any(|service| service.name.get_ref() == name.get_ref())
+    };
+    match manifest
+        .clients
+        .iter()
+        .map(|entry| &entry.name)
+        .find(is_ambiguous)
+    {
+        Some(name) => Err((name.span(), Problem::AmbiguousName(name.get_ref().clone()))),
+        None => Ok(()),
+    }
 }
 
 /// Returns the canonical path of `project`.
@@ -152,6 +240,47 @@ mod tests {
     use super::*;
     use crate::manifest::MANIFEST_NAME;
     use syncsim_executor::ExecutorError::InvalidInput;
+
+    #[test]
+    fn invalid_clients_name_the_line_and_the_value() {
+        let service = "[[services]]\nname = 'api'\nproject = '.'";
+        let format_client = |name: &str, rest: &str| {
+            format!("[[clients]]\nname = '{name}'\nproject = '.'\n{rest}\n")
+        };
+        let web = format_client("web", "");
+        for (clients, expected_line_number, expected) in [
+            (String::new(), 1, "there is no client"),
+            (format!("client = '.'\n{web}"), 2, "exclude each other"),
+            (web.repeat(2), 7, "`clients[1]` repeats the name \"web\""),
+            (format_client("iOS app", ""), 3, "has the name \"iOS app\""),
+            (format_client("api", ""), 3, "already selects a service"),
+            (format_client("web", "weight = 0"), 3, "has the weight 0"),
+            (
+                format_client("web", "max_count = 0"),
+                3,
+                "has the max_count 0",
+            ),
+            (
+                format_client("web", "max_count = 5"),
+                3,
+                "one kind must have none",
+            ),
+            (
+                format_client("web", "count = 5"),
+                5,
+                "unknown field `count`",
+            ),
+        ] {
+            let text = format!("version = 1\n{clients}{service}");
+            let (span, problem) = parse_manifest(&text).err().expect(expected);
+            assert!(problem.to_string().contains(expected), "{problem}");
+            assert_eq!(
+                text[..span.start].matches('\n').count() + 1,
+                expected_line_number,
+                "{problem}"
+            );
+        }
+    }
 
     #[test]
     fn invalid_manifests_name_the_line_and_the_value() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use syncsim_core::id::{EditId, StepId};
+use syncsim_core::id::{EditId, NodeId, StepId};
 use syncsim_core::plan::{Plan, Step, Topology};
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
@@ -31,6 +31,11 @@ impl NumberedSteps {
 
     pub fn describe_step(&self, step: &Step) -> String {
         step.describe_action(self.topology.as_ref())
+    }
+
+    /// Returns the name of the kind of the client `node`, if the plan has one.
+    pub fn find_client_kind(&self, node: Option<NodeId>) -> Option<&str> {
+        self.topology.as_ref()?.find_client_kind(node?)
     }
 
     pub fn find_step(&self, id: StepId) -> Option<(usize, &Step)> {

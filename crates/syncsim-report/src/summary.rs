@@ -366,8 +366,20 @@ impl FailureGroup {
     }
 }
 
-/// Lists what `contract` switches off in `scenario`, one line for each category.
+/// Lists what `contract` switches off in `scenario`, one line for each category and kind of client.
 pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec<String> {
+    if contract.client_kinds.is_empty() {
+        return list_client_exclusions(scenario, contract);
+    }
+    let mut lines = Vec::new();
+    for (name, contract) in contract.list_kind_contracts() {
+        let own_lines = list_client_exclusions(scenario, &contract).into_iter();
+        lines.extend(own_lines.map(|line| format!("[{name}] {line}")));
+    }
+    lines
+}
+
+fn list_client_exclusions(scenario: &Scenario, contract: &Contract) -> Vec<String> {
     let disabled_features = list_disabled_features(scenario, contract);
     let levels = [AcknowledgementLevel::Local, AcknowledgementLevel::Backend]
         .into_iter()

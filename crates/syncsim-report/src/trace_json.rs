@@ -20,6 +20,8 @@ struct TraceJsonLine<'a> {
     node: Option<NodeId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     process: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    client_kind: Option<&'a str>,
     event: String,
     #[serde(flatten)]
     fields: Map<String, Value>,
@@ -69,6 +71,7 @@ pub fn write_trace_json(
         time_micros: record.time.0,
         node: record.node,
         process: record.process.as_deref(),
+        client_kind: steps.find_client_kind(record.node),
         event: name,
         fields,
         version: TRACE_LINE_VERSION,

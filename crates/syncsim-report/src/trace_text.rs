@@ -40,7 +40,12 @@ impl Display for TraceLine<'_> {
         let process = (record.process.as_deref()).map_or_else(String::new, |name| {
             format!("[{}] ", escape_control_characters(name))
         });
-        let prefix = format_args!("{:>7} {time:>16} {node:<10} {process}", record.event_index);
+        let kind = self.steps.find_client_kind(record.node);
+        let kind = kind.map_or_else(String::new, |name| format!("[{name}] "));
+        let prefix = format_args!(
+            "{:>7} {time:>16} {node:<10} {kind}{process}",
+            record.event_index
+        );
         if let TraceEvent::Log { message } = &record.event
             && message.contains('\n')
         {

@@ -37,6 +37,9 @@ pub struct UntestedFeature {
     pub category: FeatureCategory,
     pub name: String,
     pub reason: String,
+    /// The kind of client for which it is untested, if another kind may have tested it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_kind: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,6 +79,51 @@ pub fn list_untested_features(
     engine: &EngineDescription,
     coverage: &Coverage,
 ) -> Vec<UntestedFeature> {
+    if engine.contract.client_kinds.is_empty() {
+        return list_client_features(scenario, engine, coverage);
+    }
+    let mut kind_features = Vec::new();
+    for (name, contract) in engine.contract.list_kind_contracts() {
+        let engine = EngineDescription {
+            contract,
+            ..engine.clone()
+        };
+        let mut own_coverage = coverage.clone();
+        if !engine.contract.resumes_acknowledgements {
+            // Only other kinds have counted it.
+            own_coverage
+                .check_counts
+                .remove(&Check::ResumedAcknowledgement.to_string());
+        }
+        for &fault in FaultKind::KNOWN {
+            let count = coverage
+                .fault_counts
+                .get(&Coverage::format_kind_key(fault, name));
+            own_coverage
+                .fault_counts
+                .insert(fault.to_string(), count.copied().unwrap_or(0));
+        }
+        kind_features.push((name, list_client_features(scenario, &engine, &own_coverage)));
+    }
+    // What is untested for every kind, and for the same reason, is listed once.
+    let mut features = kind_features[0].1.clone();
+    features.retain(|feature| kind_features.iter().all(|kind| kind.1.contains(feature)));
+    for (name, mut own_features) in kind_features {
+        own_features.retain(|feature| !features.contains(feature));
+        features.extend(own_features.into_iter().map(|feature| UntestedFeature {
+            client_kind: Some(name.to_owned()),
+            ..feature
+        }));
+    }
+    features
+}
+
+/// Like [`list_untested_features`], for an `engine` with one kind of client.
+fn list_client_features(
+    scenario: &Scenario,
+    engine: &EngineDescription,
+    coverage: &Coverage,
+) -> Vec<UntestedFeature> {
     let categories = [
         (FeatureCategory::Check, list_checks(engine, coverage)),
         (FeatureCategory::AcknowledgementLevel, list_levels(engine)),
@@ -100,23 +148,33 @@ pub fn list_untested_features(
             category,
             name,
             reason: reason.to_owned(),
+            client_kind: None,
         }));
     }
     features
 }
 
-/// Returns one line for each category and reason.
+/// Returns one line for each kind of client, category and reason.
 pub fn describe_untested_features(features: &[UntestedFeature]) -> Vec<String> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for feature in features {
-        let key = (feature.category, &feature.reason);
+        let key = (
+            feature.client_kind.as_deref(),
+            feature.category,
+            &feature.reason,
+        );
         groups.entry(key).or_default().push(&feature.name);
     }
-    let describe_group = |((category, reason), names): ((FeatureCategory, _), Vec<_>)| {
-        let plural = if names.len() == 1 { "" } else { "s" };
-        let noun = category.get_noun();
-        format!("Untested {noun}{plural} ({reason}): {}", join_items(names))
-    };
+    let describe_group =
+        |((kind, category, reason), names): ((Option<&str>, FeatureCategory, _), Vec<_>)| {
+            let plural = if names.len() == 1 { "" } else { "s" };
+            let noun = category.get_noun();
+            let clients = kind.map_or_else(String::new, |name| format!(" of {name} clients"));
+            format!(
+                "Untested {noun}{plural}{clients} ({reason}): {}",
+                join_items(names)
+            )
+        };
     groups.into_iter().map(describe_group).collect()
 }
 
@@ -177,6 +235,7 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
             {
                 "some or all messages carry values in an encoding that it cannot search"
             }
+
             Some(1..) => continue,
             None if check == Check::ResumedAcknowledgement
                 && !engine.contract.resumes_acknowledgements =>

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::contract::ClientShare;
 use syncsim_core::engine::EngineOptions;
 
 /// The key of a build's metadata whose value is the JSON of a [`Composition`].
@@ -30,9 +31,13 @@ pub struct Part {
 }
 
 /// The parts of one version, as indexes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionParts {
+    /// With `client_kinds`, that of the first.
     pub client: usize,
+    /// The entries of `[[clients]]`. A build without any has the digest that it had before they existed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub client_kinds: Vec<(ClientShare, usize)>,
     /// By name, the main one first. Without any, the client's part also has the backend.
     pub services: Vec<(String, usize)>,
 }
@@ -65,11 +70,12 @@ impl Composition {
         let mut indexes = self.versions.iter().flat_map(VersionParts::list_parts);
         !self.versions.is_empty()
             && self.parts.len() <= MAX_PART_COUNT
+            && self.versions.iter().all(VersionParts::has_valid_kinds)
             && indexes.all(|index| index < self.parts.len())
     }
 
-    /// Returns the options of each part. `KEY` is for the newest client's part and `SERVICE:KEY` for
-    /// that of a service. Each `previous:` before either selects the next older version.
+    /// Returns the options of each part. `KEY` is for the parts of the newest clients, and `NAME:KEY` for
+    /// that of a service or a kind of client. Each `previous:` before either selects the next older version.
     pub fn distribute_options(
         &self,
         options: &EngineOptions,
@@ -80,20 +86,61 @@ impl Composition {
             let age = (full_key.len() - key.len()) / PREVIOUS_PREFIX.len();
             let version =
                 (self.versions.get(age)).ok_or_else(|| UnknownVersion(full_key.clone()))?;
-            let service_option = key
-                .split_once(':')
-                .and_then(|(service, key)| Some((version.find_service_part(service)?, key)));
-            let (part_index, key) = service_option.unwrap_or((version.client, key));
-            part_options[part_index].insert(key.into(), value.clone());
+            let named_option = key.split_once(':').and_then(|(name, key)| {
+                let part_index = version
+                    .find_service_part(name)
+                    .or(version.find_kind_part(name))?;
+                Some((part_index, key))
+            });
+            if let Some((part_index, key)) = named_option {
+                part_options[part_index].insert(key.into(), value.clone());
+                continue;
+            }
+            for part_index in version.list_client_parts() {
+                // An option for one part takes precedence.
+                part_options[part_index]
+                    .entry(key.into())
+                    .or_insert_with(|| value.clone());
+            }
         }
         Ok(part_options)
     }
 }
 
 impl VersionParts {
-    /// Returns the client's part and then that of each service. A part may repeat.
+    /// Returns the clients' parts and then that of each service. A part may repeat.
     pub fn list_parts(&self) -> impl Iterator<Item = usize> {
-        std::iter::once(self.client).chain(self.services.iter().map(|service| service.1))
+        self.list_client_parts()
+            .chain(self.services.iter().map(|service| service.1))
+    }
+
+    /// Returns the part of each kind of client, or that of the only client.
+    pub fn list_client_parts(&self) -> impl Iterator<Item = usize> {
+        let other_kinds = self.client_kinds.iter().skip(1);
+        std::iter::once(self.client).chain(other_kinds.map(|kind| kind.1))
+    }
+
+    pub fn find_kind_part(&self, name: &str) -> Option<usize> {
+        let kind = self.client_kinds.iter().find(|kind| kind.0.name == name);
+        kind.map(|kind| kind.1)
+    }
+
+    /// Adds `offset` to the index of every part.
+    pub fn shift_parts(&mut self, offset: usize) {
+        self.client += offset;
+        self.client_kinds
+            .iter_mut()
+            .for_each(|kind| kind.1 += offset);
+        self.services
+            .iter_mut()
+            .for_each(|service| service.1 += offset);
+    }
+
+    fn has_valid_kinds(&self) -> bool {
+        self.client_kinds
+            .first()
+            .is_none_or(|first| first.1 == self.client)
+            && ClientShare::check_all(self.client_kinds.iter().map(|kind| &kind.0)).is_ok()
     }
 
     pub fn find_service_part(&self, name: &str) -> Option<usize> {
@@ -115,6 +162,7 @@ mod tests {
         let create_version = |client| VersionParts {
             client,
             services: vec![("api".into(), client + 1)],
+            ..VersionParts::default()
         };
         let composition = Composition {
             parts: vec![part; 4],

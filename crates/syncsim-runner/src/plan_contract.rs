@@ -2,12 +2,10 @@
 //!
 //! Such a build would ignore an undeclared step, or be blamed for it.
 
-use syncsim_core::contract::{Contract, EditKind, FaultKind};
+use syncsim_core::contract::{Contract, EditKind, FaultKind, NodeContracts};
 use syncsim_core::id::{NodeId, StepId};
 use syncsim_core::index::ProcessIndex;
-use syncsim_core::plan::{
-    Action, NetworkCondition, Plan, Step, StorageFailure, Topology, UnsyncedWrites,
-};
+use syncsim_core::plan::{Action, Plan, Step, Topology};
 use syncsim_core::result::{HarnessError, HarnessErrorReason};
 
 /// What a plan uses although the contract does not declare it.
@@ -23,6 +21,10 @@ pub enum ContractMismatch {
     Service(String),
     #[error("{0} has {1} processes, but the contract's `max_client_process_count` is {2}")]
     ProcessCount(NodeId, usize, u32),
+    #[error(
+        "the plan has a client of the kind {0:?}, which is not among the build's `[[clients]]`"
+    )]
+    ClientKind(String),
 }
 
 impl From<ContractMismatch> for HarnessError {
@@ -42,13 +44,25 @@ pub fn check_plan_contract(plan: &Plan, contract: &Contract) -> Result<(), Contr
     if let Some(name) = plan.list_services().find(is_undeclared) {
         return Err(ContractMismatch::Service(name.to_owned()));
     }
-    (plan.steps.iter()).try_for_each(|step| check_step(step, contract))?;
-    (plan.topology.iter()).try_for_each(|topology| check_process_counts(topology, contract))
+    let mut kind_names = plan.list_kind_names().into_iter();
+    if let Some(name) = kind_names.find(|name| contract.find_client_kind(name).is_none()) {
+        return Err(ContractMismatch::ClientKind(name.to_owned()));
+    }
+    let contracts = plan.resolve_contracts(contract.clone());
+    plan.steps
+        .iter()
+        .try_for_each(|step| check_step(step, &contracts))?;
+    plan.topology
+        .iter()
+        .try_for_each(|topology| check_process_counts(topology, &contracts))
 }
 
-fn check_process_counts(topology: &Topology, contract: &Contract) -> Result<(), ContractMismatch> {
-    let max_count = contract.max_client_process_count;
+fn check_process_counts(
+    topology: &Topology,
+    contracts: &NodeContracts,
+) -> Result<(), ContractMismatch> {
     for device in (topology.devices.iter()).filter(|device| device.node != NodeId::Backend) {
+        let max_count = contracts.get_contract(device.node).max_client_process_count;
         let processes = (0..).map(ProcessIndex).take(topology.processes.len());
         let process_count = processes
             .filter(|&process| topology.find_node(process) == Some(device.node))
@@ -64,68 +78,42 @@ fn check_process_counts(topology: &Topology, contract: &Contract) -> Result<(), 
     Ok(())
 }
 
-fn check_step(step: &Step, contract: &Contract) -> Result<(), ContractMismatch> {
-    let require_any = |kinds: &[FaultKind]| match (kinds.iter())
-        .any(|kind| contract.survived_faults.contains(kind))
-    {
-        true => Ok(()),
-        false => Err(ContractMismatch::Fault(step.id, kinds[0])),
-    };
-    let kind = match &step.action {
-        Action::Edit(edit) if !contract.edit_kinds.contains(&edit.kind) => {
+fn check_step(step: &Step, contracts: &NodeContracts) -> Result<(), ContractMismatch> {
+    match &step.action {
+        Action::Edit(edit)
+            if !contracts
+                .get_contract(edit.client)
+                .edit_kinds
+                .contains(&edit.kind) =>
+        {
             return Err(ContractMismatch::EditKind(step.id, edit.kind.clone()));
         }
-        Action::FaultPoint(point) if !contract.fault_points.contains(&point.name) => {
+        Action::FaultPoint(point) if !contracts.shared.fault_points.contains(&point.name) => {
             return Err(ContractMismatch::FaultPoint(step.id, point.name.clone()));
         }
-        Action::Edit(_) | Action::FaultPoint(_) | Action::Read(_) | Action::SyncLatency(_) => {
-            return Ok(());
-        }
-        Action::Network(network) if matches!(network.condition, NetworkCondition::Latency(_)) => {
-            return Ok(());
-        }
-        Action::Network(_) | Action::MessageFault(_) => {
-            let kind = step.action.as_kind().find_message_fault_kind();
-            return kind.map_or(Ok(()), |kind| require_any(&[kind]));
-        }
-        Action::ShiftClock(_) => {
-            return require_any(&[FaultKind::ClockJump, FaultKind::ClockOffset]);
-        }
-        Action::Crash(crash) => {
-            if crash.unsynced_writes == UnsyncedWrites::Tear {
-                require_any(&[FaultKind::TornWrite])?;
+        _ => {}
+    }
+    // The shrinker of a build without kinds moves a shift of a clock to time 0, and makes an offline
+    // period silent, without asking its contract. Saved plans have such steps.
+    let is_exact = contracts.has_kinds();
+    let is_declared = |kind| {
+        step.holds_for_nodes(contracts, |contract| {
+            let faults = &contract.survived_faults;
+            match kind {
+                FaultKind::ClockOffset | FaultKind::ClockJump if !is_exact => {
+                    faults.contains(&FaultKind::ClockOffset)
+                        || faults.contains(&FaultKind::ClockJump)
+                }
+                _ => faults.contains(&kind),
             }
-            match crash.node {
-                NodeId::Backend => FaultKind::BackendCrash,
-                NodeId::Client(_) => FaultKind::ClientCrash,
-            }
-        }
-        Action::Offline(_) => FaultKind::Offline,
-        Action::ResetConnections(_) => FaultKind::ConnectionReset,
-        Action::HalfOpenConnections(_) => FaultKind::HalfOpenConnection,
-        Action::Suspend(_) => FaultKind::Suspension,
-        Action::JoinLate(_) => FaultKind::LateJoin,
-        Action::Wipe(_) => FaultKind::Wipe,
-        Action::Restore(_) => FaultKind::Restore,
-        Action::DriftClock(_) => FaultKind::ClockDrift,
-        Action::Grant(_) => FaultKind::Grant,
-        Action::Revoke(_) => FaultKind::Revoke,
-        Action::RestoreBackend(_) => FaultKind::BackendRestore,
-        Action::FailRequests(_) => FaultKind::ErrorResponse,
-        Action::Upgrade(_) => FaultKind::Upgrade,
-        Action::ServiceCrash(_) => FaultKind::ServiceCrash,
-        Action::StorageError(error) => {
-            if error.condition.failure == StorageFailure::SyncWithDelayedLoss {
-                require_any(&[FaultKind::DelayedWriteLoss])?;
-            }
-            FaultKind::StorageError
-        }
-        Action::Evict(_) => FaultKind::Eviction,
-        Action::Tab(_) => FaultKind::Tab,
-        Action::RefuseRequest(_) => FaultKind::PermanentError,
-        Action::RepeatResponses(_) => FaultKind::StaleResponse,
-        Action::AlterResponses(_) => FaultKind::AlteredResponse,
-        Action::ReadOnlyMember(_) => FaultKind::ReadOnlyMember,
+        })
     };
-    require_any(&[kind])
+    let added_kind = step.find_added_fault_kind().filter(|kind| {
+        is_exact || matches!(kind, FaultKind::TornWrite | FaultKind::DelayedWriteLoss)
+    });
+    let mut kinds = added_kind.into_iter().chain(step.find_fault_kind());
+    match kinds.find(|&kind| !is_declared(kind)) {
+        Some(kind) => Err(ContractMismatch::Fault(step.id, kind)),
+        None => Ok(()),
+    }
 }

@@ -69,7 +69,7 @@ fn each_undeclared_step_is_a_mismatch() {
         let mismatch =
             find_mismatch(&|contract| (contract.survived_faults).retain(|it| !kinds.contains(it)));
         assert!(
-            matches!(mismatch, Some(ContractMismatch::Fault(_, actual)) if actual == kinds[0]),
+            matches!(mismatch, Some(ContractMismatch::Fault(_, actual)) if kinds.contains(&actual)),
             "{kind}: {mismatch:?}"
         );
     }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use syncsim_core::contract::Contract;
 use syncsim_core::id::{ClientId, NotebookId, StepId};
 use syncsim_core::plan::action::ReadOnlyMember;
 use syncsim_core::plan::{Action, ClientPlan, MessageFaultPlan, MessageSelector, Plan, Step};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
+use syncsim_runner::plan_contract::check_plan_contract;
 
 pub(super) fn is_edit(step: &Step) -> bool {
     matches!(step.action, Action::Edit(_))
@@ -38,6 +40,22 @@ pub(super) fn has_permitted_edit(plan: &Plan) -> bool {
         (earlier.iter().rev().find_map(find_new_access))
             .unwrap_or_else(|| later.iter().find_map(find_new_access) != Some(true))
     })
+}
+
+/// Returns false if `plan` gives a kind of client a step or more clients than it declares. Passes that
+/// move steps between clients, or add steps, know nothing of kinds.
+pub(super) fn respects_client_kinds(plan: &Plan, contract: &Contract) -> bool {
+    let is_within_count = |index: usize| {
+        let share = &contract.client_kinds[index].share;
+        let clients = plan.list_client_kinds();
+        let client_count = clients.filter(|(_, name)| *name == share.name).count();
+        share
+            .max_count
+            .is_none_or(|max_count| client_count <= max_count as usize)
+    };
+    contract.client_kinds.is_empty()
+        || check_plan_contract(plan, contract).is_ok()
+            && (0..contract.client_kinds.len()).all(is_within_count)
 }
 
 pub(super) fn is_keyed_fault(step: &Step) -> bool {

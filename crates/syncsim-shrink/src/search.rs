@@ -12,7 +12,7 @@ use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
 use super::ShrinkOptions;
-use super::candidate::{has_permitted_edit, sort_edit_ids};
+use super::candidate::{has_permitted_edit, respects_client_kinds, sort_edit_ids};
 use super::recording::{ExecutedEdit, Recording};
 use super::state::{Execution, Symptom, hash_plan};
 
@@ -243,6 +243,7 @@ impl<'a, 'e> Search<'a, 'e> {
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
         let (plan_hash, candidate) = candidate
             .filter(|plan| has_permitted_edit(plan) && plan.validate().is_ok())
+            .filter(|plan| respects_client_kinds(plan, self.contract))
             .map(|plan| (hash_plan(&plan), plan))
             .filter(|(hash, _)| !self.tried_plans.contains(hash))
             .unzip();

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{
-    Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind, PreviousVersion, RestorePolicy,
-    Service, TransportMode,
+    Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind, PreviousVersion, Service,
 };
 use syncsim_core::time::VirtualDuration;
 use syncsim_runner::composition::VersionParts;
@@ -63,26 +62,6 @@ pub enum VersionError {
     ChangedSchema(String),
 }
 
-/// Lowers `contract` to what `other` survives and promises too.
-fn weaken_contract(contract: &mut Contract, other: &Contract) {
-    let faults = &mut contract.survived_faults;
-    faults.retain(|fault| other.survived_faults.contains(fault));
-    if other.transport_mode == TransportMode::Ordered {
-        contract.transport_mode = TransportMode::Ordered;
-    }
-    if other.restore_policy == RestorePolicy::Reset {
-        contract.restore_policy = RestorePolicy::Reset;
-    }
-    contract.max_convergence_time = (contract.max_convergence_time).max(other.max_convergence_time);
-    contract.transport_timeout = contract.transport_timeout.max(other.transport_timeout);
-    contract.idle_budget = contract.idle_budget.max(other.idle_budget);
-    contract.exits_on_storage_error |= other.exits_on_storage_error;
-    contract.rejects_edits |= other.rejects_edits;
-    contract.disabled_checks.extend(&other.disabled_checks);
-    (contract.fault_points).extend(other.fault_points.iter().cloned());
-    (contract.sometimes_assertions).extend(other.sometimes_assertions.iter().cloned());
-}
-
 /// Returns the contract of one version. That of its client's part says what clients do.
 pub fn combine_contracts<'a>(
     version: &VersionParts,
@@ -109,7 +88,7 @@ pub fn combine_contracts<'a>(
             .iter()
             .filter(|&&fault| is_client_fault(fault));
         service_contract.survived_faults.extend(client_faults);
-        weaken_contract(&mut contract, &service_contract);
+        contract.weaken_system_promises(&service_contract);
     }
     let names = version.services.iter().map(|service| &service.0);
     contract.services = names.map(Service::new).collect();
@@ -134,8 +113,8 @@ pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, Version
         if previous.services.len() < 2 {
             previous.survived_faults.insert(FaultKind::ServiceCrash);
         }
-        weaken_contract(&mut contract, previous);
-        weaken_client_promises(&mut contract, previous);
+        contract.weaken_system_promises(previous);
+        contract.weaken_client_promises(previous);
     }
     let can_restart = contract.survived_faults.contains(&FaultKind::ClientCrash);
     // A kind that cannot wait for an upgrade is made by no version.
@@ -219,23 +198,10 @@ fn check_compatibility(contract: &Contract, previous: &Contract) -> Result<(), V
     }
 }
 
-fn weaken_client_promises(contract: &mut Contract, previous: &Contract) {
-    let levels = &mut contract.acknowledgement_levels;
-    levels.retain(|level| previous.acknowledgement_levels.contains(level));
-    contract.persistence_delay = contract.persistence_delay.max(previous.persistence_delay);
-    contract.max_client_process_count =
-        (contract.max_client_process_count).min(previous.max_client_process_count);
-    contract.partial_cache |= previous.partial_cache;
-    contract.resumes_acknowledgements &= previous.resumes_acknowledgements;
-    contract.forbids_interleaving &= previous.forbids_interleaving;
-    contract.hides_revoked_notebooks &= previous.hides_revoked_notebooks;
-    contract.isolates_notebooks &= previous.isolates_notebooks;
-}
-
 #[cfg(test)]
 mod tests {
-    use syncsim_core::contract::RegisterPolicy;
     use syncsim_core::contract::schema::{Collection, Field, FieldType};
+    use syncsim_core::contract::{RegisterPolicy, TransportMode};
 
     use super::*;
 
@@ -265,6 +231,7 @@ mod tests {
         let version = VersionParts {
             client: 0,
             services: vec![("api".into(), 1)],
+            ..VersionParts::default()
         };
         combine_contracts(&version, |index| [client, service][index])
     }

@@ -11,6 +11,7 @@ use syncsim_core::plan::Plan;
 use syncsim_runner::composition::VersionParts;
 use syncsim_stdio::ModelFactory;
 
+use crate::client_kinds::KindVersions;
 use crate::node::{BoxedNode, Host};
 
 pub struct CompositeEngine<M: Model> {
@@ -19,6 +20,8 @@ pub struct CompositeEngine<M: Model> {
     pub hosts: Vec<Box<dyn Host<M>>>,
     /// The newest first. Each lists all its services that have a name.
     pub versions: Vec<VersionParts>,
+    /// Empty for a build without `[[clients]]`.
+    pub client_kinds: Vec<KindVersions>,
     pub model_factory: ModelFactory<M>,
     pub checks_convergence_only: bool,
 }
@@ -55,7 +58,11 @@ impl<M: Model> Engine for CompositeEngine<M> {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<Self::Client> {
-        let part = self.versions[context.get_build_age() as usize].client;
+        let age = context.get_build_age() as usize;
+        let kind = self
+            .client_kinds
+            .get(context.get_client_kind_index() as usize);
+        let part = kind.map_or(self.versions[age].client, |kind| kind.get_part(age));
         (self.hosts[part].start_boxed_client(context, config)).map(BoxedNode)
     }
 
@@ -73,9 +80,20 @@ impl<M: Model> Engine for CompositeEngine<M> {
         self.checks_convergence_only
     }
 
-    /// Those of the newest client, which also gives the contract.
+    /// Those of the newest version of each client, which also gives its contract.
     fn list_invariants(&self) -> Vec<Invariant<'_>> {
-        self.hosts[self.versions[0].client].list_part_invariants()
+        if self.client_kinds.is_empty() {
+            return self.hosts[self.versions[0].client].list_part_invariants();
+        }
+        let mut invariants = Vec::new();
+        for (index, kind) in self.client_kinds.iter().enumerate() {
+            let own_invariants = self.hosts[kind.get_part(0)]
+                .list_part_invariants()
+                .into_iter();
+            invariants
+                .extend(own_invariants.map(|invariant| invariant.restrict_to_client_kind(index)));
+        }
+        invariants
     }
 
     fn create_model(&self, plan: &Plan, contract: &Contract) -> M {
@@ -93,10 +111,11 @@ mod tests {
             VersionParts {
                 client: 0,
                 services: vec![("database".into(), 1), ("api".into(), 2)],
+                ..VersionParts::default()
             },
             VersionParts {
                 client: 3,
-                services: Vec::new(),
+                ..VersionParts::default()
             },
         ];
         let find_parts =

@@ -1,8 +1,9 @@
 //! Runs a build that holds several engines: see docs/reference/versions-and-services.md.
 //!
 //! Each execution starts every part on its own host. The composite engine only selects the part of
-//! each process that starts, by the process's node, name and version.
+//! each process that starts, by the process's node, name, version and kind of client.
 
+mod client_kinds;
 mod contract;
 mod engine;
 mod node;
@@ -19,6 +20,7 @@ use syncsim_runner::composition::{Composition, VersionParts, get_part_directory}
 use syncsim_runner::protocol::EngineConfiguration;
 use syncsim_stdio::{ModelFactory, ModelVisitor, visit_model};
 
+use self::client_kinds::{KindVersions, combine_client_kinds, list_kind_versions};
 use self::contract::{combine_contracts, combine_versions};
 use self::engine::CompositeEngine;
 use self::part::StartedPart;
@@ -60,12 +62,23 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
         .collect::<Result<Vec<_>, _>>()?;
     let mut versions = composition.versions;
     let newest_client = &parts[versions[0].client];
-    let mut contracts = Vec::new();
+    for index in versions.iter().flat_map(VersionParts::list_client_parts) {
+        check_models(newest_client, &parts[index])?;
+    }
+    let get_contract = |index: usize| parts[index].get_contract();
+    let client_kinds = list_kind_versions(&versions, |index| parts[index].get_name())
+        .map_err(report_invalid_input)?;
+    let contract = if client_kinds.is_empty() {
+        let contracts = versions
+            .iter()
+            .map(|version| combine_contracts(version, get_contract));
+        combine_versions(contracts.collect()).map_err(report_invalid_input)?
+    } else {
+        combine_client_kinds(&client_kinds, &versions, get_contract)
+            .map_err(report_invalid_input)?
+    };
     for version in &mut versions {
-        check_models(newest_client, &parts[version.client])?;
-        let contract = combine_contracts(version, |index| parts[index].get_contract());
-        list_own_services(version, &contract);
-        contracts.push(contract);
+        list_own_services(version, get_contract(version.client));
     }
     let checker = newest_client.find_child();
     for child in parts.iter().filter_map(StartedPart::find_child) {
@@ -74,7 +87,8 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     let memory_limit_bytes = task.get_memory_limit_bytes();
     let run = CompositeRun {
         task,
-        contract: combine_versions(contracts).map_err(report_invalid_input)?,
+        contract,
+        client_kinds,
         parts: &parts,
         versions,
     };
@@ -97,8 +111,12 @@ fn check_models(newest: &StartedPart, other: &StartedPart) -> Result<(), RunnerE
         return Ok(());
     }
     Err(report_invalid_input(format!(
-        "the engine has the model `{}`, but its previous version has `{}`",
-        models[0], models[1]
+        "the client {} has the model `{}`, but {} has `{}`; every kind of client and every previous \
+         version needs the same",
+        newest.get_name(),
+        models[0],
+        other.get_name(),
+        models[1]
     )))
 }
 
@@ -114,6 +132,7 @@ fn list_own_services(version: &mut VersionParts, contract: &Contract) {
 struct CompositeRun<'a> {
     task: Task,
     contract: Contract,
+    client_kinds: Vec<KindVersions>,
     parts: &'a [StartedPart],
     versions: Vec<VersionParts>,
 }
@@ -145,6 +164,7 @@ impl ModelVisitor for CompositeRun<'_> {
             contract: self.contract,
             hosts: self.parts.iter().map(StartedPart::create_host).collect(),
             versions: self.versions,
+            client_kinds: self.client_kinds,
             model_factory,
             checks_convergence_only,
         };

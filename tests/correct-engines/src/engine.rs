@@ -8,6 +8,7 @@ use syncsim::{
     EditKind, Engine, EngineError, EngineOptions, EngineResult, Event, FaultKind, ItemId, Node,
     NotebookId, SyncScope,
 };
+use syncsim_core::contract::{ClientKind, ClientShare};
 
 use crate::background_client::BackgroundClient;
 use crate::delta_sync::{DeltaBackend, DeltaClient};
@@ -44,7 +45,8 @@ pub trait RecordClient: Node {
 }
 
 pub struct CorrectEngine<M> {
-    design: Design,
+    /// With their names.
+    designs: Vec<(&'static str, Design)>,
     model: PhantomData<M>,
 }
 
@@ -52,50 +54,76 @@ pub struct BoxedClient(Box<dyn RecordClient>);
 
 pub struct BoxedBackend(Box<dyn Node>);
 
+fn create_contract<M: RecordModel>(design: &Design) -> Contract {
+    let mut contract = Contract {
+        edit_kinds: &EditKind::list_model_kinds(M::NAME)
+            - &[syncsim::OptionalEditKind::RecreateItem.into()].into(),
+        ..design.contract.clone()
+    };
+    // To a design that ignores the status, an error response is a closed connection.
+    if (contract.survived_faults).contains(&FaultKind::ConnectionReset) {
+        (contract.survived_faults).extend([FaultKind::ErrorResponse, FaultKind::PermanentError]);
+    }
+    // Every design exits after a storage error or an eviction, and then recovers as from a crash or a wipe.
+    let faults = &mut contract.survived_faults;
+    if faults.contains(&FaultKind::ClientCrash) && faults.contains(&FaultKind::BackendCrash) {
+        faults.insert(FaultKind::StorageError);
+    }
+    if faults.contains(&FaultKind::Wipe) {
+        faults.insert(FaultKind::Eviction);
+    }
+    if design.protocol.allows_tabs() {
+        faults.insert(FaultKind::Tab);
+    }
+    faults.insert(FaultKind::ReadOnlyMember);
+    contract.exits_on_storage_error = true;
+    contract
+}
+
 impl<M: RecordModel> Engine for CorrectEngine<M> {
     type Model = M;
     type Client = BoxedClient;
     type Backend = BoxedBackend;
 
+    /// `design=A+B` selects one kind of client for each design, and the backend of the first.
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
-        let name = options.get("design").map_or("rebase", String::as_str);
-        let entry = DESIGNS
-            .iter()
-            .find(|entry| entry.name == name && entry.models.contains(&M::NAME));
-        let entry = entry.ok_or_else(|| {
-            EngineError::new(format!("the {} model has no design {name}", M::NAME))
-        })?;
+        let names = options.get("design").map_or("rebase", String::as_str);
+        let build_design = |name| {
+            let entry = DESIGNS
+                .iter()
+                .find(|entry| entry.name == name && entry.models.contains(&M::NAME));
+            let entry = entry.ok_or_else(|| {
+                EngineError::new(format!("the {} model has no design {name}", M::NAME))
+            })?;
+            Ok((entry.name, (entry.build_design)()))
+        };
         Ok(Self {
-            design: (entry.build_design)(),
+            designs: names
+                .split('+')
+                .map(build_design)
+                .collect::<EngineResult<_>>()?,
             model: PhantomData,
         })
     }
 
     fn get_contract(&self) -> Contract {
-        let mut contract = Contract {
-            edit_kinds: &EditKind::list_model_kinds(M::NAME)
-                - &[syncsim::OptionalEditKind::RecreateItem.into()].into(),
-            ..self.design.contract.clone()
-        };
-        // To a design that ignores the status, an error response is a closed connection.
-        if (contract.survived_faults).contains(&FaultKind::ConnectionReset) {
-            (contract.survived_faults)
-                .extend([FaultKind::ErrorResponse, FaultKind::PermanentError]);
+        let contracts = self
+            .designs
+            .iter()
+            .map(|(_, design)| create_contract::<M>(design));
+        let contracts = Vec::from_iter(contracts);
+        let mut combined = Contract::combine_kinds(&contracts).expect("there is a design");
+        if contracts.len() > 1 {
+            for ((name, _), contract) in self.designs.iter().zip(&contracts) {
+                let share = ClientShare {
+                    name: name.to_string(),
+                    weight: 1,
+                    max_count: None,
+                };
+                combined.client_kinds.push(ClientKind::new(share, contract));
+            }
         }
-        // Every design exits after a storage error or an eviction, and then recovers as from a crash or a wipe.
-        let faults = &mut contract.survived_faults;
-        if faults.contains(&FaultKind::ClientCrash) && faults.contains(&FaultKind::BackendCrash) {
-            faults.insert(FaultKind::StorageError);
-        }
-        if faults.contains(&FaultKind::Wipe) {
-            faults.insert(FaultKind::Eviction);
-        }
-        if self.design.protocol.allows_tabs() {
-            faults.insert(FaultKind::Tab);
-        }
-        faults.insert(FaultKind::ReadOnlyMember);
-        contract.exits_on_storage_error = true;
-        contract
+        combined
     }
 
     fn start_client(
@@ -103,8 +131,9 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<BoxedClient> {
-        let policy = self.design.contract.conflict_policy;
-        Ok(BoxedClient(match self.design.protocol {
+        let (_, design) = &self.designs[context.get_client_kind_index() as usize];
+        let policy = design.contract.conflict_policy;
+        Ok(BoxedClient(match design.protocol {
             Protocol::Log(options) => {
                 Box::new(LogClient::start(context, config, options, policy.deletion))
             }
@@ -119,7 +148,7 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 Box::new(BackgroundClient::start(context, config, traffic))
             }
             Protocol::CachedRecords => Box::new(CachingClient::start(context, config)),
-            Protocol::Delta => Box::new(DeltaClient::start(context, config, &self.design.contract)),
+            Protocol::Delta => Box::new(DeltaClient::start(context, config, &design.contract)),
             Protocol::Gossip(role) => Box::new(GossipNode::start_client(
                 context,
                 config,
@@ -136,8 +165,9 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     ) -> EngineResult<BoxedBackend> {
         // After a process crash, unsynced writes are readable but not yet safe to serve.
         context.sync_blocking(SyncScope::All);
-        let deletion = self.design.contract.conflict_policy.deletion;
-        Ok(BoxedBackend(match self.design.protocol {
+        let (_, design) = &self.designs[0];
+        let deletion = design.contract.conflict_policy.deletion;
+        Ok(BoxedBackend(match design.protocol {
             Protocol::Log(options) => {
                 Box::new(LogBackend::start(context, config, options, deletion))
             }
@@ -151,10 +181,9 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 LogOptions::default(),
                 deletion,
             )),
-            Protocol::Delta => Box::new(DeltaBackend::start(
-                config,
-                self.design.contract.restore_policy,
-            )),
+            Protocol::Delta => {
+                Box::new(DeltaBackend::start(config, design.contract.restore_policy))
+            }
             Protocol::Gossip(role) => {
                 Box::new(GossipNode::start_backend(context, config, role, deletion))
             }

@@ -32,6 +32,20 @@ fn assert_design_passes(name: &str) {
     }
 }
 
+/// The kinds differ in their faults, their acknowledgements and what they store.
+#[test]
+fn designs_with_one_backend_pass_as_kinds_of_client() {
+    let log_designs = "rebase+memory_only+pessimistic+debounced+live_query+long_backoff";
+    let record_designs = "last_writer_wins_columns+waiting_edits+slow_start";
+    for (runner_path, designs) in [
+        (NOTEBOOK_RUNNER_PATH, log_designs),
+        (ROW_RUNNER_PATH, record_designs),
+    ] {
+        TestRunner::start(runner_path, &[("design", designs)])
+            .assert_seeds_pass("quick", 0..DEFAULT_SEED_COUNT);
+    }
+}
+
 /// Each file records its design. These plans are too rare for `DEFAULT_SEED_COUNT` seeds.
 #[test]
 fn plans_of_former_false_alarms_pass() {

@@ -2,6 +2,7 @@
 
 mod backend;
 mod client;
+mod client_kinds;
 mod compacted_log;
 mod connections;
 mod defect;
@@ -22,10 +23,13 @@ use syncsim::{
 
 use crate::backend::NotesBackend;
 use crate::client::NotesClient;
+use crate::client_kinds::{KIND_NAMES, add_lenient_kind};
 use crate::defect::Defect;
 
 struct NotesEngine {
     defect: Defect,
+    /// With `defect=NAME@KIND`, the index of the only kind of client that has the defect.
+    defective_kind_index: Option<usize>,
 }
 
 impl Engine for NotesEngine {
@@ -35,18 +39,26 @@ impl Engine for NotesEngine {
 
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         let mut defect = Defect::None;
+        let mut defective_kind_index = None;
         for (key, value) in options {
             match key.as_str() {
-                "defect" => defect = Defect::parse(value)?,
+                "defect" => {
+                    let (name, kind) = value.split_once('@').unwrap_or((value, ""));
+                    defect = Defect::parse(name)?;
+                    defective_kind_index = KIND_NAMES.iter().position(|&other| other == kind);
+                }
                 _ => return Err(EngineError::new(format!("unknown engine option {key}"))),
             }
         }
-        Ok(Self { defect })
+        Ok(Self {
+            defect,
+            defective_kind_index,
+        })
     }
 
     /// Plans contain only these edit kinds. The defaults claim to survive every fault.
     fn get_contract(&self) -> Contract {
-        Contract {
+        let contract = Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
             // The outbox stores the IDs of edits.
@@ -89,6 +101,10 @@ impl Engine for NotesEngine {
                 ..ConflictPolicy::default()
             },
             ..Contract::default()
+        };
+        match self.defective_kind_index {
+            Some(_) => add_lenient_kind(contract, self.defect),
+            None => contract,
         }
     }
 
@@ -97,7 +113,16 @@ impl Engine for NotesEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<NotesClient> {
-        NotesClient::start(context, config, self.defect)
+        let own_index = context.get_client_kind_index() as usize;
+        let has_defect = self
+            .defective_kind_index
+            .is_none_or(|index| index == own_index);
+        let defect = if has_defect {
+            self.defect
+        } else {
+            Defect::None
+        };
+        NotesClient::start(context, config, defect)
     }
 
     fn start_backend(

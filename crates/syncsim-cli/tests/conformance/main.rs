@@ -17,6 +17,8 @@ mod machine_faults;
 mod misbehavior;
 #[cfg(target_os = "linux")]
 mod missing_landlock;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod mixed_clients;
 mod mixed_hosts;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod process_examples;

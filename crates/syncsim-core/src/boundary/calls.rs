@@ -143,6 +143,9 @@ macro_rules! with_declared_calls {
                 /// Like [`Context::get_version_age`], for the host that selects among separate builds.
                 #[doc(hidden)]
                 fn get_build_age(&self) -> u32;
+                /// Returns the index of the running client's kind in the contract's `client_kinds`, and otherwise 0.
+                #[doc(hidden)]
+                fn get_client_kind_index(&self) -> u32;
                 /// Returns how often the backend has been restored, and 0 on a client.
                 ///
                 /// It stands for an epoch that an operator raises with each restore. An engine whose backend gets no

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind, FaultKind, ItemEffect,
-    OptionalEditKind,
+    ClientShare, ClientShareError, ConflictPolicy, ConflictScope, Contract, DeletionPolicy,
+    EditKind, FaultKind, ItemEffect, OptionalEditKind,
 };
 use crate::index::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
 
@@ -212,14 +212,21 @@ pub enum DeploymentError {
          such an item is defined; that needs the scope `per_field`"
     )]
     PartialRow(usize),
+    #[error(transparent)]
+    ClientShare(#[from] ClientShareError),
 }
 
 impl Contract {
-    /// Checks `services` and `previous_versions`.
+    /// Checks `services`, `previous_versions` and `client_kinds`.
     pub fn check_deployment(&self) -> Result<(), DeploymentError> {
         Service::check_names(&self.services)?;
         if self.previous_versions.len() > MAX_PREVIOUS_VERSION_COUNT {
             return Err(DeploymentError::VersionCount(self.previous_versions.len()));
+        }
+        if !self.client_kinds.is_empty() {
+            // The versions of each kind were checked before the kinds were combined.
+            let shares = self.client_kinds.iter().map(|kind| &kind.share);
+            return Ok(ClientShare::check_all(shares)?);
         }
         let can_restart = self.survived_faults.contains(&FaultKind::ClientCrash);
         for (index, version) in self.previous_versions.iter().enumerate() {

@@ -95,6 +95,16 @@ define_fault_kinds! {
     }
 }
 
+impl FaultKind {
+    /// Returns whether the fault happens only to the backend, so that every client meets it.
+    pub fn is_backend_fault(self) -> bool {
+        matches!(
+            self,
+            Self::BackendCrash | Self::BackendRestore | Self::ServiceCrash
+        )
+    }
+}
+
 impl fmt::Display for FaultKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(formatter)

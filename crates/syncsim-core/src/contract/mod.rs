@@ -1,8 +1,10 @@
 //! What an engine declares about itself. Plans and oracles stay within the contract.
 
+mod client_kind;
 mod deployment;
 mod edit_kind_table;
 mod fault_kind;
+mod node_contracts;
 mod optional_edit_kind;
 pub mod schema;
 
@@ -11,11 +13,16 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::client_kind::{
+    ClientKind, ClientShare, ClientShareError, ClientShareProblem, MAX_CLIENT_KIND_COUNT,
+    MAX_CLIENT_KIND_NAME_BYTES, MAX_CLIENT_KIND_WEIGHT,
+};
 pub use self::deployment::{
     DeploymentError, MAX_PREVIOUS_VERSION_COUNT, PreviousVersion, Service, UpgradeOrder,
 };
 pub use self::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
 pub use self::fault_kind::FaultKind;
+pub use self::node_contracts::NodeContracts;
 pub use self::optional_edit_kind::OptionalEditKind;
 use self::schema::Schema;
 use crate::time::VirtualDuration;
@@ -79,6 +86,10 @@ pub struct Contract {
     pub hides_revoked_notebooks: bool,
     /// Whether a process may exit after a storage error or an eviction. It is then restarted.
     pub exits_on_storage_error: bool,
+    /// In a build with `[[clients]]`, its kinds of client. The other keys are then what all of them
+    /// promise together. The composite host sets it.
+    #[doc(hidden)]
+    pub client_kinds: Vec<ClientKind>,
     /// In a build of several parts, the `transport_timeout` of each: by the age of its version, and the
     /// name of its service or `None` for the client's part. The composite host sets it.
     #[doc(hidden)]
@@ -99,6 +110,13 @@ impl Contract {
     /// Returns false if `check` is one of `disabled_checks`.
     pub fn is_check_enabled(&self, check: Check) -> bool {
         !self.disabled_checks.contains(&check)
+    }
+
+    /// Returns whether messages may have a latency. That reorders unordered messages, and even a
+    /// constant one does, when delivery becomes prompt at the barrier.
+    pub fn allows_latency(&self) -> bool {
+        self.transport_mode == TransportMode::Ordered
+            || is_fault_allowed(self, FaultKind::MessageReordering)
     }
 }
 
@@ -132,6 +150,7 @@ impl Default for Contract {
             hides_revoked_notebooks: false,
             exits_on_storage_error: false,
             disabled_checks: BTreeSet::new(),
+            client_kinds: Vec::new(),
             part_transport_timeouts: BTreeMap::new(),
         }
     }

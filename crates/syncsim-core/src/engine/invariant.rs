@@ -14,6 +14,8 @@ type InvariantCheck<'a> = dyn Fn(&SystemState) -> Option<String> + 'a;
 pub struct Invariant<'a> {
     name: String,
     check: Box<InvariantCheck<'a>>,
+    /// The index of the only kind of client whose states it gets.
+    pub(crate) client_kind_index: Option<usize>,
 }
 
 impl<'a> Invariant<'a> {
@@ -25,6 +27,16 @@ impl<'a> Invariant<'a> {
         Self {
             name: name.into(),
             check: Box::new(check),
+            client_kind_index: None,
+        }
+    }
+
+    /// Restricts the invariant to plans with the kind of client `index`, and to the clients of that kind.
+    #[doc(hidden)]
+    pub fn restrict_to_client_kind(self, index: usize) -> Self {
+        Self {
+            client_kind_index: Some(index),
+            ..self
         }
     }
 

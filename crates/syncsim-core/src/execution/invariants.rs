@@ -56,9 +56,25 @@ impl<E: Engine> Simulation<'_, E> {
             && !(world.processes.list_indexes()).any(|process| world.runs_separate_build(process));
         let counts = &mut self.checkers.coverage.check_counts;
         *counts.entry(SETTLED_INVARIANTS_CHECK.into()).or_default() += u64::from(is_settled);
-        let state = self.collect_system_state(is_settled)?;
+        let mut state = self.collect_system_state(is_settled)?;
+        let contracts = &self.world.contracts;
+        let all_clients = contracts
+            .has_kinds()
+            .then(|| std::mem::take(&mut state.clients));
         self.world.tracer.observer.enter_model();
         for invariant in invariants {
+            if let Some(all_clients) = &all_clients {
+                // An invariant was written for the states of its own project's clients.
+                let kind_index = invariant.client_kind_index;
+                if kind_index.is_some_and(|index| !contracts.list_used_kinds().contains(&index)) {
+                    continue;
+                }
+                state.clients.clone_from(all_clients);
+                state.clients.retain(|entry| {
+                    kind_index.is_none()
+                        || contracts.find_kind_index(entry.client.into()) == kind_index
+                });
+            }
             let name = invariant.get_name();
             if let Some(message) = invariant.find_violation(&state) {
                 let message = format!(

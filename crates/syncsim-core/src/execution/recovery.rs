@@ -59,9 +59,13 @@ impl<E: Engine> Simulation<'_, E> {
             self.begin_recovery_stage();
         }
         let restarted_clients = self.sample_clients();
-        if self.survives_fault(FaultKind::ClientCrash) {
-            // Only their processes crash: no engine survives losing every copy at once.
-            for &client in &restarted_clients {
+        for &client in &restarted_clients {
+            if self
+                .world
+                .contracts
+                .survives_fault(client, FaultKind::ClientCrash)
+            {
+                // Only its processes crash: no engine survives losing every copy at once.
                 self.restart_for_recovery(client.into(), UnsyncedWrites::Keep)?;
             }
         }
@@ -123,6 +127,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
 
+    /// Returns whether the backend and every client survive `fault`.
     pub(super) fn survives_fault(&self, fault: FaultKind) -> bool {
         self.contract.survived_faults.contains(&fault)
     }
@@ -265,10 +270,8 @@ impl<E: Engine> Simulation<'_, E> {
             None if self.draw_full_wipe().is_some() && self.may_wipe_all_clients() => {
                 self.plan.clients.iter().map(|client| client.id).collect()
             }
-            None if self.survives_fault(FaultKind::Wipe) => {
-                self.select_wiped_clients(excluded_clients, None)
-            }
-            Some(_) | None => Vec::new(),
+            None => self.select_wiped_clients(excluded_clients, None),
+            Some(_) => Vec::new(),
         }
     }
 
@@ -332,6 +335,7 @@ impl<E: Engine> Simulation<'_, E> {
             }
             let Some(&client) = (members.iter())
                 .filter(|member| !excluded_clients.contains(member))
+                .filter(|&&member| self.world.contracts.survives_fault(member, FaultKind::Wipe))
                 .filter(|&&member| !self.holds_last_copy(member, &wiped_clients))
                 .min_by_key(|member| key.derive(member.0.into()))
             else {

@@ -44,7 +44,11 @@ impl<E: Engine> Simulation<'_, E> {
         let is_idle = self.is_idle();
         let is_measured = is_idle || self.plan.settlement.quiescence_period > VirtualDuration::ZERO;
         let coverage = &mut self.checkers.coverage;
-        coverage.count_check(&self.contract, Check::EndlessActivity, is_measured.into());
+        coverage.count_check(
+            &self.world.contracts,
+            Check::EndlessActivity,
+            is_measured.into(),
+        );
         if is_idle {
             return Ok(at_timeout);
         }

@@ -54,6 +54,7 @@ impl From<Box<Violation>> for Abort {
 pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) engine: &'a E,
     pub(super) plan: &'a Plan,
+    /// What all clients promise together. `World::get_contract` has that of one.
     pub(super) contract: Rc<Contract>,
     pub(super) world: World,
     pub(super) model: E::Model,
@@ -94,7 +95,8 @@ pub(crate) struct Simulation<'a, E: Engine> {
 
 impl<'a, E: Engine> Simulation<'a, E> {
     pub(super) fn new(engine: &'a E, plan: &'a Plan, mut observer: Box<dyn Observer>) -> Self {
-        let contract = Rc::new(engine.get_contract());
+        let contracts = Rc::new(plan.resolve_contracts(engine.get_contract()));
+        let contract = contracts.shared.clone();
         observer.enter_model();
         let implicit_member = plan.find_implicit_member();
         let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -108,19 +110,14 @@ impl<'a, E: Engine> Simulation<'a, E> {
             .iter()
             .filter(|step| matches!(step.action, Action::Edit(_)))
             .count() as u32;
-        let world = World::new(plan, &contract, observer);
+        let world = World::new(plan, contracts.clone(), observer);
         let model = engine.create_model(plan, &contract);
         Self {
             engine,
             plan,
             instances: world.processes.map(|_| Instance::Stopped),
             continuations: world.processes.map(|_| None),
-            checkers: Checkers::new(
-                plan,
-                contract.clone(),
-                world.table.clone(),
-                ViewLog::new(&model),
-            ),
+            checkers: Checkers::new(plan, contracts, world.table.clone(), ViewLog::new(&model)),
             access: AccessState::default(),
             value_renamer: None,
             world,

@@ -97,12 +97,15 @@ impl KindTable {
     }
 
     /// Returns the indexes of the fields of `collection` for which the contract has `operation`.
+    /// `is_allowed` selects the kinds that the author has.
     pub(super) fn list_declared_fields(
         &self,
         collection: &Rc<Collection>,
         operation: SchemaOperation,
+        is_allowed: impl Fn(&EditKind) -> bool,
     ) -> Vec<usize> {
-        (self.list_declared_kinds(collection, operation))
+        self.list_declared_kinds(collection, operation)
+            .filter(|(kind, _)| is_allowed(kind))
             .flat_map(|(_, kind)| kind.field_indexes.iter().copied())
             .collect()
     }
@@ -132,6 +135,17 @@ impl KindTable {
             (substitute.field_index).is_none_or(|index| meaning.field_indexes.contains(&index))
         })?;
         Some(kind)
+    }
+
+    /// Returns whether only other authors create the items of `collection`. `is_allowed` selects the
+    /// kinds that this author has.
+    pub(super) fn is_created_by_others(
+        &self,
+        collection: &Rc<Collection>,
+        is_allowed: impl Fn(&EditKind) -> bool,
+    ) -> bool {
+        let mut kinds = self.list_declared_kinds(collection, SchemaOperation::Create);
+        kinds.next().is_some_and(|(kind, _)| !is_allowed(kind))
     }
 
     pub(super) fn is_creation(&self, kind: &EditKind) -> bool {

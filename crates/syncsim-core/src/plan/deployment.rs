@@ -14,6 +14,10 @@ pub(crate) enum DeploymentMismatch {
     MissingVersion(StepId),
     #[error("the engine needs the service {0:?}, which is not in the plan's topology")]
     MissingService(String),
+    #[error(
+        "the plan has a client of the kind {0:?}, which is not among the build's `[[clients]]`"
+    )]
+    UnknownClientKind(String),
 }
 
 impl Plan {
@@ -57,6 +61,10 @@ impl Plan {
         };
         if let Some(service) = contract.services.iter().find(is_missing) {
             return Err(DeploymentMismatch::MissingService(service.name.clone()));
+        }
+        let mut kind_names = self.list_client_kinds().map(|(_, name)| name);
+        if let Some(name) = kind_names.find(|name| contract.find_client_kind(name).is_none()) {
+            return Err(DeploymentMismatch::UnknownClientKind(name.to_owned()));
         }
         if !contract.previous_versions.is_empty() {
             return Ok(());

@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 pub mod action;
+mod client_kinds;
 mod deployment;
 mod limits;
 mod parameters;

@@ -28,20 +28,22 @@ pub struct Step {
 
 impl Step {
     /// Returns one line that says what the step does, without its time. It has the name that the plan's
-    /// `topology` gives to the step's process.
+    /// `topology` gives to the step's process, and the kind of its client.
     pub fn describe_action(&self, topology: Option<&Topology>) -> String {
         fmt::from_fn(|formatter| self.write_action(formatter, topology)).to_string()
     }
 
     fn write_action(&self, output: &mut Formatter<'_>, topology: Option<&Topology>) -> fmt::Result {
         self.action.as_kind().write_description(output, self.id)?;
-        let Some(process) = self.process else {
-            return Ok(());
-        };
-        match topology.and_then(|topology| topology.processes.get(process.0 as usize)) {
-            Some(plan) if !plan.name.is_empty() => write!(output, " ({})", plan.name),
-            _ => write!(output, " ({process})"),
+        if let Some(process) = self.process {
+            match topology.and_then(|topology| topology.processes.get(process.0 as usize)) {
+                Some(plan) if !plan.name.is_empty() => write!(output, " ({})", plan.name)?,
+                _ => write!(output, " ({process})")?,
+            }
         }
+        let client = self.action.list_clients().next();
+        let kind = client.and_then(|client| topology?.find_client_kind(client.into()));
+        kind.map_or(Ok(()), |name| write!(output, " [{name}]"))
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
+use crate::contract::ClientShare;
 use crate::id::{ClientId, NodeId};
 use crate::index::{
     DeviceIndex, MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES, ProcessIndex, TableIndex,
@@ -23,11 +25,38 @@ pub struct Topology {
 }
 
 /// A disk with its page cache, a wall clock and a network link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DevicePlan {
     /// The client or the backend that the device belongs to.
     pub node: NodeId,
+    /// The name of the client's kind, in a build with `[[clients]]`. `None` then means the first.
+    #[serde(default)]
+    pub client_kind: Option<String>,
+}
+
+impl DevicePlan {
+    /// Returns a device of `node` that names no kind.
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            client_kind: None,
+        }
+    }
+}
+
+/// JSON omits an absent kind, so that a plan without kinds has the text that earlier releases read.
+/// `skip_serializing_if` would also omit it in postcard, which has no field names.
+impl Serialize for DevicePlan {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_kind = self.client_kind.is_some() || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("DevicePlan", 1 + usize::from(has_kind))?;
+        fields.serialize_field("node", &self.node)?;
+        if has_kind {
+            fields.serialize_field("client_kind", &self.client_kind)?;
+        }
+        fields.end()
+    }
 }
 
 /// One instance of an engine's client or backend, with its own memory, timers and connections.
@@ -62,6 +91,8 @@ pub enum TopologyError {
     LongName(ProcessIndex),
     #[error("{0} has two processes with the name {1:?}")]
     RepeatedName(NodeId, String),
+    #[error("{0} has a `client_kind` that is not the name of a kind, or belongs to the backend")]
+    ClientKind(DeviceIndex),
 }
 
 impl Topology {
@@ -69,6 +100,12 @@ impl Topology {
     pub fn find_node(&self, process: ProcessIndex) -> Option<NodeId> {
         let device = self.processes.get(process.to_usize())?.device;
         Some(self.devices.get(device.to_usize())?.node)
+    }
+
+    /// Returns the name of the kind of `node`, if its device has one.
+    pub fn find_client_kind(&self, node: NodeId) -> Option<&str> {
+        let device = self.devices.iter().find(|device| device.node == node)?;
+        device.client_kind.as_deref()
     }
 
     /// Returns the names of the backend's processes, the main one first.
@@ -83,6 +120,11 @@ impl Topology {
     pub(super) fn validate(&self, clients: &BTreeSet<ClientId>) -> Result<(), TopologyError> {
         let mut names = BTreeMap::<NodeId, BTreeSet<&str>>::new();
         for (device, plan) in (0..).map(DeviceIndex).zip(&self.devices) {
+            let is_valid_kind =
+                |name: &str| plan.node != NodeId::Backend && ClientShare::is_valid_name(name);
+            if !plan.client_kind.as_deref().is_none_or(is_valid_kind) {
+                return Err(TopologyError::ClientKind(device));
+            }
             let is_repeated = names.insert(plan.node, BTreeSet::new()).is_some();
             match plan.node {
                 NodeId::Client(client) if !clients.contains(&client) => {
@@ -150,7 +192,7 @@ impl Topology {
     /// Returns one device with one unnamed process for the backend, then for each of `clients`.
     pub fn create_default(clients: impl IntoIterator<Item = ClientId>) -> Self {
         let nodes = std::iter::once(NodeId::Backend).chain(clients.into_iter().map(NodeId::Client));
-        let devices: Vec<_> = nodes.map(|node| DevicePlan { node }).collect();
+        let devices: Vec<_> = nodes.map(DevicePlan::new).collect();
         let create_process = |index| ProcessPlan {
             device: DeviceIndex(index),
             ..ProcessPlan::default()

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::expectation::StateComparison;
-use crate::contract::{Check, Contract};
+use crate::contract::{Check, FaultKind, NodeContracts};
 use crate::excuse::ExcuseReason;
 use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
 use crate::unknown_name::{UnknownName, implement_open_enum};
@@ -244,7 +244,7 @@ pub const UNJUDGED_CREATIONS_COUNTER: &str = "leak_unjudged_creations";
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// How often each fault fired, by fault kind or `fault_point:NAME`.
+    /// How often each fault fired, by fault kind, `fault_point:NAME` or `FAULT@CLIENT_KIND`.
     pub fault_counts: BTreeMap<String, u64>,
     /// How often each "sometimes" assertion held. Declared ones that never held have the count 0.
     pub sometimes_counts: BTreeMap<String, u64>,
@@ -294,9 +294,14 @@ impl Coverage {
         .into_iter()
     }
 
-    /// Adds `count` to the counter of `check`, unless `contract` switches it off.
-    pub(crate) fn count_check(&mut self, contract: &Contract, check: Check, count: u64) {
-        if contract.is_check_enabled(check) {
+    /// Returns the key in `fault_counts` of the faults that the clients of `client_kind` have met.
+    pub fn format_kind_key(fault: FaultKind, client_kind: &str) -> String {
+        format!("{fault}@{client_kind}")
+    }
+
+    /// Adds `count` to the counter of `check`, unless it is switched off for every client.
+    pub(crate) fn count_check(&mut self, contracts: &NodeContracts, check: Check, count: u64) {
+        if contracts.has_any_client(|contract| contract.is_check_enabled(check)) {
             *self.check_counts.entry(check.to_string()).or_default() += count;
         }
     }

@@ -1,9 +1,10 @@
 //! The faults that apply to every process.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use super::network::{Conditions, ProxyFault, ProxyRule};
-use crate::contract::Contract;
+use crate::contract::NodeContracts;
 use crate::distribution::{Distribution, Sampler};
 use crate::id::{ClientId, StepId};
 use crate::random::{Probability, RandomKey};
@@ -12,8 +13,6 @@ use crate::time::VirtualDuration;
 /// The duration of a sync unless a `SyncLatency` step says otherwise.
 const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
 
-/// The default value has none.
-#[derive(Default)]
 pub(crate) struct AmbientFaults {
     pub(crate) conditions: Conditions,
     /// The oldest first.
@@ -23,10 +22,12 @@ pub(crate) struct AmbientFaults {
 }
 
 impl AmbientFaults {
-    pub(super) fn new(contract: &Contract) -> Self {
+    pub(crate) fn new(contracts: Rc<NodeContracts>) -> Self {
         Self {
-            conditions: Conditions::new(contract),
-            ..Self::default()
+            conditions: Conditions::new(contracts),
+            proxy_rules: Vec::new(),
+            sync_latency: None,
+            fault_points: BTreeMap::new(),
         }
     }
 

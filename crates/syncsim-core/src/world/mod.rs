@@ -32,7 +32,7 @@ use self::process::timers::Timers;
 use self::scheduler::Scheduler;
 use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
 use self::tracer::Tracer;
-use crate::contract::Contract;
+use crate::contract::{Contract, FaultKind, NodeContracts};
 use crate::engine::EngineError;
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
@@ -68,7 +68,7 @@ pub(crate) struct World {
     backend_backups: BackendBackups,
     pub(crate) faults: AmbientFaults,
     pub(crate) read_only_members: BTreeSet<(ClientId, NotebookId)>,
-    pub(crate) contract: Contract,
+    pub(crate) contracts: Rc<NodeContracts>,
     pub(crate) counters: Counters,
     /// Those that the checkers have not received yet, the oldest first.
     pub(crate) observations: Vec<ObservationRecord>,
@@ -79,7 +79,11 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(plan: &Plan, contract: &Contract, observer: Box<dyn Observer>) -> Self {
+    pub(crate) fn new(
+        plan: &Plan,
+        contracts: Rc<NodeContracts>,
+        observer: Box<dyn Observer>,
+    ) -> Self {
         let table = Rc::new(ProcessTable::from_plan(plan));
         Self {
             now: VirtualTime(0),
@@ -94,14 +98,14 @@ impl World {
             devices: table.device_processes.map(|_| Device::new()),
             timers: Timers::default(),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
-            connections: Connections::new(contract.transport_mode),
+            connections: Connections::default(),
             payloads: Payloads::default(),
             proxy: Proxy::default(),
             backend_backups: BackendBackups::default(),
-            faults: AmbientFaults::new(contract),
+            faults: AmbientFaults::new(contracts.clone()),
             read_only_members: BTreeSet::new(),
-            contract: contract.clone(),
-            counters: Counters::new(contract),
+            counters: Counters::new(contracts.clone()),
+            contracts,
             observations: Vec::new(),
             missing_api: None,
             tracer: Tracer::new(observer),
@@ -113,6 +117,25 @@ impl World {
     #[inline(always)]
     pub(crate) fn get_node_id(&self, process: ProcessIndex) -> NodeId {
         self.processes[process].get_node_id()
+    }
+
+    /// Returns the contract of the node of `process`.
+    #[inline(always)]
+    pub(crate) fn get_contract(&self, process: ProcessIndex) -> &Contract {
+        self.contracts.get_contract(self.get_node_id(process))
+    }
+
+    /// Counts `count` faults that have hit `process`.
+    #[inline]
+    pub(crate) fn count_fault(&mut self, process: ProcessIndex, fault: FaultKind, count: u64) {
+        let node = self.get_node_id(process);
+        self.counters.count_fault([Some(node), None], fault, count);
+    }
+
+    /// Counts one fault of a message between `processes`.
+    fn count_link_fault(&mut self, processes: [ProcessIndex; 2], fault: FaultKind) {
+        let nodes = processes.map(|process| Some(self.get_node_id(process)));
+        self.counters.count_fault(nodes, fault, 1);
     }
 
     /// Returns the device that `process` runs on.

@@ -39,7 +39,7 @@ fn create_topology() -> Topology {
         name: name.to_owned(),
     };
     Topology {
-        devices: nodes.map(|node| DevicePlan { node }).into(),
+        devices: nodes.map(DevicePlan::new).into(),
         processes: processes.map(create_process).into(),
     }
 }

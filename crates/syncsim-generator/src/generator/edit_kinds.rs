@@ -1,9 +1,16 @@
 //! The weights of the contract's edit kinds, whichever model the scenario was written for.
 
+use std::collections::BTreeMap;
+
 use syncsim_core::contract::schema::SchemaEditKind;
-use syncsim_core::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
+use syncsim_core::contract::{
+    EditKind, ItemEffect, NodeContracts, OptionalEditKind, get_item_effect,
+};
+use syncsim_core::id::ClientId;
+use syncsim_core::plan::Action;
 use syncsim_core::random::{Probability, RandomKey};
 
+use super::Generator;
 use super::features::FeatureSelection;
 use super::weighted_index::WeightedIndex;
 use crate::error::GenerationError;
@@ -15,6 +22,9 @@ const SCHEMA_KINDS_PER_RELATED_KIND: u64 = 8;
 pub(super) struct EditKinds<'a> {
     kinds: Vec<&'a EditKind>,
     weights: WeightedIndex,
+    contracts: &'a NodeContracts,
+    /// For each kind of client, `weights` without the edit kinds that it lacks.
+    client_weights: BTreeMap<usize, WeightedIndex>,
     /// The contract's kind that creates an item of each collection. A model without a schema has at
     /// most one.
     creations: Vec<&'a EditKind>,
@@ -26,7 +36,7 @@ impl<'a> EditKinds<'a> {
         features: &FeatureSelection<'a>,
         key: RandomKey,
     ) -> Result<Self, GenerationError> {
-        let key = key.derive_named("edit_weights");
+        let key = key.derive_named("workload").derive_named("edit_weights");
         let kinds: Vec<_> = features.contract.edit_kinds.iter().collect();
         let stated: Vec<_> = (0..)
             .zip(&workload.edit_weights)
@@ -51,14 +61,43 @@ impl<'a> EditKinds<'a> {
             let names: Vec<_> = kinds.iter().map(ToString::to_string).collect();
             return Err(GenerationError::NoEditWeight { kinds: names });
         }
+        let stated_weights = weights.clone();
         features.vary_weights("edit_kinds", Probability::from_percent(60), &mut weights);
         let creations = kinds
             .iter()
             .copied()
             .filter(|kind| get_item_effect(kind) == ItemEffect::Create)
             .collect();
+        let contracts = features.contracts;
+        let mut client_weights = BTreeMap::new();
+        for &index in contracts.list_used_kinds() {
+            let client_kind = &contracts.shared.client_kinds[index];
+            let restrict_weights = |weights: &Vec<u64>| -> Vec<u64> {
+                let entries = kinds.iter().zip(weights);
+                entries
+                    .map(|(&kind, weight)| {
+                        weight * u64::from(client_kind.edit_kinds.contains(kind))
+                    })
+                    .collect()
+            };
+            // The swarm variation may have kept only edit kinds of other clients.
+            let mut candidates = [&weights, &stated_weights]
+                .map(restrict_weights)
+                .into_iter();
+            let Some(own_weights) =
+                candidates.find(|weights| weights.iter().any(|&weight| weight > 0))
+            else {
+                let names = client_kind.edit_kinds.iter().map(ToString::to_string);
+                return Err(GenerationError::NoEditWeight {
+                    kinds: names.collect(),
+                });
+            };
+            client_weights.insert(index, WeightedIndex::new(own_weights));
+        }
         Ok(Self {
             kinds,
+            contracts,
+            client_weights,
             weights: WeightedIndex::new(weights),
             creations,
         })
@@ -81,8 +120,37 @@ impl<'a> EditKinds<'a> {
         (Some(self.creations[index]), index)
     }
 
-    pub fn draw_kind(&self, key: RandomKey) -> &'a EditKind {
-        self.kinds[self.weights.draw_index(key)]
+    /// Returns an edit kind that `author` has.
+    pub fn draw_kind(&self, author: ClientId, key: RandomKey) -> &'a EditKind {
+        let kind_index = self.contracts.find_kind_index(author.into());
+        let weights = kind_index.map_or(&self.weights, |index| &self.client_weights[&index]);
+        self.kinds[weights.draw_index(key)]
+    }
+}
+
+impl Generator<'_> {
+    /// Gives another kind to each edit whose author lacks its own. That is an edit which has become a
+    /// creation or part of an import, or which has passed to its notebook's owner.
+    pub(super) fn replace_undeclared_edits(&mut self, edit_kinds: &EditKinds<'_>) {
+        let contracts = self.features.contracts;
+        if !contracts.has_kinds() {
+            return;
+        }
+        let key = self.key.derive_named("undeclared_edits");
+        for step in &mut self.steps[..self.edit_count] {
+            if let Action::Edit(edit) = &mut step.action
+                && !contracts
+                    .get_contract(edit.client)
+                    .edit_kinds
+                    .contains(&edit.kind)
+            {
+                edit.kind = edit_kinds
+                    .draw_kind(edit.client, key.derive(step.id.0.into()))
+                    .clone();
+                // The target may be in another collection, so the model selects one.
+                edit.target = None;
+            }
+        }
     }
 }
 

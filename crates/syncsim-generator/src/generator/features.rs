@@ -1,8 +1,9 @@
 //! Which features a seed gets: those that the contract allows and that swarm variation keeps.
 
-use syncsim_core::contract::{Contract, FaultKind, TransportMode, is_fault_allowed};
+use syncsim_core::contract::{Contract, FaultKind, NodeContracts, is_fault_allowed};
 use syncsim_core::distribution::Distribution;
-use syncsim_core::plan::MAX_MESSAGE_DELAY;
+use syncsim_core::id::NodeId;
+use syncsim_core::plan::{MAX_MESSAGE_DELAY, Step};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::VirtualDuration;
 
@@ -10,7 +11,9 @@ use super::choose_value;
 use crate::scenario::Scenario;
 
 pub(super) struct FeatureSelection<'a> {
+    /// What all clients of the plan promise together.
     pub contract: &'a Contract,
+    pub contracts: &'a NodeContracts,
     /// `None` without swarm variation.
     swarm: Option<Swarm>,
 }
@@ -23,11 +26,12 @@ struct Swarm {
 }
 
 impl<'a> FeatureSelection<'a> {
-    pub fn new(scenario: &Scenario, contract: &'a Contract, key: RandomKey) -> Self {
+    pub fn new(scenario: &Scenario, contracts: &'a NodeContracts, key: RandomKey) -> Self {
         let key = key.derive_named("swarm");
         let fault_probability = Probability::from_percent(choose_value(key, &[15, 35, 50, 65, 90]));
         Self {
-            contract,
+            contract: &contracts.shared,
+            contracts,
             swarm: scenario.swarm.then_some(Swarm {
                 key,
                 fault_probability,
@@ -39,15 +43,39 @@ impl<'a> FeatureSelection<'a> {
         self.swarm.is_some()
     }
 
+    /// Returns whether the plan may have a fault of `kind` on any node.
     pub fn is_fault_allowed(&self, kind: FaultKind) -> bool {
-        is_fault_allowed(self.contract, kind)
+        if kind.is_backend_fault() {
+            return self.is_allowed_on(NodeId::Backend, kind);
+        }
+        self.contracts
+            .has_any_client(|contract| is_fault_allowed(contract, kind))
     }
 
-    /// A latency reorders unordered messages, so it needs the contract's permission. Even a constant
-    /// one does, when delivery becomes prompt at the barrier.
+    /// Returns whether `node` may get a fault of `kind`. One of the backend needs that of all clients.
+    pub fn is_allowed_on(&self, node: impl Into<NodeId>, kind: FaultKind) -> bool {
+        is_fault_allowed(self.contracts.get_contract(node), kind)
+    }
+
+    /// Removes from `step` what the kind of its client has not declared. Returns false if that is all of it.
+    pub fn restrict_to_contracts(&self, step: &mut Step) -> bool {
+        if !self.contracts.has_kinds() {
+            return true;
+        }
+        let is_allowed = |kind| {
+            step.holds_for_nodes(self.contracts, |contract| is_fault_allowed(contract, kind))
+        };
+        if !step.find_fault_kind().is_none_or(is_allowed) {
+            return false;
+        }
+        if !step.find_added_fault_kind().is_none_or(is_allowed) {
+            step.remove_added_fault();
+        }
+        true
+    }
+
     pub fn may_vary_latency(&self) -> bool {
-        self.contract.transport_mode == TransportMode::Ordered
-            || self.is_fault_allowed(FaultKind::MessageReordering)
+        self.contracts.has_any_client(Contract::allows_latency)
     }
 
     /// Returns whether the feature `name`, which injects faults of `kind`, is on in this seed.

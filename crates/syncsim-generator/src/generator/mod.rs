@@ -8,6 +8,7 @@ mod absences;
 mod aiming;
 mod bulk_import;
 mod client_classes;
+mod client_kinds;
 mod disabled_features;
 mod edit_ids;
 mod edit_kinds;
@@ -39,6 +40,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 use self::aiming::targeting::FaultTargeting;
 use self::client_classes::ClientClasses;
 pub use self::disabled_features::{DisabledFeatures, list_disabled_features};
+use self::edit_kinds::EditKinds;
 pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
 use self::notebooks::Notebooks;
@@ -57,15 +59,25 @@ pub fn generate_plan(
 ) -> Result<Plan, GenerationError> {
     scenario.validate()?;
     let key = derive_plan_key(seed);
-    let features = FeatureSelection::new(scenario, contract, key);
+
     let Dimensions {
         client_count,
         duration,
         session_time,
         long_session,
     } = draw_dimensions(scenario, key);
+    let contracts = client_kinds::assign_client_kinds(scenario, contract, client_count, key);
+    let features = FeatureSelection::new(scenario, &contracts, key);
     let notebooks = Notebooks::draw_memberships(scenario, &features, client_count, key);
-    let mut edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
+    let edit_kinds = EditKinds::new(&scenario.workload, &features, key)?;
+    let mut edits = workload::generate_edits(
+        scenario,
+        &features,
+        &edit_kinds,
+        &notebooks,
+        session_time,
+        key,
+    );
     let import =
         bulk_import::insert_bulk_import(&scenario.workload, &features, &notebooks, &mut edits, key);
     let mut generator = Generator {
@@ -74,12 +86,13 @@ pub fn generate_plan(
             scenario,
             &edits,
             &notebooks,
+            &contracts,
             client_count,
             session_time.into(),
             key,
         ),
         classes: ClientClasses::new(scenario, &features, key),
-        topology: TopologyBuilder::new(scenario, contract, client_count, key),
+        topology: TopologyBuilder::new(scenario, &contracts, client_count, key),
         features,
         key,
         client_count,
@@ -94,6 +107,7 @@ pub fn generate_plan(
         Some(_) => generator.add_long_session_faults(),
         None => generator.add_faults(duration),
     }
+    generator.replace_undeclared_edits(&edit_kinds);
     generator.add_reads();
     generator.distribute_steps_over_tabs();
     generator.add_service_latency();
@@ -149,7 +163,7 @@ impl Generator<'_> {
         self.steps.len() > MAX_GENERATED_STEP_COUNT as usize
     }
 
-    /// Adds a step, unless `at` is after the barrier.
+    /// Adds a step, unless `at` is after the barrier, or the kind of its client lacks its fault.
     fn add_step(&mut self, at: VirtualTime, action: Action) {
         self.add_process_step(at, action, None);
     }
@@ -168,12 +182,15 @@ impl Generator<'_> {
             *duration = (*duration).min(self.end - at);
         }
         let id = StepId(self.steps.len() as u32 + 1);
-        self.steps.push(Step {
+        let mut step = Step {
             id,
             at,
             action,
             process,
-        });
+        };
+        if self.features.restrict_to_contracts(&mut step) {
+            self.steps.push(step);
+        }
     }
 
     /// Returns one key for each fault of the feature `name`, and none if the feature is off.

@@ -1,6 +1,6 @@
 //! The size of a seed's plan, which takes a few draws instead of the plan's generation.
 
-use syncsim_core::contract::Contract;
+use syncsim_core::contract::{Contract, NodeContracts};
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{MAX_CLIENT_COUNT, MAX_DURATION};
@@ -73,8 +73,8 @@ pub fn estimate_plan_size(scenario: &Scenario, seed: Seed) -> PlanSize {
         session_time,
         ..
     } = draw_dimensions(scenario, key);
-    let contract = Contract::default();
-    let features = FeatureSelection::new(scenario, &contract, key);
+    let contracts = NodeContracts::new(Contract::default(), []);
+    let features = FeatureSelection::new(scenario, &contracts, key);
     let edit_count = workload::draw_edit_count(scenario, key) as u64;
     PlanSize {
         client_count,

@@ -93,7 +93,12 @@ impl Generator<'_> {
     /// Adds reads before the persistence delay that precedes a restart, at the start, and once the
     /// client has loaded its storage.
     fn add_restart_reads(&mut self, restart: Restart, key: RandomKey) {
-        let lead_time = self.features.contract.persistence_delay + LOAD_TIME;
+        let lead_time = self
+            .features
+            .contracts
+            .get_contract(restart.client)
+            .persistence_delay
+            + LOAD_TIME;
         if let Some(time) = restart.stopped_at.0.checked_sub(lead_time.0) {
             self.add_read(VirtualTime(time), restart.client, 0);
         }

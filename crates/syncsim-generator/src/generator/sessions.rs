@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use syncsim_core::contract::FaultKind;
+use syncsim_core::contract::{FaultKind, is_fault_allowed};
 use syncsim_core::plan::{Action, action};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
@@ -73,7 +73,8 @@ impl Generator<'_> {
     ) -> Option<Range<VirtualTime>> {
         let key = self.key.derive_named("sessions");
         let total_pause = VirtualTime::from(duration) - self.end;
-        if total_pause.0 == 0 || !self.features.is_fault_allowed(FaultKind::Suspension) {
+        // A client that ran through the pauses would cost their heartbeats.
+        if total_pause.0 == 0 || !is_fault_allowed(self.features.contract, FaultKind::Suspension) {
             return None;
         }
         let pause_count = self

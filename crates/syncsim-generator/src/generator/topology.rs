@@ -3,7 +3,7 @@
 //! It begins with one process for each node and the contract's services. Faults then add
 //! processes. Rows are only appended, so an index stays valid.
 
-use syncsim_core::contract::{Contract, Service};
+use syncsim_core::contract::{NodeContracts, Service};
 use syncsim_core::id::{ClientId, NodeId};
 use syncsim_core::index::{DeviceIndex, ProcessIndex};
 use syncsim_core::plan::{DevicePlan, ProcessPlan, Topology};
@@ -19,7 +19,7 @@ pub(super) struct TopologyBuilder {
 impl TopologyBuilder {
     pub fn new(
         scenario: &Scenario,
-        contract: &Contract,
+        contracts: &NodeContracts,
         client_count: u32,
         key: RandomKey,
     ) -> Self {
@@ -27,20 +27,21 @@ impl TopologyBuilder {
             topology: Topology::create_default((0..client_count).map(ClientId)),
             client_count,
         };
+        for device in &mut builder.topology.devices {
+            device.client_kind = contracts.find_kind_name(device.node).map(String::from);
+        }
         let key = key.derive_named("optional_services");
         let probability = scenario.services.optional_probability.sample(key);
         let has_optional_services = key.derive(0).draw_bool(probability);
         let is_present = |service: &&Service| has_optional_services || !service.is_optional;
-        let mut services = contract.services.iter().filter(is_present);
+        let mut services = contracts.shared.services.iter().filter(is_present);
         if let Some(main_service) = services.next() {
             builder.topology.processes[0].name = main_service.name.clone();
         }
         for service in services {
             let devices = &mut builder.topology.devices;
             let device = DeviceIndex(devices.len() as u32);
-            devices.push(DevicePlan {
-                node: NodeId::Backend,
-            });
+            devices.push(DevicePlan::new(NodeId::Backend));
             builder.add_process(device, service.name.clone());
         }
         builder

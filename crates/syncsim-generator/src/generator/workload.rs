@@ -16,7 +16,7 @@ use super::features::FeatureSelection;
 use super::items::NotebookItems;
 use super::notebooks::Notebooks;
 use super::weighted_index::WeightedIndex;
-use crate::error::GenerationError;
+
 use crate::scenario::{MAX_EDIT_COUNT, MAX_ENTRY_COUNT, Scenario, Workload};
 
 /// Only this many of a notebook's oldest items are drawn by popularity.
@@ -38,10 +38,11 @@ struct ScheduledEdit {
 pub(super) fn generate_edits(
     scenario: &Scenario,
     features: &FeatureSelection<'_>,
+    kinds: &EditKinds<'_>,
     notebooks: &Notebooks,
     duration: VirtualDuration,
     key: RandomKey,
-) -> Result<Vec<Step>, GenerationError> {
+) -> Vec<Step> {
     let workload = &scenario.workload;
     let edit_count = draw_edit_count(scenario, key);
     let key = key.derive_named("workload");
@@ -56,7 +57,7 @@ pub(super) fn generate_edits(
         .note_zipf_exponent
         .sample(key.derive_named("note_zipf_exponent"));
     let mut chooser = EditChooser {
-        kinds: EditKinds::new(workload, features, key)?,
+        kinds,
         popularity: WeightedIndex::from_zipf(exponent, edit_count.min(MAX_POPULAR_ITEM_COUNT)),
         insert_bytes: Sampler::new(&workload.insert_bytes),
         delete_bytes: Sampler::new(&workload.delete_bytes),
@@ -78,7 +79,7 @@ pub(super) fn generate_edits(
         let key = key.derive_named("large_inserts");
         enlarge_insertions(workload, features.contract, &mut steps, key);
     }
-    Ok(steps)
+    steps
 }
 
 /// Gives a few edits a size at which engines split messages, pages and storage blocks.
@@ -194,7 +195,7 @@ fn schedule_edits(
 }
 
 struct EditChooser<'a> {
-    kinds: EditKinds<'a>,
+    kinds: &'a EditKinds<'a>,
     popularity: WeightedIndex,
     insert_bytes: Sampler<u32>,
     delete_bytes: Sampler<u32>,
@@ -212,7 +213,7 @@ impl EditChooser<'_> {
         edit: &ScheduledEdit,
         key: RandomKey,
     ) -> EditIntent {
-        let mut kind = self.kinds.draw_kind(key.derive_named("kind"));
+        let mut kind = self.kinds.draw_kind(edit.client, key.derive_named("kind"));
         let target_key = key.derive_named("target");
         let (creation, index) = self.kinds.select_collection(kind, target_key.derive(1));
         let collections = &mut self.items[edit.notebook.0 as usize];

@@ -16,6 +16,7 @@ pub(super) struct Lane {
     pub node: NodeId,
     /// `None` if the node has one process, or no record has named one yet.
     pub process: Option<String>,
+    pub client_kind: Option<String>,
 }
 
 pub(super) struct Lanes {
@@ -43,6 +44,11 @@ impl Lanes {
         let create_lane = |node| Lane {
             node,
             process: None,
+            client_kind: plan
+                .topology
+                .as_ref()
+                .and_then(|topology| topology.find_client_kind(node))
+                .map(String::from),
         };
         let omitted_clients = plan
             .clients
@@ -80,6 +86,7 @@ impl Lanes {
         self.lanes.push(Lane {
             node,
             process: Some(name.to_owned()),
+            client_kind: self.lanes[first.0].client_kind.clone(),
         });
         Some(LaneIndex(self.lanes.len() - 1))
     }

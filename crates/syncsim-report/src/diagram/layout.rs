@@ -238,11 +238,17 @@ impl<'a> LayoutBuilder<'a> {
         if name.len() > max_character_count {
             name = name.replace("client ", "c");
         }
-        let y = if lane.process.is_some() { 11 } else { 18 };
+        let details = Vec::from_iter(
+            lane.client_kind
+                .iter()
+                .chain(&lane.process)
+                .map(String::as_str),
+        );
+        let y = if details.is_empty() { 18 } else { 11 };
         let create_label = |y, text: &str| Label::new(x, y, "", text, max_character_count);
         LaneHeader {
             node: create_label(y, &name),
-            process: lane.process.as_deref().map(|name| create_label(26, name)),
+            process: (!details.is_empty()).then(|| create_label(26, &details.join(" "))),
         }
     }
 

@@ -69,7 +69,7 @@ pub enum ShrinkStatus {
 pub struct FailureGroupKey {
     pub oracle: Oracle,
     pub kind: String,
-    /// The fault kinds and edit kinds left after shrinking; empty for a failure that was not shrunk.
+    /// The kinds of fault, edit and client left after shrinking; empty for a failure that was not shrunk.
     pub step_kinds: BTreeSet<String>,
 }
 
@@ -92,6 +92,13 @@ pub fn get_step_kind_name(step: &Step) -> String {
     }
 }
 
+/// Returns the entries of `step_kinds` for the kinds of client that `plan` names, such as `web_client`.
+pub fn list_client_kind_labels(plan: &Plan) -> impl Iterator<Item = String> {
+    plan.list_kind_names()
+        .into_iter()
+        .map(|name| format!("{name}_client"))
+}
+
 /// Orders the members of a group. The one with the lowest rank, and then seed, is its example.
 pub fn compute_example_rank(shrunk_step_count: Option<u32>) -> u64 {
     shrunk_step_count.map_or(u64::MAX, u64::from)
@@ -99,7 +106,9 @@ pub fn compute_example_rank(shrunk_step_count: Option<u32>) -> u64 {
 
 impl ShrunkFailure {
     pub fn get_group_key(&self) -> FailureGroupKey {
-        FailureGroupKey::new(&self.violation, &self.plan.steps)
+        let mut key = FailureGroupKey::new(&self.violation, &self.plan.steps);
+        key.step_kinds.extend(list_client_kind_labels(&self.plan));
+        key
     }
 }
 

@@ -4,6 +4,7 @@
 //! passes cut those in few executions, and the passes that need many executions come last.
 
 mod amplification;
+mod client_kinds;
 mod client_merging;
 mod clients;
 mod counted_faults;
@@ -80,6 +81,7 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
             reduce_to_local_minimum(search, options)?;
         }
         restate_edits(search)?;
+        client_kinds::generalize_client_kind(search)?;
         return renumbering::renumber_ids(search);
     }
 }
@@ -175,6 +177,7 @@ fn simplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
     message_selectors::select_messages_by_position(search)?;
     counted_faults::postpone_counted_faults(search)?;
     tabs::remove_tabs(search)?;
+    client_kinds::merge_client_kinds(search)?;
     weaker_faults::weaken_faults(search)?;
     edit_values::simplify_edits(search)?;
     startup::replace_faults_with_startup(search)?;

@@ -1,5 +1,6 @@
 //! The shrinker's guarantees, on executors that judge a plan by a predicate.
 
+mod client_kinds;
 mod costly_passes;
 mod prediction;
 mod resumption;

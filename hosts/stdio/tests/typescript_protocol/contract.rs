@@ -11,7 +11,12 @@ const SOURCES: [&str; 2] = [
     include_str!("../../../../crates/syncsim-core/src/contract/deployment.rs"),
 ];
 /// An engine has its schema itself, and only a build of several parts has the others.
-const OMITTED_FIELDS: [&str; 3] = ["schema", "is_separate_build", "part_transport_timeouts"];
+const OMITTED_FIELDS: [&str; 4] = [
+    "schema",
+    "is_separate_build",
+    "client_kinds",
+    "part_transport_timeouts",
+];
 /// `parse_contract` merges it into `edit_kinds`.
 const OPTIONAL_EDIT_KINDS: &str =
     "  /** Edit kinds in addition to `editKinds` or its default, such as `recreate_item`. */

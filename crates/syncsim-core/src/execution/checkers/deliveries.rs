@@ -174,7 +174,7 @@ impl Checkers {
             return Ok(());
         };
         let coverage = &mut self.coverage;
-        coverage.count_check(&self.contract, Check::Isolation, oracle.found_value_count);
+        coverage.count_check(&self.contracts, Check::Isolation, oracle.found_value_count);
         if let Some(violation) = oracle.violation {
             return Err(violation);
         }

@@ -142,7 +142,7 @@ impl Checkers {
         {
             let message = format!("{edit} was both rejected and acknowledged `backend`");
             self.report_engine_error(time, process, "rejected_acknowledged_edit", &message);
-        } else if level.is_none() && !self.contract.rejects_edits {
+        } else if level.is_none() && !self.contracts.get_contract(record.client).rejects_edits {
             let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
             self.report_engine_error(time, process, "undeclared_rejection", &message);
         }

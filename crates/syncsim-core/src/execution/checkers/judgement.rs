@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::Checkers;
 use super::oracle::classification::{self, FaultHistory};
 use super::oracle::digest::ClientStates;
+use super::oracle::view::promises_optimistic_reads;
 use super::oracle::view::{self, Evidence};
 use super::oracle::{acknowledgement, convergence};
 use crate::contract::{Check, FaultKind};
@@ -94,10 +95,11 @@ impl Checkers {
         now: VirtualTime,
     ) -> Result<(), Box<Violation>> {
         let report_count = self.sync_statuses.count_reports();
-        if report_count == 0 || !self.contract.is_check_enabled(Check::SyncStatus) {
+        if report_count == 0 {
             return Ok(());
         }
-        (self.coverage).count_check(&self.contract, Check::SyncStatus, report_count);
+        self.coverage
+            .count_check(&self.contracts, Check::SyncStatus, report_count);
         let evidence = self.get_evidence();
         self.sync_statuses.check_unconfirmed_edits(evidence, now)?;
         // A client without any notebook has nothing to sync, and the backend may refuse it.
@@ -123,7 +125,11 @@ impl Checkers {
             acknowledgement::check_local_delays(evidence, now, coverage)?;
             acknowledgement::check_resumed_edits(evidence, coverage)?;
             let mut states = settled.list_agreed_states();
-            if self.contract.survived_faults.contains(&FaultKind::Wipe)
+            if self
+                .contracts
+                .shared
+                .survived_faults
+                .contains(&FaultKind::Wipe)
                 && states.any(|(notebook, state)| model.shows_any_edit(notebook, state))
             {
                 acknowledgement::check_backend_storage(evidence)?;
@@ -171,7 +177,7 @@ impl Checkers {
         // is visible.
         let applied_count = self.count_permitted_edits(|record| !record.is_queued);
         let must_show_optional_edits = applied_count >= self.compute_conclusive_count()
-            && self.get_evidence().promises_optimistic_reads()
+            && promises_optimistic_reads(&self.contracts.shared)
             && self.has_due_edit();
         self.has_required_edit()
             || self.ledger.get_records().is_empty()
@@ -227,7 +233,7 @@ impl Checkers {
 
     pub(super) fn get_fault_history(&self) -> FaultHistory<'_> {
         FaultHistory {
-            contract: &self.contract,
+            contracts: &self.contracts,
             activity: &self.activity,
             memberships: &self.memberships,
             restores: &self.restores,
@@ -236,7 +242,7 @@ impl Checkers {
 
     fn get_evidence(&self) -> Evidence<'_> {
         Evidence {
-            contract: &self.contract,
+            contracts: &self.contracts,
             ledger: &self.ledger,
             activity: &self.activity,
             view_log: &self.view_log,

@@ -21,7 +21,7 @@ use self::meters::Meters;
 use self::oracle::classification::BackendRestore;
 use self::oracle::engine_error;
 use self::oracle::sync_status::SyncStatusLog;
-use crate::contract::Contract;
+use crate::contract::NodeContracts;
 use crate::id::{ClientId, NodeId};
 use crate::index::ProcessIndex;
 use crate::ledger::Ledger;
@@ -35,7 +35,7 @@ use crate::time::VirtualTime;
 pub(super) use self::edits::EditSubmission;
 
 pub(super) struct Checkers {
-    contract: Rc<Contract>,
+    contracts: Rc<NodeContracts>,
     table: Rc<ProcessTable>,
     ledger: Ledger,
     activity: ActivityLog,
@@ -62,7 +62,7 @@ pub(super) struct Checkers {
 impl Checkers {
     pub(super) fn new(
         plan: &Plan,
-        contract: Rc<Contract>,
+        contracts: Rc<NodeContracts>,
         table: Rc<ProcessTable>,
         view_log: ViewLog,
     ) -> Self {
@@ -72,15 +72,15 @@ impl Checkers {
             memberships: Memberships::default(),
             sync_statuses: SyncStatusLog::new(&table),
             restores: Vec::new(),
-            delivery_search: DeliverySearch::new(plan, &contract),
+            delivery_search: DeliverySearch::new(plan, &contracts.shared),
             violation: None,
             revoked_item: None,
             view_log,
-            meters: Meters::new(plan, &contract, table.clone()),
+            meters: Meters::new(plan, &contracts, table.clone()),
             coverage: Coverage::default(),
             abandoned_read_count: 0,
             abandoned_edit_count: 0,
-            contract,
+            contracts,
             table,
         }
     }
@@ -120,7 +120,8 @@ impl Checkers {
             Observation::SyncStarted { end } => activity.record_sync(process, time, end),
             Observation::StorageFailed => {
                 // The engine has `persistence_delay` to repeat the call, and need not repeat a write to a cache.
-                activity.record_timer_delay(process, time, time + self.contract.persistence_delay);
+                let contract = self.contracts.get_contract(self.table.rows[process].node);
+                activity.record_timer_delay(process, time, time + contract.persistence_delay);
                 activity.record_storage_failure(process, time);
             }
             Observation::UnsyncedWritesDropped => activity.record_lost_writes(process),

@@ -61,8 +61,12 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
     }
 
     fn has_edit_kind(&self, kind: &EditKind) -> bool {
-        let version = (self.reader.world).find_previous_version(self.reader.process);
+        let world = &*self.reader.world;
+        let process = self.reader.process;
+        let version = world.find_previous_version(process);
         version.is_none_or(|version| version.has_edit_kind(kind))
+            && (!world.contracts.has_kinds()
+                || world.get_contract(process).edit_kinds.contains(kind))
     }
 
     fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
@@ -229,7 +233,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
     /// Returns true if a timer may yet change the offsets in the state of `process`, whose operation holds its inputs.
     fn may_have_pending_change(&mut self, process: ProcessIndex) -> bool {
         let held_since = self.world.get_operation(process).held_since;
-        self.contract.edit_kinds.iter().any(has_offsets)
+        self.world
+            .get_contract(process)
+            .edit_kinds
+            .iter()
+            .any(has_offsets)
             && (self.checkers).may_have_undisplayed_input(process, held_since, self.world.now)
     }
 
@@ -258,7 +266,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return None;
         }
         Some(EditIntent {
-            kind: version.find_substitute_kind(&self.contract)?.clone(),
+            kind: version
+                .find_substitute_kind(self.world.get_contract(process))?
+                .clone(),
             ..intent.clone()
         })
     }

@@ -38,7 +38,7 @@ impl<C> ClientReader<'_, C> {
         if let Some(renamer) = &mut self.value_renamer {
             renamer.restore_values(item);
         }
-        M::normalize_item(item, &self.world.contract);
+        M::normalize_item(item, &self.world.contracts.shared);
     }
 
     fn call_client<T>(
@@ -212,7 +212,9 @@ impl<E: Engine> Simulation<'_, E> {
         }
         match result.as_ref().map_err(|error| error.get_invalid_read()) {
             // After settlement, `check_read_consistency` still reports the item.
-            Err(Some(InvalidRead::UnreadableItem(_))) if self.contract.partial_cache => {
+            Err(Some(InvalidRead::UnreadableItem(_)))
+                if self.world.get_contract(process).partial_cache =>
+            {
                 let loaded_items = LoadedItems {
                     unread_items: None,
                     state: NotebookState::<E::Model>::new(),

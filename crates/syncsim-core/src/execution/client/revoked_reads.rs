@@ -14,7 +14,8 @@ impl<E: Engine> Simulation<'_, E> {
     /// Returns true if the running `process`, which has left `notebook`, has had the time to hide it:
     /// [`REMOVAL_TIMEOUT`] since it was loaded, and the `persistence_delay` since a later notification.
     pub(super) fn must_hide_notebook(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
-        if !self.contract.hides_revoked_notebooks {
+        let contract = self.world.get_contract(process);
+        if !contract.hides_revoked_notebooks {
             return false;
         }
         let client = self.world.get_client_id(process);
@@ -24,7 +25,7 @@ impl<E: Engine> Simulation<'_, E> {
         let notified_at = self.access.notification_times.get(&(client, notebook));
         let start = activity.get_start(client, self.world.processes[process].logical_start_count);
         notified_at.is_none_or(|&time| {
-            time < start.started_at || has_run_for(time, self.contract.persistence_delay)
+            time < start.started_at || has_run_for(time, contract.persistence_delay)
         }) && (start.loaded_at).is_some_and(|time| has_run_for(time, REMOVAL_TIMEOUT))
     }
 
@@ -33,14 +34,20 @@ impl<E: Engine> Simulation<'_, E> {
     pub(in crate::execution) fn find_revoked_item(
         &mut self,
     ) -> Result<Option<Box<Violation>>, Abort> {
-        if !self.contract.hides_revoked_notebooks {
+        if !self
+            .world
+            .contracts
+            .has_any_client(|contract| contract.hides_revoked_notebooks)
+        {
             return Ok(None);
         }
         for process in self.world.processes.list_indexes() {
             let NodeId::Client(client) = self.world.get_node_id(process) else {
                 continue;
             };
-            if self.world.processes[process].is_closed {
+            if self.world.processes[process].is_closed
+                || !self.world.get_contract(process).hides_revoked_notebooks
+            {
                 continue;
             }
             for notebook in self.list_notebooks(client) {

@@ -19,7 +19,7 @@ const WIPE_FORM: u64 = 2;
 impl<E: Engine> Simulation<'_, E> {
     /// It changes the settled state, so it follows the other oracles.
     pub(in crate::execution) fn check_closed_tab(&mut self) -> Result<(), Abort> {
-        if self.draw_wipe_form() != WIPE_FORM || !self.survives_fault(FaultKind::Tab) {
+        if self.draw_wipe_form() != WIPE_FORM {
             return Ok(());
         }
         let Some(intent) = self.select_tab_edit() else {
@@ -34,7 +34,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.world.reload_process(tab, MIN_INTERVAL, cause);
         self.advance_device(tab)?;
         self.run_until(self.world.now + MIN_INTERVAL)?;
-        self.run_edit_until_answer()?;
+        self.run_edit_until_answer(self.world.get_contract(tab).persistence_delay)?;
         self.world.close_process(tab, cause.derive(1));
         self.advance_device(tab)?;
         self.settle_probe_edits(
@@ -49,6 +49,11 @@ impl<E: Engine> Simulation<'_, E> {
     fn select_tab_edit(&self) -> Option<EditIntent> {
         let (_, intent) = (self.list_repeatable_edits())
             .filter(|(_, intent)| self.count_open_tabs(intent.client) > 1)
+            .filter(|(_, intent)| {
+                self.world
+                    .contracts
+                    .survives_fault(intent.client, FaultKind::Tab)
+            })
             .max_by_key(|(_, intent)| intent.kind.get_properties().effect == ItemEffect::Create)?;
         Some(EditIntent {
             target: None,
@@ -65,11 +70,11 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Makes `repeated_edit`, and runs until it is acknowledged or rejected, for at most the
     /// `persistence_delay`.
-    fn run_edit_until_answer(&mut self) -> Result<(), Abort> {
+    fn run_edit_until_answer(&mut self, persistence_delay: VirtualDuration) -> Result<(), Abort> {
         let index = self.checkers.get_ledger().get_records().len();
         let start = self.world.now;
         self.schedule_repeated_edit();
-        while self.world.now < start + self.contract.persistence_delay {
+        while self.world.now < start + persistence_delay {
             let interval = VirtualDuration((self.world.now - start).0 / 8).max(MIN_INTERVAL);
             self.run_until(self.world.now + interval)?;
             let record = self.checkers.get_ledger().get_records().get(index);

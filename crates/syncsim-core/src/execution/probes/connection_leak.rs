@@ -2,7 +2,6 @@
 //!
 //! An engine may need any number of connections, so only their growth without an edit or fault counts.
 
-use crate::contract::Check;
 use crate::engine::Engine;
 use crate::execution::checkers::oracle::settlement;
 use crate::execution::simulation::{Abort, Simulation};
@@ -55,7 +54,7 @@ impl<E: Engine> Simulation<'_, E> {
         &mut self,
         initial_counts: &IndexedVec<ProcessIndex, usize>,
     ) -> Result<(), Abort> {
-        if !self.contract.is_check_enabled(Check::EndlessActivity) {
+        if !self.is_any_activity_checked() {
             return Ok(());
         }
         let start = self.world.now;
@@ -65,6 +64,7 @@ impl<E: Engine> Simulation<'_, E> {
             .filter(|&process| {
                 start_counts[process]
                     >= MIN_SUSPECT_CONNECTION_COUNT.max(initial_counts[process] + 1)
+                    && self.is_activity_checked(process)
             })
             .collect();
         let mut counts = start_counts.clone();

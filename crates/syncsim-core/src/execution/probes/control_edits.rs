@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::contract::ItemEffect;
+use crate::contract::{EditKind, ItemEffect};
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{ClientId, NotebookId, StepId};
@@ -61,32 +61,32 @@ impl<E: Engine> Simulation<'_, E> {
             .collect()
     }
 
-    /// Returns a round for each declared kind, with one edit of the first member that may edit. In a
-    /// common round, a kind such as `undo` could revert the others.
+    /// Returns a round for each declared kind, with one edit of the first member that may make it.
+    /// In a common round, a kind such as `undo` could revert the others.
     fn list_declared_kind_rounds(&self) -> Vec<Vec<EditIntent>> {
-        let mut memberships = self.plan.clients.iter().flat_map(|client| {
+        let memberships = self.plan.clients.iter().flat_map(|client| {
             let notebooks = client.notebooks.iter();
             notebooks.map(|&notebook| (client.id, notebook))
         });
-        let Some((client, notebook)) =
-            memberships.find(|&(client, notebook)| self.may_edit(client, notebook))
-        else {
-            return Vec::new();
+        let create_round = |kind: &EditKind| {
+            let (client, notebook) = memberships.clone().find(|&(client, notebook)| {
+                let contract = self.world.contracts.get_contract(client);
+                self.may_edit(client, notebook) && contract.edit_kinds.contains(kind)
+            })?;
+            Some(vec![EditIntent {
+                client,
+                notebook,
+                kind: kind.clone(),
+                target: None,
+                selector: 0,
+                size_bytes: 1,
+                non_ascii: false,
+            }])
         };
         self.contract
             .edit_kinds
             .iter()
-            .map(|kind| {
-                vec![EditIntent {
-                    client,
-                    notebook,
-                    kind: kind.clone(),
-                    target: None,
-                    selector: 0,
-                    size_bytes: 1,
-                    non_ascii: false,
-                }]
-            })
+            .filter_map(create_round)
             .collect()
     }
 

@@ -6,9 +6,7 @@
 use serde_json::Value;
 
 use super::documents::{DocumentCollection, count_values};
-use super::fault_leak::{
-    Fault, RECONNECTION_TIME, RESET_COUNT, Resource, TIMER_EXPIRY, find_growth,
-};
+use super::fault_leak::{Fault, RECONNECTION_TIME, RESET_COUNT, Resource, TIMER_EXPIRY};
 use super::fresh_start::EmptyDisks;
 use crate::contract::ItemEffect;
 use crate::engine::Engine;
@@ -46,7 +44,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.repeated_edit = Some(intent.clone());
         self.run_fault_round(self.find_author(intent), Fault::Edits)?;
         let counts = self.count_resources(resource);
-        let Some((process, growth)) = find_growth(&initial_counts, &counts) else {
+        let Some((process, growth)) = self.find_growth(&initial_counts, &counts) else {
             return Ok(None);
         };
         let state = self.read_author(intent)?;
@@ -55,7 +53,11 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(None);
         }
         if intent.kind.get_properties().effect != ItemEffect::Create
-            && !self.contract.partial_cache
+            && !self
+                .world
+                .contracts
+                .get_contract(intent.client)
+                .partial_cache
             && !may_have_created::<E::Model>(&initial_state, &state)
         {
             return Ok(Some(intent.clone()));
@@ -86,7 +88,8 @@ impl<E: Engine> Simulation<'_, E> {
         collection: &DocumentCollection,
         items: &[ItemId],
     ) -> Result<Option<EditIntent>, Abort> {
-        let contract = self.contract.clone();
+        let contracts = self.world.contracts.clone();
+        let contract = contracts.get_contract(creation.client);
         let update_kinds = (contract.edit_kinds.iter()).filter(|&kind| {
             *kind != creation.kind && kind.get_properties().effect == ItemEffect::Update
         });

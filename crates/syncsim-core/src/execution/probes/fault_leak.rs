@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::fresh_start::EmptyDisks;
-use crate::contract::{Check, FaultKind};
+use crate::contract::FaultKind;
 use crate::engine::Engine;
 use crate::execution::checkers::oracle::settlement;
 use crate::execution::simulation::{Abort, Simulation};
@@ -76,7 +76,7 @@ impl<E: Engine> Simulation<'_, E> {
         let key = self.world.seed_key.derive_named("fault leak check");
         if key.draw_below(CHECK_INTERVAL) != 0
             || self.plan.clients.len() > MAX_CLIENT_COUNT
-            || !self.contract.is_check_enabled(Check::EndlessActivity)
+            || !self.is_any_activity_checked()
         {
             return Ok(());
         }
@@ -88,13 +88,19 @@ impl<E: Engine> Simulation<'_, E> {
             (Fault::Resets, FaultKind::ConnectionReset),
             (Fault::Stall, FaultKind::MessageReordering),
         ] {
-            if !self.survives_fault(kind) {
+            if !self
+                .world
+                .get_contract(device)
+                .survived_faults
+                .contains(&kind)
+            {
                 continue;
             }
             let connection_counts = self.count_connections();
             let timer_counts = self.count_timers();
             self.run_fault_round(device, fault)?;
-            let has_more_timers = find_growth(&timer_counts, &self.count_timers())
+            let has_more_timers = self
+                .find_growth(&timer_counts, &self.count_timers())
                 .is_some_and(|(_, growth)| growth >= MIN_LEAKED_TIMER_COUNT);
             self.check_growth(Resource::Connections, device, fault, &connection_counts)?;
             if has_more_timers && self.survives_all_crashes() {
@@ -108,7 +114,7 @@ impl<E: Engine> Simulation<'_, E> {
         let key = self.world.seed_key.derive_named("edit leak check");
         key.draw_below(EDIT_CHECK_INTERVAL) == 0
             && self.plan.clients.len() <= MAX_CLIENT_COUNT
-            && self.contract.is_check_enabled(Check::EndlessActivity)
+            && self.is_any_activity_checked()
     }
 
     /// Call it at the settlement timeout, while timers still run.
@@ -235,7 +241,7 @@ impl<E: Engine> Simulation<'_, E> {
         fault: Fault,
         initial_counts: &Counts,
     ) -> Result<(), Abort> {
-        let Some((process, _)) = find_growth(initial_counts, &self.count_resources(resource))
+        let Some((process, _)) = self.find_growth(initial_counts, &self.count_resources(resource))
         else {
             return Ok(());
         };
@@ -263,7 +269,11 @@ impl<E: Engine> Simulation<'_, E> {
             }
         }
         let node = self.world.get_node_id(process);
-        let can_suspend = node != NodeId::Backend && self.survives_fault(FaultKind::Suspension);
+        let can_suspend = node != NodeId::Backend
+            && self
+                .world
+                .contracts
+                .survives_fault(node, FaultKind::Suspension);
         let cleanup_end =
             self.world.now + VirtualDuration(TIMER_EXPIRY.0 * u64::from(CLEANUP_PERIOD_COUNT));
         while self.world.now < cleanup_end {
@@ -298,7 +308,9 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_fault_round(device, fault)?;
         let mut leak = None;
         for _ in 0..CLEANUP_PERIOD_COUNT {
-            leak = find_growth(&initial_counts, &self.sample_timer_counts(usize::min)?)
+            let counts = self.sample_timer_counts(usize::min)?;
+            leak = self
+                .find_growth(&initial_counts, &counts)
                 .filter(|&(_, growth)| growth >= MIN_LEAKED_TIMER_COUNT);
             if leak.is_none() {
                 break;
@@ -366,12 +378,18 @@ impl<E: Engine> Simulation<'_, E> {
             is_counted.then_some((timer.process, timer.name))
         })
     }
-}
 
-/// Returns the process whose count has grown most, and by how much, if any has.
-pub(super) fn find_growth(before: &Counts, after: &Counts) -> Option<(ProcessIndex, usize)> {
-    (after.iter_indexed())
-        .map(|(process, count)| (process, count.saturating_sub(before[process])))
-        .filter(|&(_, growth)| growth > 0)
-        .max_by_key(|&(_, growth)| growth)
+    /// Returns the checked process whose count has grown most, and by how much, if any has.
+    pub(super) fn find_growth(
+        &self,
+        before: &Counts,
+        after: &Counts,
+    ) -> Option<(ProcessIndex, usize)> {
+        after
+            .iter_indexed()
+            .filter(|&(process, _)| self.is_activity_checked(process))
+            .map(|(process, count)| (process, count.saturating_sub(before[process])))
+            .filter(|&(_, growth)| growth > 0)
+            .max_by_key(|&(_, growth)| growth)
+    }
 }

@@ -29,6 +29,7 @@ use super::simulation::{Abort, Simulation};
 use crate::contract::Check;
 use crate::engine::Engine;
 use crate::id::NodeId;
+use crate::index::ProcessIndex;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::world::process::timers::Timer;
 use crate::world::scheduler::pending::{Pending, PendingKind};
@@ -213,9 +214,11 @@ impl<E: Engine> Simulation<'_, E> {
         let world = &self.world;
         let notebooks = self.list_accessible_notebooks(overload.process);
         let is_old = |process| world.find_previous_version(process).is_some();
+        let find_kind = |process| world.contracts.find_kind_index(world.get_node_id(process));
         let is_comparable = |&peer: &_| {
             let peer_notebooks = self.list_accessible_notebooks(peer);
             is_old(peer) == is_old(overload.process)
+                && find_kind(peer) == find_kind(overload.process)
                 && notebooks
                     .iter()
                     .all(|notebook| peer_notebooks.contains(notebook))
@@ -232,6 +235,19 @@ impl<E: Engine> Simulation<'_, E> {
                     .iter()
                     .any(is_active)
             })
+    }
+
+    /// Returns whether the contract of `process` has the check `endless_activity`.
+    fn is_activity_checked(&self, process: ProcessIndex) -> bool {
+        self.world
+            .get_contract(process)
+            .is_check_enabled(Check::EndlessActivity)
+    }
+
+    fn is_any_activity_checked(&self) -> bool {
+        self.world
+            .contracts
+            .has_any_client(|contract| contract.is_check_enabled(Check::EndlessActivity))
     }
 
     fn begin_leak_check(&mut self) {
@@ -277,11 +293,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn evaluate_meter(&mut self) {
         let now = self.world.now;
-        let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
-        let mut overloads = match is_enabled {
-            true => self.list_overloads(),
-            false => Vec::new(),
-        };
+        let mut overloads = self.list_overloads();
         for overload in &mut overloads {
             overload.has_quiet_peer = self.has_quiet_peer(overload);
         }

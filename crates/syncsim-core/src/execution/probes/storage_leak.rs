@@ -4,7 +4,7 @@
 //! long growth that survives a restart fails.
 
 use super::fresh_start::EmptyDisks;
-use crate::contract::Check;
+
 use crate::engine::Engine;
 use crate::execution::checkers::oracle::settlement;
 use crate::execution::simulation::{Abort, Simulation};
@@ -46,8 +46,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Returns the number of changes of each disk, or `None` if this seed does not look for a leak.
     pub(in crate::execution) fn count_disk_changes(&self) -> Option<IndexedVec<DeviceIndex, u64>> {
         let key = self.world.seed_key.derive_named("storage leak check");
-        let is_due = key.draw_below(CHECK_INTERVAL) == 0
-            && self.contract.is_check_enabled(Check::EndlessActivity);
+        let is_due = key.draw_below(CHECK_INTERVAL) == 0 && self.is_any_activity_checked();
         is_due.then(|| (self.world.devices).map(|device| device.disk.change_count))
     }
 
@@ -60,6 +59,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.idle_writers = (initial_counts.iter().flat_map(IndexedVec::iter_indexed))
             .filter(|&(device, &count)| world.devices[device].disk.change_count != count)
             .map(|(device, _)| world.table.device_processes[device][0])
+            .filter(|&process| self.is_activity_checked(process))
             .collect();
     }
 

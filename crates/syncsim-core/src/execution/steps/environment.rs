@@ -72,11 +72,13 @@ impl StepEnvironment<'_> {
 
 impl Environment for StepEnvironment<'_> {
     fn count_fault(&mut self, fault: FaultKind, count: u64) {
-        self.world.counters.count_fault(fault, count);
+        let node = self.step.action.find_node();
+        self.world.counters.count_fault([node, None], fault, count);
     }
 
     fn is_fault_survived(&self, fault: FaultKind) -> bool {
-        self.world.contract.survived_faults.contains(&fault)
+        let node = self.step.action.find_node().unwrap_or(NodeId::Backend);
+        self.world.contracts.survives_fault(node, fault)
     }
 
     fn schedule_end(&mut self, delay: VirtualDuration) {

@@ -148,7 +148,7 @@ impl StepRunner<'_> {
 
     /// Ends every fault now. Returns the time at which the last delayed message or sync arrives.
     pub(super) fn stop_faults(&mut self) -> VirtualTime {
-        self.world.faults = AmbientFaults::default();
+        self.world.faults = AmbientFaults::new(self.world.contracts.clone());
         self.access.deliver_all_late_revocations(self.world);
         self.world
             .processes

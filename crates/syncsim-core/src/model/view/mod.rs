@@ -94,10 +94,20 @@ pub(crate) struct ViewLog {
     pub reads: Vec<ItemRead>,
     readers: Vec<Reader>,
     values: Vec<Value>,
-    /// The first read that is wrong whatever happens later.
-    pub invalid_read: Option<(Reader, ItemId, InvalidValue)>,
+    /// For each client, the first read that is wrong whatever happens later.
+    pub invalid_reads: Vec<(Reader, ItemId, InvalidValue)>,
     /// By item and cell, the first read that showed an insertion out of order.
     pub misordered_reads: BTreeMap<(ItemId, usize), (Reader, InvalidValue)>,
+}
+
+/// Keeps only the first of each client. Another client's contract may have switched the check off.
+fn add_invalid_read(
+    reads: &mut Vec<(Reader, ItemId, InvalidValue)>,
+    read: (Reader, ItemId, InvalidValue),
+) {
+    if reads.iter().all(|other| other.0.client != read.0.client) {
+        reads.push(read);
+    }
 }
 
 impl ViewLog {
@@ -246,7 +256,10 @@ impl ViewLog {
         if let Some(cycle) =
             M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(&self.collections, state))
         {
-            (self.invalid_read).get_or_insert((reader, cycle[0], InvalidValue::ParentCycle(cycle)));
+            add_invalid_read(
+                &mut self.invalid_reads,
+                (reader, cycle[0], InvalidValue::ParentCycle(cycle)),
+            );
         }
     }
 
@@ -345,7 +358,7 @@ impl ViewLog {
             }
             Err(invalid_value) => {
                 self.values.truncate(start);
-                self.invalid_read.get_or_insert((reader, id, invalid_value));
+                add_invalid_read(&mut self.invalid_reads, (reader, id, invalid_value));
             }
         }
     }

@@ -14,8 +14,8 @@ use super::operation::Operation;
 use super::record::Record;
 use super::schema::edit::Change;
 use super::{Model, StateReader};
-use crate::contract::OptionalEditKind;
 use crate::contract::schema::{Collection, Field, FieldType, SchemaEditKind, SchemaOperation};
+use crate::contract::{EditKind, OptionalEditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId};
 use crate::plan::EditIntent;
@@ -67,7 +67,8 @@ impl<I> Target<I> {
 type Update = (usize, Change);
 
 impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
-    /// Returns the edit and whether it is a substitute, or `None` for a kind of another model.
+    /// Returns the edit and whether it is a substitute, or `None` for a kind of another model
+    /// and for an edit that is impossible and has no substitute.
     pub fn resolve_intent(&mut self) -> EngineResult<Option<(Operation, bool)>> {
         let kinds = self.kinds;
         let meaning = kinds.find_meaning(&self.intent.kind);
@@ -90,7 +91,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             history.select_target(self.edit, self.intent, collection, self.reader)?
         else {
             let collection = collection.unwrap_or_else(|| kinds.get_default_collection());
-            return Ok(Some((self.create_item(collection), true)));
+            return Ok(self.create_substitute_item(collection));
         };
         let collection = history.get_item_mut(id).collection.clone();
         let target = Target {
@@ -117,11 +118,31 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         {
             update = self.prepare_update(fallback.operation, &fallback.field_indexes, &target)?;
         }
-        let operation = match update {
-            Some(update) => self.finish_update(target, update),
-            None => self.create_item(&target.collection),
-        };
-        Ok(Some((operation, is_substitute)))
+        Ok(match update {
+            Some(update) => Some((self.finish_update(target, update), is_substitute)),
+            None => self.create_substitute_item(&target.collection),
+        })
+    }
+
+    /// Returns the creation that replaces an impossible edit, unless the author's kind of client lacks it.
+    fn create_substitute_item(&mut self, collection: &Rc<Collection>) -> Option<(Operation, bool)> {
+        let is_allowed = |kind: &EditKind| self.reader.has_edit_kind(kind);
+        if self.kinds.is_created_by_others(collection, is_allowed) {
+            return None;
+        }
+        Some((self.create_item(collection), true))
+    }
+
+    /// Returns the indexes of the fields of `collection` for which the author has `operation`.
+    fn list_declared_fields(
+        &self,
+        collection: &Rc<Collection>,
+        operation: SchemaOperation,
+    ) -> Vec<usize> {
+        self.kinds
+            .list_declared_fields(collection, operation, |kind| {
+                self.reader.has_edit_kind(kind)
+            })
     }
 
     /// A register that a previous version lacks begins empty, which is how that version reads it. An

@@ -88,9 +88,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         target: &'t Target<I>,
         operation: SchemaOperation,
     ) -> Option<Slot<'t, I>> {
-        let indexes = self
-            .kinds
-            .list_declared_fields(&target.collection, operation);
+        let indexes = self.list_declared_fields(&target.collection, operation);
         target.select_slot(&indexes, self.intent.selector)
     }
 
@@ -110,8 +108,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             }
         }
         let fields = &target.collection.fields;
-        let set_indexes =
-            (self.kinds).list_declared_fields(&target.collection, SchemaOperation::ChangeSet);
+        let set_indexes = self.list_declared_fields(&target.collection, SchemaOperation::ChangeSet);
         let tag_index = (set_indexes.iter().copied())
             .find(|&index| target.seen.has_set_element(&fields[index], SHARED_TAG));
         if choice != 0
@@ -152,10 +149,8 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         candidates.rotate_left(first_index);
         let &index = candidates.iter().find(|&&index| {
             let operation = SchemaOperation::list_for_type(&fields[index].field_type)[0];
-            (self
-                .kinds
-                .list_declared_fields(&target.collection, operation))
-            .contains(&index)
+            self.list_declared_fields(&target.collection, operation)
+                .contains(&index)
         })?;
         let slot = &target.select_slot(&[index], selector / candidates.len() as u32)?;
         let change = match slot.field.field_type {

@@ -94,11 +94,8 @@ impl WorldContext<'_> {
         });
         let mut cause = world.derive_choice(Choice::Timer);
         if delay != VirtualDuration::ZERO {
-            cause.record_delay(
-                world
-                    .handler
-                    .count_fast_cycles(delay, world.contract.idle_budget),
-            );
+            let idle_budget = world.get_contract(process).idle_budget;
+            cause.record_delay(world.handler.count_fast_cycles(delay, idle_budget));
         }
         world.tracer.hasher.update(Tag::Timer, 0, delay.0);
         world.record_trace(process, || TraceEvent::TimerSet {

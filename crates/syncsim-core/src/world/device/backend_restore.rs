@@ -23,11 +23,13 @@ impl World {
 
     pub(crate) fn back_up_backend(&mut self, step: StepId, cause: Cause) {
         // A backend that need not survive a crash need not sync what it acknowledges.
-        let unsynced_writes =
-            match (self.contract.survived_faults).contains(&FaultKind::BackendCrash) {
-                true => UnsyncedWrites::Lose,
-                false => UnsyncedWrites::Keep,
-            };
+        let unsynced_writes = match self
+            .contracts
+            .survives_fault(NodeId::Backend, FaultKind::BackendCrash)
+        {
+            true => UnsyncedWrites::Lose,
+            false => UnsyncedWrites::Keep,
+        };
         let copy_disk = |service| {
             let mut disk = self.get_device(service).disk.clone();
             disk.crash(unsynced_writes, cause.key, self.now);

@@ -30,7 +30,7 @@ impl World {
 
     #[cold]
     fn evict_storage(&mut self, process: ProcessIndex, cause: Cause) {
-        self.counters.count_fault(FaultKind::Eviction, 1);
+        self.count_fault(process, FaultKind::Eviction, 1);
         self.tracer.hasher.update(Tag::Device, u64::MAX, self.now.0);
         self.record_trace(process, || TraceEvent::Evicted);
         self.get_device_mut(process).evict_disk();

@@ -27,6 +27,11 @@ impl WorldContext<'_> {
     pub fn get_build_age(&self) -> u32 {
         self.get_device().version.age - self.get_version_age()
     }
+
+    pub fn get_client_kind_index(&self) -> u32 {
+        let index = self.world.contracts.find_kind_index(self.get_node_id());
+        index.unwrap_or(0) as u32
+    }
 }
 
 impl World {
@@ -34,7 +39,7 @@ impl World {
     #[inline]
     pub(crate) fn find_previous_version(&self, process: ProcessIndex) -> Option<&PreviousVersion> {
         let index = self.get_device(process).version.age.checked_sub(1)?;
-        Some(&self.contract.previous_versions[index as usize])
+        Some(&self.get_contract(process).previous_versions[index as usize])
     }
 
     /// Returns whether `process` runs a previous version that is a build of its own.
@@ -45,31 +50,28 @@ impl World {
     /// Returns the keepalive of the part that `process` runs.
     pub(crate) fn get_transport_timeout(&self, process: ProcessIndex) -> VirtualDuration {
         let age = self.get_device(process).version.age;
-        let find_timeout = |name| {
-            self.contract
-                .part_transport_timeouts
-                .get(&(age, name))
-                .copied()
-        };
+        let contract = self.get_contract(process);
+        let find_timeout = |name| contract.part_transport_timeouts.get(&(age, name)).copied();
         let is_service = self.get_node_id(process) == NodeId::Backend;
         (find_timeout(is_service.then(|| self.table.rows[process].plan.name.clone())))
             .or_else(|| find_timeout(None))
-            .unwrap_or(self.contract.transport_timeout)
+            .unwrap_or(contract.transport_timeout)
     }
 
     /// Call it once all steps are prepared.
     pub(crate) fn assign_initial_versions(&mut self, plan: &Plan) {
-        let max_age = self.contract.previous_versions.len() as u32;
-        if max_age == 0 {
-            return;
-        }
-        for device in self.devices.iter_mut() {
-            device.version.age = device.version.pending_upgrade_count.min(max_age);
-        }
-        if self.contract.upgrade_order == UpgradeOrder::Any {
+        if self.contracts.shared.previous_versions.is_empty() {
             return;
         }
         let table = self.table.clone();
+        for processes in table.device_processes.iter() {
+            let max_age = self.get_contract(processes[0]).previous_versions.len() as u32;
+            let version = &mut self.get_device_mut(processes[0]).version;
+            version.age = version.pending_upgrade_count.min(max_age);
+        }
+        if self.contracts.shared.upgrade_order == UpgradeOrder::Any {
+            return;
+        }
         let client_ages = (plan.clients.iter()).map(|client| {
             let process = table.get_main_process(client.id.into());
             self.get_device(process).version.age
@@ -96,17 +98,16 @@ impl World {
 
     /// Upgrades each device whose version cannot show every state, to the oldest one that can.
     pub(crate) fn upgrade_incomplete_versions(&mut self) {
-        let versions = &self.contract.previous_versions;
-        let max_age = versions
-            .iter()
-            .take_while(|version| version.is_complete())
-            .count();
-        if max_age == versions.len() {
+        // The shared contract lacks whatever that of a kind does.
+        let versions = &self.contracts.shared.previous_versions;
+        if versions.iter().all(PreviousVersion::is_complete) {
             return;
         }
         let key = self.seed_key.derive_named("barrier upgrade");
         for processes in self.table.clone().device_processes.iter() {
             let cause = Cause::from_key(key.derive(self.processes[processes[0]].get_number()));
+            let versions = self.get_contract(processes[0]).previous_versions.iter();
+            let max_age = versions.take_while(|version| version.is_complete()).count();
             self.upgrade_device(processes[0], max_age as u32, VirtualDuration::ZERO, cause);
         }
     }
@@ -122,7 +123,7 @@ impl World {
         if self.get_device(process).version.age <= age {
             return;
         }
-        if self.contract.upgrade_order == UpgradeOrder::BackendFirst
+        if self.contracts.shared.upgrade_order == UpgradeOrder::BackendFirst
             && self.get_node_id(process) != NodeId::Backend
         {
             for &service in self.table.clone().list_node_processes(NodeId::Backend) {
@@ -143,6 +144,6 @@ impl World {
         });
         self.get_device_mut(process).version.age = age;
         self.record_trace(process, || TraceEvent::Upgraded { version_age: age });
-        self.counters.count_fault(FaultKind::Upgrade, 1);
+        self.count_fault(process, FaultKind::Upgrade, 1);
     }
 }

@@ -1,8 +1,9 @@
 //! Decides what happens to each message, from the plan's `Network` and `MessageFault` steps.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
-use crate::contract::{Contract, FaultKind};
+use crate::contract::{Contract, FaultKind, NodeContracts, is_fault_allowed};
 use crate::distribution::Sampler;
 use crate::id::{MessageKey, NodeId, StepId};
 use crate::index::ProcessIndex;
@@ -118,10 +119,10 @@ struct PositionalFault {
     fault: MessageFault,
 }
 
-/// The default value has no faults.
-#[derive(Default)]
 pub(crate) struct Conditions {
-    allows_resets: bool,
+    contracts: Rc<NodeContracts>,
+    /// Whether some kind of client lacks a condition that a step may set for all links.
+    has_exempt_links: bool,
     latency: Rules<Sampler<VirtualDuration>>,
     /// Those for the links from the backend to itself. They take precedence over `latency`.
     service_latency: Rules<Sampler<VirtualDuration>>,
@@ -134,13 +135,52 @@ pub(crate) struct Conditions {
 }
 
 impl Conditions {
-    pub(crate) fn new(contract: &Contract) -> Self {
+    /// Returns conditions without any fault.
+    pub(crate) fn new(contracts: Rc<NodeContracts>) -> Self {
+        let faults = [
+            FaultKind::MessageLoss,
+            FaultKind::MessageDuplication,
+            FaultKind::MessageReordering,
+        ];
+        let lacks_fault = |contract: &Contract| {
+            !faults
+                .iter()
+                .all(|&fault| is_fault_allowed(contract, fault))
+        };
         Self {
-            allows_resets: contract
-                .survived_faults
-                .contains(&FaultKind::ConnectionReset),
-            ..Self::default()
+            has_exempt_links: contracts.has_kinds() && contracts.has_any_client(lacks_fault),
+            contracts,
+            latency: Rules::default(),
+            service_latency: Rules::default(),
+            loss: Rules::default(),
+            duplication: Rules::default(),
+            reordering: Rules::default(),
+            keyed_faults: BTreeMap::new(),
+            positional_faults: BTreeMap::new(),
         }
+    }
+
+    /// Returns whether a condition applies to `link`. `is_allowed` selects the contracts that allow it.
+    #[inline(always)]
+    fn applies_to_link(&self, link: Link<'_>, is_allowed: impl Fn(&Contract) -> bool) -> bool {
+        !self.has_exempt_links
+            || self
+                .contracts
+                .holds_for_link(link.get_nodes().into(), is_allowed)
+    }
+
+    #[inline(always)]
+    fn allows_fault(&self, link: Link<'_>, fault: FaultKind) -> bool {
+        self.applies_to_link(link, |contract| is_fault_allowed(contract, fault))
+    }
+
+    fn allows_resets(&self, link: Link<'_>) -> bool {
+        self.contracts
+            .holds_for_link(link.get_nodes().into(), |contract| {
+                contract
+                    .survived_faults
+                    .contains(&FaultKind::ConnectionReset)
+            })
     }
 
     /// Call it in the order of the steps. `at` is the time of this one.
@@ -243,7 +283,8 @@ impl Conditions {
             Some(sampler) => sampler,
             None => self.latency.find(link)?,
         };
-        Some(sampler.sample(key))
+        self.applies_to_link(link, Contract::allows_latency)
+            .then(|| sampler.sample(key))
     }
 
     /// Returns the delay of a packet without a payload: of a handshake or a window update.
@@ -265,14 +306,16 @@ impl Conditions {
     #[inline(always)]
     fn draw_loss(&self, link: Link<'_>, key: RandomKey) -> Option<Probability> {
         let &probability = self.loss.find(link)?;
-        (key.derive_named("loss").draw_bool(probability)).then_some(probability)
+        let is_lost = key.derive_named("loss").draw_bool(probability);
+        (is_lost && self.allows_fault(link, FaultKind::MessageLoss)).then_some(probability)
     }
 
     /// Returns the sampler of the added delay, if this message is reordered.
     #[inline(always)]
     fn draw_reordering(&self, link: Link<'_>, key: RandomKey) -> Option<&Sampler<VirtualDuration>> {
         let (probability, delay) = self.reordering.find(link)?;
-        (key.derive_named("reordering").draw_bool(*probability)).then_some(delay)
+        let is_reordered = key.derive_named("reordering").draw_bool(*probability);
+        (is_reordered && self.allows_fault(link, FaultKind::MessageReordering)).then_some(delay)
     }
 
     #[inline(always)]
@@ -280,6 +323,7 @@ impl Conditions {
         !link.is_ordered
             && (self.duplication.find(link))
                 .is_some_and(|&probability| key.derive_named("duplication").draw_bool(probability))
+            && self.allows_fault(link, FaultKind::MessageDuplication)
     }
 
     fn draw_delivery(&self, link: Link<'_>, key: RandomKey) -> Delivery {
@@ -290,7 +334,8 @@ impl Conditions {
         if let Some(probability) = self.draw_loss(link, key) {
             let reset_probability = probability.max(MIN_RESET_PROBABILITY);
             if !link.is_ordered
-                || self.allows_resets && key.derive_named("reset").draw_bool(reset_probability)
+                || self.allows_resets(link)
+                    && key.derive_named("reset").draw_bool(reset_probability)
             {
                 return Delivery {
                     is_dropped: true,
@@ -316,6 +361,7 @@ impl Conditions {
             let late_key = key.derive_named("late copy");
             let lateness = (self.reordering.find(link))
                 .filter(|_| late_key.draw_below(2) == 0)
+                .filter(|_| self.allows_fault(link, FaultKind::MessageReordering))
                 .map(|(_, delay)| delay.sample(late_key.derive(0)));
             let latency = self.draw_latency(link, key.derive_named("copy"));
             delivery.duplicate_delay =

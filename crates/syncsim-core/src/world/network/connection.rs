@@ -6,7 +6,7 @@ use super::PROMPT_LATENCY;
 use super::conditions::Link;
 use super::ends::{End, EndState};
 use super::stream_end::SEND_TIMEOUT;
-use crate::contract::FaultKind;
+use crate::contract::{Contract, FaultKind, TransportMode};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -33,7 +33,13 @@ impl World {
         process: ProcessIndex,
         peer: ProcessIndex,
     ) -> ConnectionId {
-        let connection = self.connections.insert(process, peer, &self.table);
+        let nodes = [process, peer].map(|process| self.get_node_id(process));
+        let is_unordered =
+            |contract: &Contract| contract.transport_mode == TransportMode::Unordered;
+        let is_ordered = !self.contracts.holds_for_link(nodes, is_unordered);
+        let connection = self
+            .connections
+            .insert(process, peer, is_ordered, &self.table);
         self.processes[process].connections.insert(connection);
         connection
     }
@@ -270,7 +276,12 @@ impl World {
         process: ProcessIndex,
         cause: Cause,
     ) {
-        if !(self.contract.survived_faults).contains(&FaultKind::HalfOpenConnection) {
+        let may_be_half_open = |contract: &Contract| {
+            contract
+                .survived_faults
+                .contains(&FaultKind::HalfOpenConnection)
+        };
+        if !self.contracts.has_any_client(may_be_half_open) {
             return;
         }
         self.visit_device_processes(process, |world, process| {
@@ -278,10 +289,14 @@ impl World {
                 let (end, peer_end) = world.get_ends(connection, process);
                 let peer = peer_end.process;
                 // No fault makes a connection between two services half-open.
-                let has_client = [end.node, peer_end.node] != [NodeId::Backend; 2];
+                let nodes = [end.node, peer_end.node];
+                let has_client = nodes != [NodeId::Backend; 2];
                 let timeout = world.get_silence_timeout(peer, connection);
                 let is_silent = has_client
-                    && timeout.is_none_or(|timeout| timeout >= world.contract.max_convergence_time);
+                    && world.contracts.holds_for_link(nodes, may_be_half_open)
+                    && timeout.is_none_or(|timeout| {
+                        timeout >= world.contracts.shared.max_convergence_time
+                    });
                 if is_silent
                     && !std::mem::replace(&mut world.connections[connection].is_broken, true)
                     && let Some(timeout) = timeout

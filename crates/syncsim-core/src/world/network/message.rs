@@ -103,7 +103,7 @@ impl World {
             return self.lose_message(process, peer, connection, payload, cause);
         }
         if let Some(fault) = delivery.delay_fault {
-            self.counters.count_fault(fault, 1);
+            self.count_link_fault([process, peer], fault);
         }
         let peer_end = self.connections[connection].get_ends(process).1;
         let earliest_arrival = peer_end.earliest_arrival;
@@ -119,7 +119,7 @@ impl World {
             },
         );
         if let Some(delay) = delivery.duplicate_delay {
-            self.counters.count_fault(FaultKind::MessageDuplication, 1);
+            self.count_link_fault([process, peer], FaultKind::MessageDuplication);
             self.record_trace(process, || TraceEvent::MessageDuplicated { message, to });
             let payload = self.payloads.duplicate(payload);
             let arrival = earliest_arrival.max(self.now + delay);
@@ -158,7 +158,7 @@ impl World {
         payload: PayloadId,
         cause: Cause,
     ) {
-        self.counters.count_fault(FaultKind::MessageLoss, 1);
+        self.count_link_fault([sender, receiver], FaultKind::MessageLoss);
         self.drop_message(
             sender,
             receiver,
@@ -167,7 +167,7 @@ impl World {
             DropCause::Fault,
         );
         if self.get_ends(connection, sender).0.is_ordered {
-            self.counters.count_fault(FaultKind::ConnectionReset, 1);
+            self.count_link_fault([sender, receiver], FaultKind::ConnectionReset);
             self.send_close(sender, connection, CloseReason::Reset, cause.derive(0));
             self.notify_closed(
                 connection,

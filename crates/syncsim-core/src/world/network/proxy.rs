@@ -148,7 +148,8 @@ impl World {
         cause: Cause,
     ) {
         let response = interception.response;
-        self.counters.count_fault(interception.kind, 1);
+        self.counters
+            .count_fault([Some(client.into()), None], interception.kind, 1);
         (self.proxy).fail_connection(client, connection, response, self.now);
         let state = &mut self.connections[connection];
         state.is_broken = true;

@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use super::archive::ConnectionArchive;
 use super::ends::{Connection, End, EndState};
-use crate::contract::TransportMode;
+
 use crate::engine::ConnectionId;
 use crate::index::ProcessIndex;
 use crate::process_table::ProcessTable;
@@ -14,27 +14,20 @@ use crate::time::VirtualTime;
 const MAX_RECENT_COUNT: usize = 1 << 20;
 
 /// Every connection that was ever requested. An ID is never reused.
+#[derive(Default)]
 pub(crate) struct Connections {
     archive: ConnectionArchive,
     /// Those after the archived ones.
     recent: Vec<Connection>,
-    is_ordered: bool,
 }
 
 impl Connections {
-    pub(crate) fn new(transport_mode: TransportMode) -> Self {
-        Self {
-            archive: ConnectionArchive::default(),
-            recent: Vec::new(),
-            is_ordered: transport_mode == TransportMode::Ordered,
-        }
-    }
-
     /// Adds a connection that `process` is opening, and that `peer` has not heard of.
     pub(super) fn insert(
         &mut self,
         process: ProcessIndex,
         peer: ProcessIndex,
+        is_ordered: bool,
         table: &ProcessTable,
     ) -> ConnectionId {
         assert!(process != peer, "a connection joins two processes");
@@ -46,7 +39,7 @@ impl Connections {
             process,
             node: table.rows[process].node,
             state,
-            is_ordered: self.is_ordered,
+            is_ordered,
             stream: None,
             earliest_arrival: VirtualTime(0),
             last_send_time: VirtualTime(0),

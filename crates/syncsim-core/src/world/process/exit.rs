@@ -23,7 +23,9 @@ impl WorldContext<'_> {
     pub fn may_exit_process(&self) -> bool {
         let world = &*self.world;
         let history = &world.processes[world.handler.process].storage_history;
-        world.contract.exits_on_storage_error
+        world
+            .get_contract(world.handler.process)
+            .exits_on_storage_error
             && (history.has_met_fault || world.unrecorded_read_failure.get())
     }
 
@@ -81,14 +83,13 @@ impl World {
     /// counts as deferred. The process exits as after any handler, or is read again later, as by its user.
     #[cold]
     pub(crate) fn postpone_failed_read(&mut self, process: ProcessIndex) -> bool {
+        let may_exit = self.get_contract(process).exits_on_storage_error;
         let history = &mut self.processes[process].storage_history;
         if history.is_exiting {
             return true;
         } else if !std::mem::take(&mut history.has_unreported_error) {
             return false;
-        } else if self.contract.exits_on_storage_error
-            && history.fault_event_count == self.event_count
-        {
+        } else if may_exit && history.fault_event_count == self.event_count {
             WorldContext { world: self }.exit_process();
             return true;
         }

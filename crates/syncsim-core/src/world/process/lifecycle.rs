@@ -75,15 +75,14 @@ impl World {
             NodeId::Backend => FaultKind::BackendCrash,
             NodeId::Client(_) => FaultKind::ClientCrash,
         };
-        self.counters
-            .count_fault(FaultKind::TornWrite, is_torn.into());
+        self.count_fault(process, FaultKind::TornWrite, is_torn.into());
         let is_main = self.table.get_main_process(NodeId::Backend) == process;
         let service_count = self.table.list_node_processes(NodeId::Backend).len();
         if fault == FaultKind::BackendCrash && service_count > 1 {
-            self.counters.count_fault(FaultKind::ServiceCrash, 1);
+            self.count_fault(process, FaultKind::ServiceCrash, 1);
         }
         if fault == FaultKind::ClientCrash || is_main {
-            self.counters.count_fault(fault, 1);
+            self.count_fault(process, fault, 1);
         }
     }
 

@@ -68,7 +68,7 @@ impl World {
         let has_file_lock = self.get_device(process).disk.has_process_lock(process);
         let delay = match has_file_lock || self.processes[process].is_using_lock {
             true => duration,
-            false => duration.min(self.contract.persistence_delay),
+            false => duration.min(self.get_contract(process).persistence_delay),
         };
         let frozen = Observation::Frozen {
             stall_end: self.now + delay,

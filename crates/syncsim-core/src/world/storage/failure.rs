@@ -167,7 +167,7 @@ impl World {
         {
             return;
         }
-        (self.counters).count_fault(FaultKind::DelayedWriteLoss, loss.is_delayed.into());
+        self.count_fault(process, FaultKind::DelayedWriteLoss, loss.is_delayed.into());
         self.processes[process].running_syncs.record_lost_writes();
         self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
         self.observe(process, Observation::UnsyncedWritesDropped);
@@ -211,7 +211,7 @@ impl World {
 
     #[cold]
     fn record_failed_call(&mut self, process: ProcessIndex, call: FailedCall) {
-        self.counters.count_fault(FaultKind::StorageError, 1);
+        self.count_fault(process, FaultKind::StorageError, 1);
         self.tracer
             .hasher
             .update(Tag::Device, call.0 as u64, self.now.0);

@@ -116,12 +116,17 @@ impl Generator<'_> {
                 true => &second_keys[second_keys.len().div_ceil(2)..],
                 false => &second_keys[..second_keys.len().min(keys.list_keys(first_kind).len())],
             });
+            let client_fault = if first_kind.is_backend_fault() {
+                second_kind
+            } else {
+                first_kind
+            };
             let first_keys = keys.take_keys(first_kind, pair_count);
             for (key, second_key) in first_keys
                 .into_iter()
                 .zip(keys.take_keys(second_kind, pair_count))
             {
-                let mut cursor = Cursor::new(self.targeting.draw_edit(key), key);
+                let mut cursor = Cursor::new(self.targeting.draw_edit(client_fault, key), key);
                 cursor.second_key = second_key;
                 self.add_sequence(sequence, &mut cursor);
             }

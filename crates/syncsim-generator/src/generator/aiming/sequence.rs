@@ -146,7 +146,12 @@ impl Generator<'_> {
                     time + Distribution::LogUniform(min, max).sample(key.derive_named("delay"));
             }
             Element::WaitForPersistence => {
-                cursor.time = time + self.features.contract.persistence_delay
+                cursor.time = time
+                    + self
+                        .features
+                        .contracts
+                        .get_contract(cursor.node)
+                        .persistence_delay
             }
             Element::WaitForRestart => cursor.time = time + self.draw_downtime(key),
             Element::StopAtBarrier => cursor.time = time.min(self.end),

@@ -3,6 +3,7 @@
 //! A fault at a uniformly random time almost always finds an idle client. An aimed fault falls on
 //! an edit, on a peer that receives it, or on a client's return from an earlier fault.
 
+use syncsim_core::contract::{FaultKind, NodeContracts, is_fault_allowed};
 use syncsim_core::distribution::{Distribution, Sampler};
 use syncsim_core::id::{ClientId, NotebookId};
 use syncsim_core::plan::Step;
@@ -16,6 +17,9 @@ use crate::scenario::Scenario;
 /// From within a sync to a few round trips.
 const REACTION_DELAY: Distribution<VirtualDuration> =
     Distribution::LogUniform(VirtualDuration(500), VirtualDuration::from_secs(2));
+
+/// The most draws for a client whose kind declares a fault, before the search is limited to those.
+const MAX_CLIENT_DRAW_COUNT: u64 = 8;
 
 #[derive(Clone, Copy)]
 pub(in crate::generator) struct FaultTarget {
@@ -37,6 +41,7 @@ pub(in crate::generator) struct EditTarget {
 
 pub(in crate::generator) struct FaultTargeting<'a> {
     notebooks: &'a Notebooks,
+    contracts: &'a NodeContracts,
     edits: Vec<EditTarget>,
     /// The last edit of each notebook and of each client. No later traffic repairs what a fault
     /// does to these.
@@ -56,6 +61,7 @@ impl<'a> FaultTargeting<'a> {
         scenario: &Scenario,
         steps: &[Step],
         notebooks: &'a Notebooks,
+        contracts: &'a NodeContracts,
         client_count: u32,
         end: VirtualTime,
         key: RandomKey,
@@ -68,6 +74,7 @@ impl<'a> FaultTargeting<'a> {
         }
         Self {
             notebooks,
+            contracts,
             edits,
             last_edits: last_edits.into_iter().flatten().collect(),
             returns: Vec::new(),
@@ -96,16 +103,77 @@ impl<'a> FaultTargeting<'a> {
         self.reaction_delays.sample(key.derive_named("delay"))
     }
 
-    /// Returns an edit at which to aim a fault. Half of them are last edits.
-    pub fn draw_edit(&mut self, key: RandomKey) -> EditTarget {
+    /// Returns whether a fault of `kind` may be aimed at `client`. One of the backend may be aimed at any.
+    fn is_eligible(&self, client: ClientId, kind: FaultKind) -> bool {
+        !self.contracts.has_kinds() || is_fault_allowed(self.contracts.get_contract(client), kind)
+    }
+
+    /// Returns an edit at which to aim a fault of `kind`, if possible of an author that may get it.
+    /// Half of them are last edits.
+    pub fn draw_edit(&mut self, kind: FaultKind, key: RandomKey) -> EditTarget {
         let key = key.derive_named("edit");
         let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
-        let edit = choose_value(key, edits);
+        let mut edit = choose_value(key, edits);
+        if !self.is_eligible(edit.client, kind) {
+            let mut candidates = edits.clone();
+            candidates.retain(|edit| self.is_eligible(edit.client, kind));
+            if !candidates.is_empty() {
+                edit = choose_value(key.derive_named("eligible"), &candidates);
+            }
+        }
         self.faults.push((edit.time, edit.client));
         edit
     }
 
-    pub fn draw_target(&mut self, key: RandomKey) -> FaultTarget {
+    /// Returns a target whose client may get a fault of `kind`. A rare kind of client thus gets all the
+    /// faults that only it declares, and not its share of them.
+    pub fn draw_target(&mut self, kind: FaultKind, key: RandomKey) -> FaultTarget {
+        let retry_keys =
+            (1..MAX_CLIENT_DRAW_COUNT).map(|index| key.derive_named("retry").derive(index));
+        let target = std::iter::once(key)
+            .chain(retry_keys)
+            .map(|key| self.draw_any_target(key))
+            .find(|target| self.is_eligible(target.client, kind))
+            .unwrap_or_else(|| self.draw_rare_target(kind, key));
+        if target.is_aimed {
+            self.faults.push((target.start, target.client));
+        }
+        target
+    }
+
+    /// Draws the client first, and then a time that suits it.
+    fn draw_rare_target(&self, kind: FaultKind, key: RandomKey) -> FaultTarget {
+        let mut clients: Vec<_> = (0..self.client_count).map(ClientId).collect();
+        clients.retain(|&client| self.is_eligible(client, kind));
+        debug_assert!(
+            !clients.is_empty(),
+            "{kind} is drawn only if some client allows it"
+        );
+        let client = choose_value(key.derive_named("rare client"), &clients);
+        let mut edits = self.edits.clone();
+        edits.retain(|edit| edit.client == client);
+        let is_aimed = !edits.is_empty() && self.draw_is_aimed(key);
+        let key = key.derive_named("rare time");
+        let (start, delay) = if is_aimed {
+            (
+                choose_value(key, &edits).time,
+                self.draw_reaction_delay(key),
+            )
+        } else {
+            (
+                VirtualTime(key.draw_below(self.end.0)),
+                VirtualDuration::ZERO,
+            )
+        };
+        FaultTarget {
+            start,
+            time: (start + delay).min(self.end),
+            client,
+            is_aimed,
+        }
+    }
+
+    fn draw_any_target(&self, key: RandomKey) -> FaultTarget {
         let key = key.derive_named("moment");
         if !self.draw_is_aimed(key) {
             let time = VirtualTime(key.derive_named("time").draw_below(self.end.0));
@@ -127,7 +195,6 @@ impl<'a> FaultTargeting<'a> {
             9..12 => self.draw_participant(choose_value(index_key, &self.last_edits), key),
             _ => self.draw_participant(choose_value(index_key, &self.edits), key),
         };
-        self.faults.push((start, client));
         let time = start + self.draw_reaction_delay(key);
         FaultTarget {
             start,
@@ -140,8 +207,13 @@ impl<'a> FaultTargeting<'a> {
     /// Like [`FaultTargeting::draw_target`] for a fault that lasts `duration`. Half of the aimed ones begin
     /// within the activity, a quarter cover its start, and a quarter end just before it, so that it
     /// meets a client that is still reconnecting or catching up.
-    pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> FaultTarget {
-        let target = self.draw_target(key);
+    pub fn draw_period(
+        &mut self,
+        kind: FaultKind,
+        duration: VirtualDuration,
+        key: RandomKey,
+    ) -> FaultTarget {
+        let target = self.draw_target(kind, key);
         let key = key.derive_named("period");
         let lead_time = match key.draw_below(4) {
             0 if target.is_aimed => key.derive(0).draw_below(duration.0) + 1,

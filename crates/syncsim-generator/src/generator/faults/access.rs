@@ -57,9 +57,10 @@ impl Generator<'_> {
         let mut exclusions = Exclusions::new();
         for key in self.draw_fault_keys("grants", FaultKind::Grant, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
-            let edit = self.draw_member_edit(owners, key);
+            let edit = self.draw_member_edit(FaultKind::Grant, owners, key);
             let member = (edit.client, edit.notebook);
-            let Some((client, notebook)) = self.select_member(member, owners, &exclusions, key)
+            let Some((client, notebook)) =
+                self.select_member(FaultKind::Grant, member, owners, &exclusions, key)
             else {
                 continue;
             };
@@ -80,12 +81,16 @@ impl Generator<'_> {
         for key in self.draw_fault_keys("read_only_members", FaultKind::ReadOnlyMember, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
             // Every member is as likely as an active author, whose conflicts other faults need.
-            let notebook = self.targeting.draw_edit(key).notebook;
+            let notebook = self
+                .targeting
+                .draw_edit(FaultKind::ReadOnlyMember, key)
+                .notebook;
             let member = (
                 self.targeting.draw_peer(owners[&notebook], notebook, key),
                 notebook,
             );
-            let Some((client, notebook)) = self.select_member(member, owners, &exclusions, key)
+            let Some((client, notebook)) =
+                self.select_member(FaultKind::ReadOnlyMember, member, owners, &exclusions, key)
             else {
                 continue;
             };
@@ -104,11 +109,11 @@ impl Generator<'_> {
         let mut exclusions = Exclusions::new();
         for key in self.draw_fault_keys("revocations", FaultKind::Revoke, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
-            let edit = self.draw_member_edit(owners, key);
+            let edit = self.draw_member_edit(FaultKind::Revoke, owners, key);
             let member = (edit.client, edit.notebook);
             // One member may be revoked several times.
             let Some((client, notebook)) =
-                self.select_member(member, owners, &Exclusions::new(), key)
+                self.select_member(FaultKind::Revoke, member, owners, &Exclusions::new(), key)
             else {
                 continue;
             };
@@ -122,7 +127,7 @@ impl Generator<'_> {
             let revoke = action::Revoke {
                 client: edit.client,
                 notebook: edit.notebook,
-                duration: self.draw_revocation_duration(key),
+                duration: self.draw_revocation_duration(client, key),
                 is_notification_late: period.is_notification_late,
             };
             self.add_step(at, revoke.into());
@@ -151,7 +156,7 @@ impl Generator<'_> {
             };
         }
         let reaction_delay = self.targeting.draw_reaction_delay(unaware_key);
-        let is_offline = form < 3 && self.features.is_fault_allowed(FaultKind::Offline);
+        let is_offline = form < 3 && self.features.is_allowed_on(edit.client, FaultKind::Offline);
         let mut end = edit.time + reaction_delay;
         if is_offline {
             let start = VirtualTime(edit.time.0.saturating_sub(reaction_delay.0));
@@ -174,7 +179,7 @@ impl Generator<'_> {
         key: RandomKey,
     ) {
         let key = key.derive_named("offline restart");
-        let contract = self.features.contract;
+        let contract = self.features.contracts.get_contract(client);
         let latest_time = exclusion
             .end()
             .0
@@ -184,7 +189,7 @@ impl Generator<'_> {
             return;
         };
         if !contract.hides_revoked_notebooks
-            || !self.features.is_fault_allowed(FaultKind::ClientCrash)
+            || !self.features.is_allowed_on(client, FaultKind::ClientCrash)
             || self.scenario.crashes.client_crash_count.is_zero()
             || key.derive_named("omitted").draw_below(4) == 0
         {
@@ -192,7 +197,7 @@ impl Generator<'_> {
         }
         let restart_time = *exclusion.start()
             + VirtualDuration(key.derive_named("time").draw_below(max_delay + 1));
-        if self.features.is_fault_allowed(FaultKind::Offline) {
+        if self.features.is_allowed_on(client, FaultKind::Offline) {
             self.add_offline_period(restart_time, client, LOAD_TIME + LOAD_TIME, key);
         }
         let crash = action::Crash {
@@ -205,10 +210,14 @@ impl Generator<'_> {
         self.add_read(restart_time + LOAD_TIME, client, 0);
     }
 
-    fn draw_revocation_duration(&self, key: RandomKey) -> Option<VirtualDuration> {
+    fn draw_revocation_duration(
+        &self,
+        client: ClientId,
+        key: RandomKey,
+    ) -> Option<VirtualDuration> {
         let access = &self.scenario.access;
         let probability = (access.regrant_probability).sample(self.key.derive_named("regrants"));
-        let is_temporary = self.features.is_fault_allowed(FaultKind::Grant)
+        let is_temporary = self.features.is_allowed_on(client, FaultKind::Grant)
             && key.derive_named("regrant").draw_bool(probability);
         is_temporary.then(|| (access.revocation_duration).sample(key.derive_named("duration")))
     }
@@ -223,13 +232,13 @@ impl Generator<'_> {
 
     /// Returns an edit, preferably not of an owner, because only an author has a request in flight.
     /// Otherwise another member takes the owner's place, if there is one.
-    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> EditTarget {
-        let mut edit = self.targeting.draw_edit(key);
+    fn draw_member_edit(&mut self, kind: FaultKind, owners: &Owners, key: RandomKey) -> EditTarget {
+        let mut edit = self.targeting.draw_edit(kind, key);
         for index in 1..MAX_EDIT_DRAW_COUNT {
             if edit.client == owners[&edit.notebook] {
                 edit = self
                     .targeting
-                    .draw_edit(key.derive_named("author").derive(index));
+                    .draw_edit(kind, key.derive_named("author").derive(index));
             }
         }
         let owner = owners[&edit.notebook];
@@ -241,21 +250,25 @@ impl Generator<'_> {
     }
 
     /// Returns `member` unless it is an owner or has an exclusion, and otherwise another that is neither.
-    /// A swarm seed takes no other.
+    /// A swarm seed takes another only for a member that may not get a fault of `kind`.
     fn select_member(
         &self,
+        kind: FaultKind,
         member: Member,
         owners: &Owners,
         exclusions: &Exclusions,
         key: RandomKey,
     ) -> Option<Member> {
-        let is_available =
-            |member: &Member| member.0 != owners[&member.1] && !exclusions.contains_key(member);
+        let is_available = |member: &Member| {
+            member.0 != owners[&member.1]
+                && !exclusions.contains_key(member)
+                && self.features.is_allowed_on(member.0, kind)
+        };
         if is_available(&member) {
             return Some(member);
         }
         // If every member were affected, the owner would make all edits of a small plan.
-        if self.features.is_swarm() {
+        if self.features.is_swarm() && self.features.is_allowed_on(member.0, kind) {
             return None;
         }
         let mut notebooks = owners.range(member.1..).chain(owners.range(..member.1));

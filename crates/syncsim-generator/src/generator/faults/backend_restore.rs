@@ -19,7 +19,7 @@ impl Generator<'_> {
         let devices = &self.scenario.devices;
         let count = &devices.backend_restore_count;
         for key in self.draw_fault_keys("backend_restores", FaultKind::BackendRestore, count) {
-            let edit = self.targeting.draw_edit(key);
+            let edit = self.targeting.draw_edit(FaultKind::BackendRestore, key);
             let age = self.draw_backup_age(key);
             let restore_time = match self.targeting.draw_is_aimed(key.derive_named("aimed")) {
                 true => {

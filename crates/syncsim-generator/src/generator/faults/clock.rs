@@ -76,7 +76,7 @@ impl Generator<'_> {
             ("backend_clock_jumps", &clocks.backend_jump_count, true),
         ] {
             for key in self.draw_fault_keys(name, FaultKind::ClockJump, count) {
-                let target = self.targeting.draw_target(key);
+                let target = self.targeting.draw_target(FaultKind::ClockJump, key);
                 let node = if is_backend {
                     NodeId::Backend
                 } else {

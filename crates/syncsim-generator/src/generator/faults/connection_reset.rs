@@ -21,7 +21,9 @@ impl Generator<'_> {
             FaultKind::ConnectionReset,
             &connectivity.reset_count,
         ) {
-            let target = self.targeting.draw_period(VirtualDuration::ZERO, key);
+            let target =
+                self.targeting
+                    .draw_period(FaultKind::ConnectionReset, VirtualDuration::ZERO, key);
             self.add_step(
                 target.time,
                 Action::ResetConnections(action::ResetConnections {

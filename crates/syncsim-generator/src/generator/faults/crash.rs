@@ -107,7 +107,7 @@ impl Generator<'_> {
     fn add_crashes(&mut self, kind: FaultKind, keys: &[RandomKey]) {
         for &key in keys {
             let downtime = self.draw_downtime(key);
-            let target = self.targeting.draw_period(downtime, key);
+            let target = self.targeting.draw_period(kind, downtime, key);
             let node = if kind == FaultKind::BackendCrash {
                 NodeId::Backend
             } else {

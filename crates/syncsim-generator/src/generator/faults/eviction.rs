@@ -11,7 +11,7 @@ pub(super) const EVICTION: FaultGenerator = FaultGenerator {
     add_aimed_steps: Some(|generator, _| {
         let count = &generator.scenario.storage.eviction_count;
         for key in generator.draw_fault_keys("evictions", FaultKind::Eviction, count) {
-            let target = generator.targeting.draw_target(key);
+            let target = generator.targeting.draw_target(FaultKind::Eviction, key);
             let client = target.client;
             generator.add_step(target.time, Evict { client }.into());
             // What a process stores after an eviction shows only when it restarts.

@@ -25,14 +25,22 @@ impl Generator<'_> {
             FaultKind::HalfOpenConnection,
             &connectivity.half_open_count,
         ) {
-            let target = self.targeting.draw_period(VirtualDuration::ZERO, key);
+            let target = self.targeting.draw_period(
+                FaultKind::HalfOpenConnection,
+                VirtualDuration::ZERO,
+                key,
+            );
             let client = target.client;
             let notified = choose_value(key, &[None, Some(NodeId::Backend), Some(client.into())]);
             self.add_step(
                 target.time,
                 Action::HalfOpenConnections(action::HalfOpenConnections { client, notified }),
             );
-            let timeout = self.features.contract.transport_timeout;
+            let timeout = self
+                .features
+                .contracts
+                .get_contract(client)
+                .transport_timeout;
             let is_notified = notified == Some(client.into());
             self.targeting.record_return(
                 if is_notified {

@@ -21,10 +21,12 @@ impl Generator<'_> {
             &self.scenario.devices.late_join_count,
         );
         let clients = shuffle_clients(self.key.derive_named("late_clients"), self.client_count);
-        for (key, client) in keys.zip(clients.into_iter().skip(1)) {
+        let mut clients = clients[1..].to_vec();
+        clients.retain(|&client| self.features.is_allowed_on(client, FaultKind::LateJoin));
+        for (key, client) in keys.zip(clients) {
             // The `recovery` oracle's new clients are wiped ones. Without wipes, a member that joins
             // at the barrier downloads the final state instead.
-            let joins_at_barrier = !self.features.is_fault_allowed(FaultKind::Wipe)
+            let joins_at_barrier = !self.features.is_allowed_on(client, FaultKind::Wipe)
                 && key.derive_named("barrier").draw_below(2) == 0;
             let at = match joins_at_barrier {
                 true => self.end,

@@ -92,7 +92,9 @@ impl Generator<'_> {
                 let duration = network
                     .loss_burst_duration
                     .sample(key.derive_named("duration"));
-                let target = self.targeting.draw_period(duration, key);
+                let target = self
+                    .targeting
+                    .draw_period(FaultKind::MessageLoss, duration, key);
                 let percent = if is_one_way {
                     100
                 } else {
@@ -132,7 +134,7 @@ impl Generator<'_> {
     ) {
         let network = &self.scenario.network;
         for key in self.draw_fault_keys(name, kind, count) {
-            let target = self.targeting.draw_target(key);
+            let target = self.targeting.draw_target(kind, key);
             let delay = network.message_delay.sample(key.derive_named("delay"));
             let (from, to) = draw_link(target.client, key.derive_named("link"));
             let skip_count = choose_value(key, &[0, 0, 0, 0, 1, 1, 2, 3]);

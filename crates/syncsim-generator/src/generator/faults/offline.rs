@@ -157,7 +157,9 @@ impl Generator<'_> {
     fn add_outages(&mut self, keys: &FaultKeys) {
         for &key in keys.list_keys(FaultKind::Offline) {
             let duration = self.draw_outage_duration(key);
-            let target = self.targeting.draw_period(duration, key);
+            let target = self
+                .targeting
+                .draw_period(FaultKind::Offline, duration, key);
             self.add_offline_period(target.time, target.client, duration, key);
         }
     }

@@ -41,6 +41,7 @@ impl Generator<'_> {
         let count = &network.error_response_count;
         let keys = self.draw_fault_keys("error_responses", FaultKind::ErrorResponse, count);
         self.add_proxy_periods(
+            FaultKind::ErrorResponse,
             keys,
             &network.error_response_duration,
             |key, client, duration| {
@@ -62,7 +63,7 @@ impl Generator<'_> {
     fn add_permanent_errors(&mut self) {
         let count = &self.scenario.network.permanent_error_count;
         for key in self.draw_fault_keys("permanent_errors", FaultKind::PermanentError, count) {
-            let target = self.targeting.draw_target(key);
+            let target = self.targeting.draw_target(FaultKind::PermanentError, key);
             let fault = action::RefuseRequest {
                 client: target.client,
                 status: choose_value(key.derive_named("status"), ErrorStatus::PERMANENT),
@@ -78,6 +79,7 @@ impl Generator<'_> {
         let count = &network.stale_response_count;
         let keys = self.draw_fault_keys("stale_responses", FaultKind::StaleResponse, count);
         self.add_proxy_periods(
+            FaultKind::StaleResponse,
             keys,
             &network.stale_response_duration,
             |_, client, duration| action::RepeatResponses { client, duration }.into(),
@@ -89,6 +91,7 @@ impl Generator<'_> {
         let count = &network.altered_response_count;
         let keys = self.draw_fault_keys("altered_responses", FaultKind::AlteredResponse, count);
         self.add_proxy_periods(
+            FaultKind::AlteredResponse,
             keys,
             &network.altered_response_duration,
             |_, client, duration| action::AlterResponses { client, duration }.into(),
@@ -98,12 +101,13 @@ impl Generator<'_> {
     /// An aimed period begins with the client's activity, so that it covers the first request.
     fn add_proxy_periods(
         &mut self,
+        kind: FaultKind,
         keys: impl Iterator<Item = RandomKey>,
         durations: &Distribution<VirtualDuration>,
         create_action: fn(RandomKey, ClientId, VirtualDuration) -> Action,
     ) {
         for key in keys {
-            let target = self.targeting.draw_target(key);
+            let target = self.targeting.draw_target(kind, key);
             let duration = durations.sample(key.derive_named("duration"));
             self.add_step(target.start, create_action(key, target.client, duration));
             (self.targeting).record_return(target.start + duration, target.client);

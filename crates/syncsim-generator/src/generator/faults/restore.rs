@@ -25,7 +25,9 @@ impl Generator<'_> {
         for &key in keys.list_keys(FaultKind::Restore) {
             let backup_age = self.draw_backup_age(key);
             let downtime = self.draw_downtime(key);
-            let target = self.targeting.draw_period(backup_age + downtime, key);
+            let target = self
+                .targeting
+                .draw_period(FaultKind::Restore, backup_age + downtime, key);
             self.add_step(
                 target.time,
                 Action::Restore(action::Restore {

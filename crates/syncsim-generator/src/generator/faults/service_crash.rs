@@ -25,7 +25,9 @@ impl Generator<'_> {
         let may_be_silent = (self.features).is_fault_allowed(FaultKind::HalfOpenConnection);
         for key in self.draw_fault_keys("service_crashes", FaultKind::ServiceCrash, count) {
             let duration = self.draw_downtime(key);
-            let target = self.targeting.draw_period(duration, key);
+            let target = self
+                .targeting
+                .draw_period(FaultKind::ServiceCrash, duration, key);
             let is_partition = key.derive_named("failure").draw_bool(partition_probability);
             let (at, failure) = if is_partition {
                 let silent = may_be_silent && key.derive_named("silent").draw_below(2) == 0;

@@ -115,7 +115,9 @@ impl Generator<'_> {
             .filter_map(|step| {
                 let node = step.action.find_node()?;
                 let durations = step.action.list_durations();
-                ((node == NodeId::Backend) == is_backend).then(|| Target {
+                let is_eligible = (node == NodeId::Backend) == is_backend
+                    && self.features.is_allowed_on(node, FaultKind::StorageError);
+                is_eligible.then(|| Target {
                     node,
                     process: step.process,
                     time: step.at,
@@ -132,7 +134,7 @@ impl Generator<'_> {
         services: Option<&[ProcessIndex]>,
         key: RandomKey,
     ) -> Target {
-        let target = self.targeting.draw_target(key);
+        let target = self.targeting.draw_target(FaultKind::StorageError, key);
         let service = services.map(|services| choose_value(key.derive_named("service"), services));
         Target {
             node: service.map_or(target.client.into(), |_| NodeId::Backend),

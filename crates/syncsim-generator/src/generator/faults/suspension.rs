@@ -25,7 +25,9 @@ impl Generator<'_> {
             let duration = devices
                 .suspension_duration
                 .sample(key.derive_named("duration"));
-            let target = self.targeting.draw_period(duration, key);
+            let target = self
+                .targeting
+                .draw_period(FaultKind::Suspension, duration, key);
             self.add_step(
                 target.time,
                 Action::Suspend(action::Suspend {

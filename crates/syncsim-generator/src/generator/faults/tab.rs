@@ -88,12 +88,14 @@ impl Generator<'_> {
 
     fn add_tabs(&mut self) {
         let devices = &self.scenario.devices;
-        let max_count =
-            (self.features.contract.max_client_process_count as usize).min(MAX_NODE_PROCESS_COUNT);
+
         let mut client_tabs = BTreeMap::<ClientId, Vec<ProcessIndex>>::new();
         for key in self.draw_fault_keys("tabs", FaultKind::Tab, &devices.tab_count) {
-            let target = self.targeting.draw_target(key);
+            let target = self.targeting.draw_target(FaultKind::Tab, key);
             let client = target.client;
+            let contract = self.features.contracts.get_contract(client);
+            let max_count =
+                (contract.max_client_process_count as usize).min(MAX_NODE_PROCESS_COUNT);
             if self.topology.list_node_processes(client.into()).len() >= max_count {
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Devices that begin with a previous version, and their upgrades.
 
-use syncsim_core::contract::{FaultKind, UpgradeOrder};
+use syncsim_core::contract::{Contract, FaultKind, UpgradeOrder};
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::{Action, action};
 use syncsim_core::random::{Probability, RandomKey};
@@ -38,18 +38,29 @@ impl Generator<'_> {
             && old_probability > Probability::ZERO
         {
             for index in 0..versions.len() {
-                self.add_version_upgrades(old_probability, key.derive(index as u64));
+                self.add_version_upgrades(index, old_probability, key.derive(index as u64));
             }
         }
     }
 
-    /// Makes some devices one version older.
-    fn add_version_upgrades(&mut self, mut old_probability: Probability, key: RandomKey) {
+    /// Makes some devices one version older, if they have the previous version `index`.
+    fn add_version_upgrades(
+        &mut self,
+        index: usize,
+        mut old_probability: Probability,
+        key: RandomKey,
+    ) {
         let upgrades = &self.scenario.upgrades;
         let old_backend_probability = upgrades.old_backend_probability.sample(key.derive(0));
-        let is_backend_old = key
-            .derive_named("backend")
-            .draw_bool(old_backend_probability)
+        let contracts = self.features.contracts;
+        let lacks_version = |contract: &Contract| contract.previous_versions.len() <= index;
+        // A kind of client that is newer than that version never meets a backend that is upgraded first.
+        let may_be_backend_old = contracts.shared.upgrade_order == UpgradeOrder::Any
+            || !contracts.has_any_client(lacks_version);
+        let is_backend_old = may_be_backend_old
+            && key
+                .derive_named("backend")
+                .draw_bool(old_backend_probability)
             && self.features.is_fault_allowed(FaultKind::BackendCrash);
         let upgrade_probability = upgrades.upgrade_probability.sample(key.derive(2));
         let mut earliest_time = Some(VirtualTime::default());
@@ -60,12 +71,13 @@ impl Generator<'_> {
                 earliest_time = backend_time;
             }
         }
-        let can_restart = self.features.is_fault_allowed(FaultKind::ClientCrash);
+
         for client in self.list_clients() {
             let key = key.derive_named("clients").derive(client.0.into());
-            if !key.draw_bool(old_probability) {
+            if !key.draw_bool(old_probability) || lacks_version(contracts.get_contract(client)) {
                 continue;
             }
+            let can_restart = self.features.is_allowed_on(client, FaultKind::ClientCrash);
             let is_upgraded = can_restart && key.derive(0).draw_bool(upgrade_probability);
             let time = earliest_time
                 .filter(|_| is_upgraded)
@@ -87,7 +99,11 @@ impl Generator<'_> {
         for (index, name) in (0..).zip(services) {
             let key = key.derive(index);
             // The earlier of two targeting leaves more time to the clients that must follow.
-            let times = [0, 1].map(|index| self.targeting.draw_target(key.derive(index)).time);
+            let times = [0, 1].map(|index| {
+                self.targeting
+                    .draw_target(FaultKind::BackendCrash, key.derive(index))
+                    .time
+            });
             let time = times.into_iter().min().filter(|_| !is_postponed);
             let downtime = self.draw_downtime(key);
             self.add_upgrade(NodeId::Backend, (index > 0).then_some(name), time, downtime);

@@ -17,7 +17,7 @@ impl Generator<'_> {
     fn add_wipes(&mut self, keys: &FaultKeys) {
         for &key in keys.list_keys(FaultKind::Wipe) {
             let downtime = self.draw_downtime(key);
-            let target = self.targeting.draw_period(downtime, key);
+            let target = self.targeting.draw_period(FaultKind::Wipe, downtime, key);
             self.add_step(
                 target.time,
                 Action::Wipe(action::Wipe {

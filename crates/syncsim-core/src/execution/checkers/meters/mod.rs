@@ -14,7 +14,7 @@ use self::retry_loop::RetryMeter;
 use self::stale_sends::StaleSends;
 use self::timer::{MIN_SLOW_MAGNITUDE, TimerMeter};
 use super::oracle::settlement;
-use crate::contract::{Check, Contract};
+use crate::contract::NodeContracts;
 use crate::index::{IndexedVec, ProcessIndex};
 use crate::observation::TimerFiring;
 use crate::plan::Plan;
@@ -28,8 +28,7 @@ pub(crate) struct Meters {
     pub(super) stale_sends: StaleSends,
     loops: IndexedVec<ProcessIndex, LoopMeters>,
     table: Rc<ProcessTable>,
-    /// Whether the contract has the check `endless_activity`.
-    is_enabled: bool,
+
     has_edit: bool,
 }
 
@@ -40,14 +39,14 @@ struct LoopMeters {
 }
 
 impl Meters {
-    pub(super) fn new(plan: &Plan, contract: &Contract, table: Rc<ProcessTable>) -> Self {
+    pub(super) fn new(plan: &Plan, contracts: &NodeContracts, table: Rc<ProcessTable>) -> Self {
         Self {
-            timers: TimerMeter::new(plan, contract, &table),
+            timers: TimerMeter::new(plan, contracts, &table),
             payloads: PayloadMeter::default(),
             stale_sends: StaleSends::default(),
             loops: table.rows.map(|_| LoopMeters::default()),
             table,
-            is_enabled: contract.is_check_enabled(Check::EndlessActivity),
+
             has_edit: false,
         }
     }
@@ -75,7 +74,7 @@ impl Meters {
     }
 
     pub(super) fn record_connection_attempt(&mut self, process: ProcessIndex, now: VirtualTime) {
-        let min_pause = self.timers.get_min_polling_interval();
+        let min_pause = self.timers.get_min_polling_interval(process);
         self.loops[process].retries.record_attempt(now, min_pause);
     }
 
@@ -107,7 +106,7 @@ impl Meters {
         process: ProcessIndex,
         causal_depth: u32,
     ) -> Result<(), Box<Violation>> {
-        let min_pause = self.timers.get_min_polling_interval();
+        let min_pause = self.timers.get_min_polling_interval(process);
         let meter = &mut self.loops[process].reconnects;
         if !meter.record_failure(now, min_pause) {
             return Ok(());
@@ -117,7 +116,7 @@ impl Meters {
         let is_endless_chain = u64::from(causal_depth) >= meter.failure_count;
         if is_endless_chain
             || meter.has_enough_backoffs(self.timers.get_notebook_count(process))
-            || !self.is_enabled
+            || !self.timers.is_checked(process)
         {
             return Ok(());
         }
@@ -138,11 +137,13 @@ impl Meters {
     ) -> Result<(), Box<Violation>> {
         let meter = &mut self.loops[process].retries;
         meter.record_response(now);
-        if !meter.is_loop(now, self.timers.get_notebook_count(process)) || !self.is_enabled {
+        if !meter.is_loop(now, self.timers.get_notebook_count(process))
+            || !self.timers.is_checked(process)
+        {
             return Ok(());
         }
         let node = self.table.rows[process].node;
-        let min_pause = self.timers.get_min_polling_interval();
+        let min_pause = self.timers.get_min_polling_interval(process);
         Err(settlement::report_retry_loop(
             node,
             meter.start..now,
@@ -152,12 +153,15 @@ impl Meters {
     }
 
     pub(in crate::execution) fn check_stale_sends(&self) -> Result<(), Box<Violation>> {
-        match self.stale_sends.find_leak() {
-            Some((process, peer, count)) if self.is_enabled => {
+        match self
+            .stale_sends
+            .find_leak(|process| self.timers.is_checked(process))
+        {
+            Some((process, peer, count)) => {
                 let [node, peer] = [process, peer].map(|process| self.table.rows[process].node);
                 Err(settlement::report_stale_sends(node, peer, count))
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 }

@@ -55,10 +55,13 @@ impl StaleSends {
         self.stages.insert((process, connection), stage);
     }
 
-    /// Returns a sender, its peer and the number of leaked connections between them.
-    pub(super) fn find_leak(&self) -> Option<(ProcessIndex, ProcessIndex, usize)> {
+    /// Returns a sender that `is_checked` accepts, its peer and the number of leaked connections between them.
+    pub(super) fn find_leak(
+        &self,
+        is_checked: impl Fn(ProcessIndex) -> bool,
+    ) -> Option<(ProcessIndex, ProcessIndex, usize)> {
         (self.leak_counts.iter())
-            .find(|(_, count)| **count >= MIN_LEAKED_CONNECTION_COUNT)
+            .find(|(key, count)| **count >= MIN_LEAKED_CONNECTION_COUNT && is_checked(key.0))
             .map(|(&(process, _, peer), &count)| (process, peer, count))
     }
 }

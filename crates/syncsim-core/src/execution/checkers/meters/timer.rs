@@ -7,7 +7,7 @@ use crate::observation::TimerFiring;
 use std::cmp::Reverse;
 use std::rc::Rc;
 
-use crate::contract::Contract;
+use crate::contract::{Check, NodeContracts};
 use crate::execution::checkers::oracle::settlement::TimerActivity;
 use crate::id::NodeId;
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
@@ -39,10 +39,11 @@ const EARLY_POLL_COUNT: u64 = 8;
 const SLACK_COUNT: u64 = 5;
 const FIRINGS_PER_EDIT: u64 = 4;
 
-/// The timers of the backend, or of all clients, with one name and similar delays.
+/// The timers of the backend, or of all clients of one kind, with one name and similar delays.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct TimerClass {
     is_backend: bool,
+    client_kind_index: Option<u8>,
     name: &'static str,
     delay_magnitude: u8,
 }
@@ -92,6 +93,11 @@ struct TimerLoad {
 #[derive(Default)]
 struct ProcessLoad {
     is_backend: bool,
+    client_kind_index: Option<u8>,
+    /// Whether its contract has the check `endless_activity`.
+    is_checked: bool,
+    /// Its contract's `idle_budget`.
+    firings_per_minute: u64,
     timers: Vec<TimerLoad>,
     /// For the backend, the sum over all clients.
     notebook_count: u64,
@@ -105,7 +111,6 @@ struct ProcessLoad {
 pub(crate) struct TimerMeter {
     /// They start no probe. Settlement still judges them.
     pub(in crate::execution) polling_timers: Vec<TimerClass>,
-    firings_per_minute: u64,
     window_start: VirtualTime,
     initial_edit_count: usize,
     processes: IndexedVec<ProcessIndex, ProcessLoad>,
@@ -114,7 +119,7 @@ pub(crate) struct TimerMeter {
 impl TimerMeter {
     pub(in crate::execution) fn new(
         plan: &Plan,
-        contract: &Contract,
+        contracts: &NodeContracts,
         table: &ProcessTable,
     ) -> Self {
         let mut member_counts = std::collections::BTreeMap::<_, u64>::new();
@@ -124,7 +129,13 @@ impl TimerMeter {
         let membership_count = member_counts.values().sum();
         let implicit_member = plan.find_implicit_member();
         let processes = table.rows.map(|row| {
-            let mut load = ProcessLoad::default();
+            let contract = contracts.get_contract(row.node);
+            let mut load = ProcessLoad {
+                client_kind_index: contracts.find_kind_index(row.node).map(|index| index as u8),
+                is_checked: contract.is_check_enabled(Check::EndlessActivity),
+                firings_per_minute: contract.idle_budget.into(),
+                ..ProcessLoad::default()
+            };
             match row.node {
                 NodeId::Backend => {
                     load.is_backend = true;
@@ -145,7 +156,6 @@ impl TimerMeter {
         });
         Self {
             polling_timers: Vec::new(),
-            firings_per_minute: contract.idle_budget.into(),
             window_start: VirtualTime::default(),
             initial_edit_count: 0,
             processes,
@@ -153,8 +163,13 @@ impl TimerMeter {
     }
 
     /// Returns the shortest period of a poll that the budget admits for one notebook.
-    pub(super) fn get_min_polling_interval(&self) -> VirtualDuration {
-        VirtualDuration(MINUTE.0 / (POLLING_FACTOR * self.firings_per_minute).max(1))
+    pub(super) fn get_min_polling_interval(&self, process: ProcessIndex) -> VirtualDuration {
+        let firings_per_minute = self.processes[process].firings_per_minute;
+        VirtualDuration(MINUTE.0 / (POLLING_FACTOR * firings_per_minute).max(1))
+    }
+
+    pub(super) fn is_checked(&self, process: ProcessIndex) -> bool {
+        self.processes[process].is_checked
     }
 
     pub(super) fn get_notebook_count(&self, process: ProcessIndex) -> u64 {
@@ -196,7 +211,7 @@ impl TimerMeter {
         load.loop_firing_count += u64::from(is_in_loop);
         load.edit_loop_firing_count += u64::from(is_in_loop && is_from_edit);
         if !has_edit && load.firing_count >= EARLY_POLL_COUNT {
-            let class = load.get_class(process.is_backend);
+            let class = process.timers[index].get_class(process);
             if !self.polling_timers.contains(&class) {
                 self.polling_timers.push(class);
             }
@@ -205,9 +220,10 @@ impl TimerMeter {
 }
 
 impl TimerLoad {
-    fn get_class(&self, is_backend: bool) -> TimerClass {
+    fn get_class(&self, process: &ProcessLoad) -> TimerClass {
         TimerClass {
-            is_backend,
+            is_backend: process.is_backend,
+            client_kind_index: process.client_kind_index,
             name: self.name,
             delay_magnitude: self.delay_magnitude,
         }
@@ -317,7 +333,7 @@ impl TimerMeter {
         let load = &self.processes[process];
         let expected = u128::from(overload.activity.firing_count) * u128::from(window.0);
         load.timers.iter().any(|timer| {
-            timer.get_class(load.is_backend) == overload.class
+            timer.get_class(load) == overload.class
                 && 2 * u128::from(timer.firing_count) * u128::from(overload.activity.window.0)
                     >= expected
         })
@@ -326,8 +342,7 @@ impl TimerMeter {
     /// Returns the worst overload of each class of timers in the current window, the worst first.
     pub(in crate::execution) fn list_overloads(&self, reading: &Reading) -> Vec<Overload> {
         let window = reading.now - self.window_start;
-        let budget = u128::from(self.firings_per_minute) * u128::from(window.0);
-        let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
+
         let edit_count = (reading.edit_count - self.initial_edit_count) as u64;
         // Each item takes an edit, in any model.
         let max_item_count = reading.edit_count as u64;
@@ -339,6 +354,11 @@ impl TimerMeter {
         let backend_change_count: u64 = services.map(|&service| count_changes(service)).sum();
         let mut overloads = Vec::new();
         for (process, load) in self.processes.iter_indexed() {
+            if !load.is_checked || load.timers.is_empty() {
+                continue;
+            }
+            let budget = u128::from(load.firings_per_minute) * u128::from(window.0);
+            let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
             let is_backend = load.is_backend;
             let edit_multiple = if is_backend {
                 self.processes.len() as u64
@@ -359,14 +379,14 @@ impl TimerMeter {
                     })
                     .find(|(_, count, admitted_count)| count > admitted_count);
                 let rewrite_limit = (is_writing
-                    && timer.is_continuous(window, self.firings_per_minute))
+                    && timer.is_continuous(window, load.firings_per_minute))
                 .then_some((Excess::Unexplained, timer.edit_firing_count, 0));
                 let Some((excess, firing_count, admitted_count)) = exceeded_limit.or(rewrite_limit)
                 else {
                     continue;
                 };
                 overloads.push(Overload {
-                    class: timer.get_class(is_backend),
+                    class: timer.get_class(load),
                     excess,
                     is_loop: excess != Excess::Unexplained && timer.loop_firing_count > 0,
                     activity: TimerActivity {

@@ -2,7 +2,7 @@
 //! impossible.
 
 use super::view::Evidence;
-use crate::contract::{AcknowledgementLevel, Check, FaultKind};
+use crate::contract::{AcknowledgementLevel, Check, Contract, FaultKind};
 use crate::excuse::ExcuseReason;
 use crate::execution::checkers::activity::{MissingEvent, SuspectAcknowledgement};
 use crate::ledger::{EditRecord, Requirement};
@@ -12,18 +12,23 @@ use crate::time::VirtualTime;
 
 /// Checks that every edit since its client's last start has reached the highest declared level.
 pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> {
-    let Some(&level) = evidence.contract.acknowledgement_levels.last() else {
-        return Ok(());
-    };
-    let is_unanswered = |record: &&EditRecord| {
+    let find_missing_level = |record: &EditRecord| {
+        let &level = evidence
+            .get_contract(record.client)
+            .acknowledgement_levels
+            .last()?;
         let process = evidence
             .activity
             .get_start(record.client, record.start_count);
-        process.stopped_at.is_none()
+        let is_unanswered = process.stopped_at.is_none()
             && !record.has_excuse(ExcuseReason::Revocation)
-            && find_answer_time(record, level).is_none()
+            && find_answer_time(record, level).is_none();
+        is_unanswered.then_some(level)
     };
-    let Some(record) = evidence.ledger.get_records().iter().find(is_unanswered) else {
+    let mut records = evidence.ledger.get_records().iter();
+    let Some((record, level)) =
+        records.find_map(|record| Some((record, find_missing_level(record)?)))
+    else {
         return Ok(());
     };
     let message = format!(
@@ -42,18 +47,22 @@ pub(crate) fn check_resumed_edits(
     evidence: Evidence<'_>,
     coverage: &mut Coverage,
 ) -> Result<(), Box<Violation>> {
-    let contract = evidence.contract;
     let level = AcknowledgementLevel::Backend;
-    if !contract.resumes_acknowledgements
-        || !contract.acknowledgement_levels.contains(&level)
-        || !contract.is_check_enabled(Check::ResumedAcknowledgement)
-    {
+    let is_checked = |contract: &Contract| {
+        contract.resumes_acknowledgements
+            && contract.acknowledgement_levels.contains(&level)
+            && contract.is_check_enabled(Check::ResumedAcknowledgement)
+    };
+    if !evidence.contracts.has_any_client(is_checked) {
         return Ok(());
     }
     let mut resumed_count = 0;
     for record in evidence.ledger.get_records() {
         let process = (evidence.activity).get_start(record.client, record.start_count);
-        let Some(stopped_at) = process.stopped_at else {
+        let Some(stopped_at) = process
+            .stopped_at
+            .filter(|_| is_checked(evidence.get_contract(record.client)))
+        else {
             continue;
         };
         match find_answer_time(record, level) {
@@ -69,7 +78,11 @@ pub(crate) fn check_resumed_edits(
             None => {}
         }
     }
-    coverage.count_check(contract, Check::ResumedAcknowledgement, resumed_count);
+    coverage.count_check(
+        evidence.contracts,
+        Check::ResumedAcknowledgement,
+        resumed_count,
+    );
     Ok(())
 }
 
@@ -81,12 +94,16 @@ pub(crate) fn check_local_delays(
     coverage: &mut Coverage,
 ) -> Result<(), Box<Violation>> {
     let Evidence {
-        contract, activity, ..
+        contracts,
+        activity,
+        ..
     } = evidence;
-    if !contract
-        .acknowledgement_levels
-        .contains(&AcknowledgementLevel::Local)
-    {
+    let has_local_level = |contract: &Contract| {
+        contract
+            .acknowledgement_levels
+            .contains(&AcknowledgementLevel::Local)
+    };
+    if !contracts.has_any_client(has_local_level) {
         return Ok(());
     }
     let records = evidence.ledger.get_records();
@@ -94,9 +111,9 @@ pub(crate) fn check_local_delays(
         .iter()
         .filter(|record| record.acknowledged_local_at.is_some())
         .count();
-    coverage.count_check(contract, Check::LateAcknowledgement, local_count as u64);
-    let delay = contract.persistence_delay;
+    coverage.count_check(contracts, Check::LateAcknowledgement, local_count as u64);
     let is_late = |&(index, record): &(u32, &EditRecord)| {
+        let contract = contracts.get_contract(record.client);
         let stopped_at = activity
             .get_start(record.client, record.start_count)
             .stopped_at;
@@ -105,10 +122,14 @@ pub(crate) fn check_local_delays(
         // A revocation may cancel the write, even if the edit is uploaded after a new grant.
         let revocation = evidence.memberships.find_excuse(index, record);
         let end = revocation.map_or(end, |excuse| end.min(excuse.start));
-        activity.has_run_for(record.process, record.time, end, delay) && !record.is_queued
+        activity.has_run_for(record.process, record.time, end, contract.persistence_delay)
+            && !record.is_queued
+            && has_local_level(contract)
+            && contract.is_check_enabled(Check::LateAcknowledgement)
     };
     match (0..).zip(records).find(is_late) {
-        Some((_, record)) if contract.is_check_enabled(Check::LateAcknowledgement) => {
+        Some((_, record)) => {
+            let delay = contracts.get_contract(record.client).persistence_delay;
             let message = format!(
                 "{} was not acknowledged `local` within the contract's `persistence_delay` of {delay}, although {} kept running; that level must be reached while offline too",
                 record.id,
@@ -120,7 +141,7 @@ pub(crate) fn check_local_delays(
                 record,
             ))
         }
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 
@@ -132,13 +153,13 @@ pub(crate) fn check_claims(
     coverage: &mut Coverage,
 ) -> Result<(), Box<Violation>> {
     let Evidence {
-        contract,
+        contracts,
         ledger,
         activity,
         view_log,
         ..
     } = evidence;
-    if contract.acknowledgement_levels.is_empty() {
+    if !contracts.has_any_client(|contract| !contract.acknowledgement_levels.is_empty()) {
         return Ok(());
     }
     let records = ledger.get_records();
@@ -150,15 +171,21 @@ pub(crate) fn check_claims(
     };
     let acknowledged_count = records.iter().filter(is_acknowledged).count();
     coverage.count_check(
-        contract,
+        contracts,
         Check::ImpossibleAcknowledgement,
         acknowledged_count as u64,
     );
-    if !contract.is_check_enabled(Check::ImpossibleAcknowledgement) {
-        return Ok(());
-    }
+    let get_author_contract = |suspect: &SuspectAcknowledgement| {
+        contracts.get_contract(records[suspect.index as usize].client)
+    };
+    let is_checked = |suspect: &&SuspectAcknowledgement| {
+        let contract = get_author_contract(suspect);
+        !contract.acknowledgement_levels.is_empty()
+            && contract.is_check_enabled(Check::ImpossibleAcknowledgement)
+    };
     let suspects = &activity.suspect_acknowledgements;
     let is_false = |suspect: &&SuspectAcknowledgement| {
+        let contract = get_author_contract(suspect);
         let is_claimed = match suspect.missing_event {
             MissingEvent::AuthorWrite => contract.survived_faults.contains(&FaultKind::ClientCrash),
             MissingEvent::Delivery | MissingEvent::Authorization => true,
@@ -182,10 +209,16 @@ pub(crate) fn check_claims(
             }
     };
     let unauthorized_suspects = list_unauthorized_acknowledgements(records);
-    let false_claim = suspects.iter().find(is_false).or_else(|| {
-        (unauthorized_suspects.iter())
-            .find(|suspect| !view_log.items.is_empty() && must_be_stored(evidence, suspect))
-    });
+    let false_claim = suspects
+        .iter()
+        .filter(is_checked)
+        .find(is_false)
+        .or_else(|| {
+            unauthorized_suspects
+                .iter()
+                .filter(is_checked)
+                .find(|suspect| !view_log.items.is_empty() && must_be_stored(evidence, suspect))
+        });
     let Some(suspect) = false_claim else {
         return Ok(());
     };
@@ -240,7 +273,7 @@ pub(crate) fn check_backend_storage(evidence: Evidence<'_>) -> Result<(), Box<Vi
         Some(record)
             if evidence.activity.has_backend_ignored_storage()
                 && evidence
-                    .contract
+                    .get_contract(record.client)
                     .is_check_enabled(Check::ImpossibleAcknowledgement) =>
         {
             let message = format!(

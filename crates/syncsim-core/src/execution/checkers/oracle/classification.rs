@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::contract::{Contract, RestorePolicy};
+use crate::contract::{NodeContracts, RestorePolicy};
 use crate::excuse::{Excuse, ExcuseReason};
 use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
@@ -34,7 +34,7 @@ impl BackendRestore {
 /// The observed faults that can destroy an edit.
 #[derive(Clone, Copy)]
 pub(crate) struct FaultHistory<'a> {
-    pub contract: &'a Contract,
+    pub contracts: &'a NodeContracts,
     pub activity: &'a ActivityLog,
     pub memberships: &'a Memberships,
     pub restores: &'a [BackendRestore],
@@ -118,7 +118,8 @@ impl FaultHistory<'_> {
     fn find_storage_error(self, record: &EditRecord) -> Option<Excuse> {
         let start = (self.activity).find_storage_failure(record.client, record.rejected_at?)?;
         let reason = ExcuseReason::StorageError;
-        (record.time <= start + self.contract.persistence_delay).then_some(Excuse { reason, start })
+        let delay = self.contracts.get_contract(record.client).persistence_delay;
+        (record.time <= start + delay).then_some(Excuse { reason, start })
     }
 
     /// A permanent error justifies a rejection, but no loss.
@@ -128,10 +129,14 @@ impl FaultHistory<'_> {
         (record.time <= start).then_some(Excuse { reason, start })
     }
 
+    fn may_author_reset(self, record: &EditRecord) -> bool {
+        self.contracts.get_contract(record.client).restore_policy == RestorePolicy::Reset
+    }
+
     /// Returns true if `restore` may lose the edit, and its author need not upload it again.
     fn may_destroy_edit(self, restore: BackendRestore, index: u32, record: &EditRecord) -> bool {
         restore.may_lose_edit(index, record)
-            && (self.contract.restore_policy == RestorePolicy::Reset
+            && (self.may_author_reset(record)
                 || self.find_author_loss(record).is_some()
                 || self.memberships.find_excuse(index, record).is_some())
     }
@@ -172,7 +177,7 @@ impl FaultHistory<'_> {
                     false => index + 1,
                 };
                 record.replica_generation = record.replica_generation.max(generation);
-                self.contract.restore_policy == RestorePolicy::Reset
+                self.may_author_reset(record)
                     && !has_synced
                     && record.acknowledged_backend_at.is_none()
             };

@@ -2,7 +2,7 @@
 
 use super::acknowledgement::{create_violation, find_answer_time};
 use super::view::Evidence;
-use crate::contract::AcknowledgementLevel;
+use crate::contract::{AcknowledgementLevel, Check};
 use crate::engine::SyncStatus;
 use crate::id::{ClientId, NodeId};
 use crate::index::{IndexedVec, ProcessIndex};
@@ -53,10 +53,15 @@ impl SyncStatusLog {
         evidence: Evidence<'_>,
         now: VirtualTime,
     ) -> Result<(), Box<Violation>> {
-        if !(evidence.contract.acknowledgement_levels).contains(&AcknowledgementLevel::Backend) {
-            return Ok(());
-        }
         for (index, record) in (0..).zip(evidence.ledger.get_records()) {
+            let contract = evidence.get_contract(record.client);
+            if !contract
+                .acknowledgement_levels
+                .contains(&AcknowledgementLevel::Backend)
+                || !contract.is_check_enabled(Check::SyncStatus)
+            {
+                continue;
+            }
             let Some((start, end)) = find_unconfirmed_period(evidence, index, record, now) else {
                 continue;
             };
@@ -99,6 +104,9 @@ impl SyncStatusLog {
                 && now - start >= MAX_IDLE_SYNC_DURATION
                 && let NodeId::Client(client) = table.rows[process].node
                 && is_member(client)
+                && evidence
+                    .get_contract(client)
+                    .is_check_enabled(Check::SyncStatus)
             {
                 let message = format!(
                     "{} has had the sync status `syncing` since {start}, although all clients had converged by {now}",
@@ -140,7 +148,7 @@ fn find_unconfirmed_period(
     record: &EditRecord,
     now: VirtualTime,
 ) -> Option<(VirtualTime, VirtualTime)> {
-    let contract = evidence.contract;
+    let contract = evidence.get_contract(record.client);
     // The part of an engine that uploads may learn of an edit only once it is stored.
     let start = match (contract.acknowledgement_levels).contains(&AcknowledgementLevel::Local) {
         true => record.acknowledged_local_at?,

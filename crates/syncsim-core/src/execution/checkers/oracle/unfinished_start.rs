@@ -64,8 +64,11 @@ impl Checkers {
                 || author == Some(*client)
                 || (witness.clients.is_empty() && author.is_none())
         };
-        let timeout = self.contract.persistence_delay.max(DISPLAY_TIMEOUT);
         let is_overdue = |start: &&ProcessStart| {
+            let contract = self
+                .contracts
+                .get_contract(self.table.rows[start.process].node);
+            let timeout = contract.persistence_delay.max(DISPLAY_TIMEOUT);
             start.loaded_at.is_none()
                 && start.stopped_at.is_none()
                 && self

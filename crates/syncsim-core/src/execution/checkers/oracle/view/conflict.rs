@@ -215,7 +215,7 @@ impl ReadContext<'_> {
         let ledger = self.evidence.ledger;
         let get_record = |origin: Origin| &ledger.get_records()[origin.index as usize];
         let registers = (self.item.cells.iter()).filter(|cell| cell.kind == CellKind::Register);
-        !self.evidence.contract.partial_cache
+        !self.evidence.get_contract(edit.client).partial_cache
             && self.replica_excuse.is_none()
             && (registers.flat_map(|cell| cell.list_writes(edit.index))).any(|write| {
                 write.value != Value::ABSENT
@@ -250,10 +250,10 @@ impl ReadContext<'_> {
     /// Returns true if the author of the tag's removal at `write_index` had each addition of that tag in
     /// its read: it had read that addition before, or had made it and had to show it.
     fn has_seen_all_additions(&self, cell: &Cell, write_index: usize) -> bool {
-        if cell.kind != CellKind::Tag || self.evidence.contract.partial_cache {
+        let removal = self.get_record(&cell.writes[write_index]);
+        if cell.kind != CellKind::Tag || self.evidence.get_contract(removal.client).partial_cache {
             return false;
         }
-        let removal = self.get_record(&cell.writes[write_index]);
         let is_ancestor = cell.list_ancestors(0, write_index);
         (cell.list_value_writes(Value::PRESENT, self.reader.edit_count)).all(|index| {
             let addition = &cell.writes[index];
@@ -350,8 +350,12 @@ impl ReadContext<'_> {
             return false;
         };
         let cells = &self.evidence.view_log.items[parent];
-        // A partial cache may have dropped the parent.
-        self.evidence.contract.partial_cache
+        // A partial cache may have dropped the parent, on the reader or on the author.
+        self.contract.partial_cache
+            || self
+                .evidence
+                .get_contract(write.origin.client)
+                .partial_cache
             || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
             || self.find_loss(cells.edits[0]).is_some()
             || !(self.is_expected(parent, PRESENCE_CELL) || self.shows_item(cells))

@@ -94,7 +94,7 @@ impl ReadContext<'_> {
     /// not delivered it, and may not discard it.
     fn is_in_outbox(&self, write: &Write) -> bool {
         let record = self.get_record(write);
-        let may_be_reset = self.evidence.contract.restore_policy == RestorePolicy::Reset
+        let may_be_reset = self.contract.restore_policy == RestorePolicy::Reset
             && record.replica_generation > write.origin.index;
         self.has_made(write)
             && (self.replica_excuse).is_none_or(|excuse| excuse.edit_count <= write.origin.index)

@@ -173,7 +173,7 @@ impl Evidence<'_> {
         let processes = activity.list_starts(reader.client);
         let started_at = processes[reader.start_count as usize - 1].started_at;
         let processes = &processes[start_count as usize - 1..reader.start_count as usize - 1];
-        let delay = self.contract.persistence_delay;
+        let delay = self.get_contract(reader.client).persistence_delay;
         let failed_at = activity.find_storage_failure(reader.client, started_at);
         let may_have_failed = (failed_at.zip(processes.first()))
             .is_some_and(|(time, process)| time >= period.start.max(process.started_at));
@@ -190,7 +190,7 @@ impl Evidence<'_> {
 
     /// Returns true if the client has stored nothing, under a contract that promises no storage.
     fn is_memory_only(&self, reader: &Reader) -> bool {
-        let levels = &self.contract.acknowledgement_levels;
+        let levels = &self.get_contract(reader.client).acknowledgement_levels;
         let process = self.activity.get_start(reader.client, reader.start_count);
         !levels.contains(&AcknowledgementLevel::Local) && !process.has_stored_data()
     }

@@ -1,6 +1,7 @@
 //! The reads that no order of arrival explains.
 
 use super::Evidence;
+use crate::contract::Check;
 use crate::id::ItemId;
 use crate::model::view::{InvalidValue, Origin, Reader};
 
@@ -15,7 +16,7 @@ pub(super) fn find_invalid_read<'a>(
     // The backend may have refused an edit long before a fault kept its author from reporting that.
     let may_be_refused = |origin: Origin| {
         let record = &evidence.ledger.get_records()[origin.index as usize];
-        evidence.contract.rejects_edits
+        evidence.get_contract(record.client).rejects_edits
             && record.acknowledged_backend_at.is_none()
             && record.excuse.is_some()
     };
@@ -26,8 +27,14 @@ pub(super) fn find_invalid_read<'a>(
             })
         })
         .map(|(&(id, _), (reader, value))| (reader, id, value));
-    (log.invalid_read.iter())
+    log.invalid_reads
+        .iter()
         .map(|(reader, id, value)| (reader, *id, value))
         .chain(misordered_reads)
+        .filter(|(reader, ..)| {
+            evidence
+                .get_contract(reader.client)
+                .is_check_enabled(Check::InvalidRead)
+        })
         .min_by_key(|(reader, ..)| reader.time)
 }

@@ -15,14 +15,15 @@ mod resync;
 use std::collections::BTreeMap;
 
 use self::expectation::{Expectation, ShownWrite};
+pub(crate) use self::own_edits::promises_optimistic_reads;
 pub(crate) use self::report::report_surviving_state;
 use self::resync::ReplicaExcuse;
 use super::classification::BackendRestore;
-use crate::contract::{Check, Contract};
+use crate::contract::{Check, Contract, NodeContracts};
 use crate::excuse::ExcuseReason;
 use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
-use crate::id::{ItemId, NotebookId};
+use crate::id::{ClientId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger, Requirement};
 use crate::model::view::{
@@ -56,7 +57,7 @@ struct ShownItem {
 /// What the oracles know about an execution that has ended.
 #[derive(Clone, Copy)]
 pub(crate) struct Evidence<'a> {
-    pub contract: &'a Contract,
+    pub contracts: &'a NodeContracts,
     pub ledger: &'a Ledger,
     pub activity: &'a ActivityLog,
     pub view_log: &'a ViewLog,
@@ -64,9 +65,17 @@ pub(crate) struct Evidence<'a> {
     pub restores: &'a [BackendRestore],
 }
 
+impl<'a> Evidence<'a> {
+    pub fn get_contract(&self, client: ClientId) -> &'a Contract {
+        self.contracts.get_contract(client)
+    }
+}
+
 /// One read of one item, and what its client showed before.
 struct ReadContext<'a> {
     evidence: Evidence<'a>,
+    /// That of the reading client.
+    contract: &'a Contract,
     /// What the process has shown of the notebook, by `ItemCells::index`.
     shown_items: &'a [ShownItem],
     reader: Reader,
@@ -101,7 +110,7 @@ pub(crate) fn check_reads(
         coverage.excused_read_counts = Coverage::name_reasons(excused_counts);
     }
     for check in CHECKS {
-        coverage.count_check(evidence.contract, check, counts[check as usize]);
+        coverage.count_check(evidence.contracts, check, counts[check as usize]);
     }
     result
 }
@@ -125,18 +134,21 @@ fn check_log(
     excused_counts: &mut BTreeMap<ExcuseReason, u64>,
 ) -> Result<(), Box<Violation>> {
     let log = evidence.view_log;
-    if let Some((reader, id, value)) = invalid_read::find_invalid_read(evidence)
-        && evidence.contract.is_check_enabled(Check::InvalidRead)
-    {
+    if let Some((reader, id, value)) = invalid_read::find_invalid_read(evidence) {
         return Err(report::report_invalid_value(evidence, reader, id, value));
     }
     let notebook_items = log.group_items_by_notebook();
     let mut shown_writes = ShownWrites::new();
     let mut resyncs = resync::create_resyncs(evidence);
     let mut updates = Vec::new();
-    let mut is_optimistic = evidence.promises_optimistic_reads();
+    // By kind of client, because an optimistic read of one kind says nothing about another.
+    let mut optimistic_kinds = BTreeMap::new();
     for reads in (log.reads).chunk_by(|first, second| first.reader_index == second.reader_index) {
         let reader = *log.get_reader(&reads[0]);
+        let contract = evidence.get_contract(reader.client);
+        let is_optimistic = optimistic_kinds
+            .entry(evidence.contracts.find_kind_index(reader.client.into()))
+            .or_insert_with(|| promises_optimistic_reads(contract));
         let is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
         let items = &notebook_items[&reader.notebook];
         let shown_items = shown_writes
@@ -166,6 +178,7 @@ fn check_log(
             let values = log.get_values(read);
             let context = ReadContext {
                 evidence,
+                contract,
                 shown_items,
                 reader,
                 id,
@@ -174,10 +187,10 @@ fn check_log(
                 values,
                 shown_cells: shown_item.map_or(&[], |item| &item.cells),
                 is_loaded,
-                is_optimistic,
+                is_optimistic: *is_optimistic,
                 replica_excuse,
             };
-            if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
+            if contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
                 if context.is_expected(id, PRESENCE_CELL) && !item.has_conflict(reader.edit_count) {
                     *excused_counts
                         .entry(ExcuseReason::PartialCache)
@@ -194,7 +207,8 @@ fn check_log(
                     excuse = excuse.or(context.check_cell(index, value, counts)?);
                     let latest_write = context.list_writes(&context.item.cells[index]).last();
                     stays_valid &= latest_write.is_some_and(|write| write.value == value);
-                    is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
+                    *is_optimistic =
+                        *is_optimistic || context.is_shown_optimistically(index, value);
                     updates.extend(
                         context
                             .find_new_shown_write(index, value)
@@ -277,7 +291,7 @@ impl<'a> ReadContext<'a> {
             let write_index = expectation.get_write_index();
             let write = &cell.writes[write_index];
             if write.value == value
-                || !self.evidence.contract.is_check_enabled(check)
+                || !self.contract.is_check_enabled(check)
                 || self.may_be_replaced(cell, write_index, value)
                 || (index == PRESENCE_CELL
                     && value == Value::PRESENT
@@ -312,7 +326,7 @@ impl<'a> ReadContext<'a> {
         };
         if self.has_made(deletion)
             && self.has_rejected(deletion)
-            && (self.evidence.contract).is_check_enabled(Check::InvalidRead)
+            && self.contract.is_check_enabled(Check::InvalidRead)
             && !cell.dependencies.iter().all(may_be_absent)
         {
             return Err(self.report_rejected_write(cell, deletion));
@@ -327,7 +341,7 @@ impl<'a> ReadContext<'a> {
         value: Value,
         counts: &mut CheckCounts,
     ) -> Result<(), Box<Violation>> {
-        let contract = self.evidence.contract;
+        let contract = self.contract;
         let indexes = cell.list_value_writes(value, self.reader.edit_count);
         let list_sources = || indexes.clone().map(|index| &cell.writes[index]);
         let Some(first) = list_sources().next() else {

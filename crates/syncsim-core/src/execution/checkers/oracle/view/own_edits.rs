@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{DISPLAY_TIMEOUT, Evidence};
-use crate::contract::{AcknowledgementLevel, Check};
+use crate::contract::{AcknowledgementLevel, Check, Contract};
 use crate::id::ClientId;
 use crate::index::ProcessIndex;
 use crate::ledger::EditRecord;
@@ -14,14 +14,14 @@ use crate::time::{VirtualDuration, VirtualTime};
 /// is refreshed once a frame.
 const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
 
-impl Evidence<'_> {
-    /// Returns true if the contract obliges a client to show an edit that the backend lacks. One
-    /// that acknowledges only at the `backend` level may wait for that acknowledgement.
-    pub(crate) fn promises_optimistic_reads(&self) -> bool {
-        let levels = &self.contract.acknowledgement_levels;
-        levels.contains(&AcknowledgementLevel::Local) || levels.is_empty()
-    }
+/// Returns true if `contract` obliges a client to show an edit that the backend lacks. One that
+/// acknowledges only at the `backend` level may wait for that acknowledgement.
+pub(crate) fn promises_optimistic_reads(contract: &Contract) -> bool {
+    let levels = &contract.acknowledgement_levels;
+    levels.contains(&AcknowledgementLevel::Local) || levels.is_empty()
+}
 
+impl Evidence<'_> {
     /// Returns true if, at `time`, a process has had the time to load what earlier ones stored.
     pub(super) fn is_loaded(&self, client: ClientId, start_count: u32, time: VirtualTime) -> bool {
         let start = self.activity.get_start(client, start_count);
@@ -30,7 +30,10 @@ impl Evidence<'_> {
                 .has_run_for(start.process, since, time, timeout)
         };
         // Without this limit, a client that cannot start offline would pass.
-        let loading_timeout = self.contract.persistence_delay.max(DISPLAY_TIMEOUT);
+        let loading_timeout = self
+            .get_contract(client)
+            .persistence_delay
+            .max(DISPLAY_TIMEOUT);
         (start.loaded_at).is_some_and(|loaded_at| has_run_for(loaded_at, DISPLAY_TIMEOUT))
             || has_run_for(start.started_at, loading_timeout)
     }
@@ -72,13 +75,16 @@ impl Evidence<'_> {
     /// that edit had to reflect all edits of its client in the prefix that its process still had.
     pub(crate) fn count_due_edits(&self) -> Vec<u32> {
         let records = self.ledger.get_records();
-        if !self.contract.is_check_enabled(Check::OwnEditMissing) {
-            return vec![0; records.len()];
-        }
-        let is_optimistic = self.promises_optimistic_reads();
+
         let mut pending_indexes = BTreeMap::<ProcessIndex, VecDeque<u32>>::new();
         let mut counts = Vec::with_capacity(records.len());
         for (index, reader) in (0..).zip(records) {
+            let contract = self.get_contract(reader.client);
+            if !contract.is_check_enabled(Check::OwnEditMissing) {
+                counts.push(0);
+                continue;
+            }
+            let is_optimistic = promises_optimistic_reads(contract);
             let pending = pending_indexes.entry(reader.process).or_default();
             let mut count = 0;
             if self.is_loaded(reader.client, reader.start_count, reader.time) {

@@ -175,7 +175,7 @@ impl ReadContext<'_> {
             }
             Expectation::Shown(shown) => format!(
                 "this client showed that edit at {}, more than the contract's `persistence_delay` of {} before a crash that kept all its writes",
-                shown.time, self.evidence.contract.persistence_delay
+                shown.time, self.contract.persistence_delay
             ),
         };
         let mut violation = self.report_write(

@@ -86,7 +86,11 @@ impl Resync {
         (self.isolated_at).take_if(|time| epoch != self.epoch || *time <= reader.last_input_at);
         self.epoch = epoch;
         let begins_pause = self.find_end().is_none()
-            && evidence.is_isolated(reader, reader.time, evidence.contract.persistence_delay);
+            && evidence.is_isolated(
+                reader,
+                reader.time,
+                evidence.get_contract(reader.client).persistence_delay,
+            );
         if begins_pause {
             self.isolated_at = Some(reader.time);
         }
@@ -130,7 +134,7 @@ impl Resync {
         };
         let first = *self.first_exchange.get_or_insert(exchange);
         let edit_time = records[index as usize].time;
-        let timeout = evidence.contract.max_convergence_time;
+        let timeout = evidence.contracts.shared.max_convergence_time;
         let is_completed = self.completion.is_none()
             && edit_time > first.time
             && (evidence.activity).has_run_for(reader.process, first.time, edit_time, timeout);

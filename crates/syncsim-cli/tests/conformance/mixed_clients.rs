@@ -1,0 +1,97 @@
+//! Two kinds of client on the JavaScript host and two on the process host, with one backend.
+
+use syncsim_core::result::{Coverage, Outcome};
+use syncsim_executor::{PlanSource, combine_versions};
+use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::failure::ShrunkFailure;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+
+use crate::project::{
+    Project, assert_contains, execute_seed, find_failure, resolve_path, start_executor,
+};
+use crate::workspace::Workspace;
+
+const DIRECTORY: &str = "tests/conformance/mixed-clients";
+const SCENARIO: &str = "client_count = 5\nedit_count = 16\nduration = '2m'\n\
+                        [[notebooks]]\nnotebook_count = 1\nmember_count = 5";
+
+static MIXED: Project = Project::new(DIRECTORY, BuildTarget::Native);
+
+fn shrink_first_failure(option: (&str, &str)) -> ShrunkFailure {
+    let mut executor = MIXED.start_executor(&[option]).unwrap();
+    let scenario = Scenario::parse(SCENARIO).unwrap();
+    let (seed, _) = find_failure(&mut executor, &scenario, 16);
+    let source = PlanSource::Seed(&scenario, seed);
+    match syncsim_task::shrink_plan(
+        &executor.into(),
+        source,
+        ExecutionLimits::default(),
+        ShrinkOptions::default(),
+    ) {
+        Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) => *shrunk,
+        outcome => panic!("{outcome:?}"),
+    }
+}
+
+#[test]
+fn each_kind_is_upgraded_gets_its_own_faults_and_repeats_its_trace() {
+    let build = combine_versions(MIXED.get_build(), MIXED.get_build()).unwrap();
+    let mut executor = start_executor(&build, &[]).unwrap();
+    let faults = "[devices]\ntab_count = 2\nwipe_count = 3\n\
+                  [upgrades]\nold_client_probability = 1.0\nupgrade_probability = 1.0";
+    let scenario = Scenario::parse(&format!("{SCENARIO}\n{faults}")).unwrap();
+    let mut coverage = Coverage::default();
+    for seed in 0..3 {
+        let results = [0, 1].map(|_| execute_seed(&mut executor, &scenario, seed));
+        assert_eq!(results[0].outcome, Outcome::Pass, "seed {seed}");
+        assert_eq!(results[0], results[1]);
+        coverage.merge(&results[0].coverage);
+    }
+    let list_kinds = |prefix| {
+        let keys = coverage.fault_counts.keys();
+        Vec::from_iter(keys.filter_map(|key| key.strip_prefix(prefix)))
+    };
+    assert_eq!(
+        list_kinds("upgrade@"),
+        ["browser", "desktop", "node", "python"]
+    );
+    assert_eq!(list_kinds("wipe@"), ["browser", "node", "python"]);
+    assert_eq!(list_kinds("tab@"), ["browser"]);
+}
+
+#[test]
+fn campaign_names_the_only_kind_with_a_defect() {
+    let workspace = Workspace::new();
+    workspace.write_file("scenario.toml", SCENARIO);
+    let engine = resolve_path(DIRECTORY);
+    let arguments = format!(
+        "run --engine {} --engine-option python:defect=dropped_update --scenario scenario.toml --seed-count 2 --jobs 2 --output-directory output",
+        engine.display()
+    );
+    let report = workspace.run_command(&arguments, 1).stdout;
+    assert_contains(&report, "(needs: python client, update row)");
+    assert_contains(
+        &report,
+        "Untested faults of desktop clients (not declared in the contract): wipe, tab",
+    );
+    assert_contains(
+        &report,
+        "Untested edit kind of desktop clients (not declared in the contract): delete_row",
+    );
+    let file_name = workspace.list_directory("output/failures").remove(0);
+    let trace = workspace
+        .run_command(&format!("trace output/failures/{file_name}"), 0)
+        .stdout;
+    assert_contains(&trace, "client 0   [python] ");
+}
+
+#[test]
+fn defect_between_kinds_shrinks_to_a_plan_with_it_and_the_first_kind() {
+    let shrunk = shrink_first_failure(("desktop:defect", "renamed_column"));
+    assert_eq!(
+        Vec::from_iter(shrunk.plan.list_kind_names()),
+        ["browser", "desktop"]
+    );
+}

@@ -1,0 +1,13 @@
+/** The only kind with tabs. */
+
+import { ALL_FAULTS, defineEngine } from "syncsim";
+
+import { startClient } from "./client";
+
+export default defineEngine({
+  name: "mixed-browser",
+  model: "rows",
+  options: { defect: "" },
+  contract: { survivedFaults: [...ALL_FAULTS, "tab"] },
+  startClient,
+});
