@@ -248,8 +248,7 @@ fn forbidden_corruptions_of_rows_are_reported() {
 }
 
 fn assert_no_schema_holes(seeds: impl Iterator<Item = u64>, saved_plans: &[&str]) {
-    let engine =
-        RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
+    let engine = RelayEngine::<replica::Document>::configure(&EngineOptions::new());
     assert_no_holes(engine.unwrap(), seeds, saved_plans, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });
