@@ -22,8 +22,8 @@ A write matters only once another process runs. At that switch, `ObjectGuard` as
 It compares those in JavaScript with their baseline, reverts the differences, and applies them again when their process returns.
 
 - **Protected pages.** A scan of all 3,000 objects would cost a small handler as much as its own work. After a scavenge, the addon makes the 4 KiB pages of old objects read-only. A write to one
-  raises SIGSEGV, whose handler makes it writable and adds its objects to the scan. A page that keeps being written is protected again after exponentially more scavenges.
-  In `release` seed 9002 of the template and of Yjs, 400 to 900 of 3,000 to 3,200 objects stayed in the scan, because they share pages with V8's feedback vectors and with live data.
+  raises SIGSEGV, whose handler makes it writable and adds its objects to the scan. It is protected again after 200 scans, or after exponentially more if it keeps being written.
+  Some objects stay in the scan, because they share pages with V8's feedback and with live data.
 - **Which objects.** The graph of properties and prototypes from each global and export, as it is first used. The host's own definitions register themselves through the bundler.
 - **Non-configurable properties.** `Object.defineProperty` creates them by default, so a usual polyfill could not be reverted. The addon clears that one bit, if the object shares its attributes with no other.
 - **State behind accessors,** such as the default high-water mark of streams, is a `Setting` that is read at each switch. `node:diagnostics_channel` has a registry for each realm.
@@ -38,8 +38,20 @@ The addon reads V8's object layout. The host tests that on sample objects at its
   inside a `TransformStream`, default listeners. Node keeps them in the variables of its modules. The addon now lists the functions in the scopes of each exported function, which left two native handles to be named by hand.
 - *Recomputing the scanned set after each fault is cheap.* With about 600 faults in an execution, and one list of words for each object, the addon had 3.6% of the samples of the template's `release` seed 9002.
   An index by page and one flat list of words brought that to 1.7%.
+- *Protecting pages at scavenges is enough.* A `quick` seed has few of them, and once all lazy modules were loaded before the fork, the addon had 9% of the samples of Hocuspocus. In its `quick` seed 1, with 7,052 objects,
+  the scan had 16,000 words early on and settled at 7,400 when pages were protected every 200 scans. Compacting the heap before the fork brought that to 4,600: V8 had been allocating feedback vectors in the gaps between guarded objects.
+  About a third of the rest are the `prototype` objects of plain functions, which the guard itself makes V8 create.
+
+## V8's protectors
+
+The host sets `constructor` of its own `Array.prototype` to the running node's `Array`. That invalidated V8's array species protector, so `map`, `filter`, `slice` and `splice` took their generic paths in all contexts.
+The fast paths are still right, because those methods ignore another realm's `Array`. V8 checks the protector only when an assignment misses its inline cache. So the host fills that cache before any engine code runs,
+and the addon then validates the one cell that has changed. With shared code, omitting the assignment took Yjs `release` 9003 from 19.5 s to 17.6 s (single runs on a loaded machine), which is the gain to expect.
+
+The promise species protector stays invalid. Omitting that assignment too gained nothing measurable (17.4 s), and with a valid protector an `await` inside Node's modules would take fewer microtasks until some engine invalidated it.
+Giving each of the nine assignments its own inline cache removed `Isolate::IsInAnyContext`, which had 1.6% of that seed's samples. The `Symbol.hasInstance` patches now skip their search for an object of the running realm.
 
 ## Limits
 
 An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
-The test `write_of_a_node_reaches_no_other_node` has 63 signals and the marking of about 4,300 objects.
+The test `write_of_a_node_reaches_no_other_node` has 63 signals, the marking of about 4,500 objects, and random writes between collections.

@@ -36,7 +36,6 @@ fn main() -> Result<(), Box<dyn Error>> {
                 "event_count": report.result.event_count,
                 "trace_hash": report.result.trace_hash.to_string(),
                 "has_passed": report.result.outcome == Outcome::Pass,
-                "trace_hash": report.result.trace_hash.to_string(),
             }),
             Attempt::Failed(attempt) => json!({"error": attempt.message}),
         };

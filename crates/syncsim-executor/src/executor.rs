@@ -16,6 +16,7 @@ use syncsim_runner::{
     Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
 };
 
+use crate::code_sharing::{CodeSharing, SharingCounts};
 use crate::confinement::explain_start_error;
 use crate::extraction::Extraction;
 use crate::native::NativeRunner;
@@ -31,6 +32,8 @@ pub struct Executor {
     pub(crate) session: Session,
     /// The CPU time that other runners have spent on its behalf.
     added_cpu_micros: u64,
+    pub(crate) code_sharing: CodeSharing,
+    pub(crate) sharing_counts: SharingCounts,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
     locates_hang: bool,
@@ -135,6 +138,8 @@ impl Executor {
             build: build.clone(),
             session,
             added_cpu_micros: 0,
+            code_sharing: CodeSharing::from_environment()?,
+            sharing_counts: SharingCounts::default(),
             mechanisms: report.mechanisms,
             shows_output: false,
             locates_hang: true,
@@ -197,9 +202,10 @@ impl Executor {
         let settings = TaskSettings {
             shows_output: self.shows_output,
             locates_hang: self.locates_hang,
+            shares_code: self.code_sharing == CodeSharing::Unchecked,
             ..create_settings(limits)
         };
-        let attempt = self.session.execute_to_end(source, settings, |_| {})?;
+        let attempt = self.execute_with_fallback(source, settings)?;
         Extraction::check_content(&self.build, &attempt)?;
         Ok(attempt)
     }
@@ -213,6 +219,7 @@ impl Executor {
     ) -> Result<Option<Attempt>, ExecutorError> {
         let settings = TaskSettings {
             streams_trace: true,
+            shares_code: self.code_sharing == CodeSharing::Unchecked,
             shows_output: self.shows_output,
             locates_hang: self.locates_hang,
             ..create_settings(limits)

@@ -4,6 +4,7 @@ mod build;
 mod candidate;
 mod change_detector;
 mod checkout_paths;
+mod code_sharing;
 mod composition;
 mod confinement;
 mod coverage;
@@ -32,6 +33,7 @@ pub use self::build::{
 };
 pub use self::candidate::CandidateSettings;
 pub use self::checkout_paths::add_checkout_paths;
+pub use self::code_sharing::{CodeSharing, SharingCounts};
 pub use self::composition::{combine_services, combine_versions, find_composition};
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};

@@ -8,7 +8,9 @@ use std::process::Command;
 
 use include_dir::{Dir, include_dir};
 use syncsim_runner::composition::Composition;
-use syncsim_runner::{LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
+use syncsim_runner::{
+    LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY, SHARES_CODE_KEY,
+};
 
 use super::command::{create_stdio_build, run_tool};
 use super::node_runtime::{NODE_LIBRARY_DIRECTORY, NODE_PROGRAM_PATH, list_node_files};
@@ -30,6 +32,8 @@ const WRITE_TRACKER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/write-tra
 /// The key of the metadata whose value is the full version of Node that made the build. Only a build that
 /// runs the installed Node has it.
 const NODE_VERSION_KEY: &str = "node_version";
+/// The major version for which the write tracker knows the layout of a global object.
+const CODE_SHARING_NODE_VERSION: u32 = 20;
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
 /// Every Node version must accept these, so that the host can report a wrong version.
@@ -73,6 +77,9 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         metadata.insert(LIBRARY_DIRECTORY_KEY.into(), NODE_LIBRARY_DIRECTORY.into());
     } else {
         metadata.insert(NODE_VERSION_KEY.into(), node_version);
+    }
+    if major_version == CODE_SHARING_NODE_VERSION {
+        metadata.insert(SHARES_CODE_KEY.into(), String::new());
     }
     let write_file = |name: &str, content: &[u8]| {
         fs::write(output_directory.path().join(name), content)

@@ -205,3 +205,6 @@ pub const PRELOAD_LIBRARY_KEY: &str = "fork_server";
 pub const SERVES_FORKS_KEY: &str = "serves_forks";
 /// The key of a build's metadata whose value is its directory with the shared libraries of its command.
 pub const LIBRARY_DIRECTORY_KEY: &str = "library_directory";
+
+/// A build's metadata has this key if its child process accepts `shares_code` in its configuration.
+pub const SHARES_CODE_KEY: &str = "shares_code";

@@ -129,6 +129,9 @@ pub struct TaskSettings {
     /// Has a bit for each part of a crashed node that is leaked instead of dropped. The session sets it.
     #[serde(default)]
     pub leaked_part_mask: u8,
+    /// Whether the nodes of a JavaScript child share their functions and classes, if its build can.
+    #[serde(default)]
+    pub shares_code: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,12 +6,13 @@
  * project's location.
  */
 
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { SourceMap } from "node:module";
 import path from "node:path";
 
 import * as esbuild from "esbuild";
 
+import { analyzeInWorker } from "./analysis-worker.js";
 import { writeCoverageMap } from "./coverage.js";
 import { addGlobalChecks } from "./global-checks.js";
 import { HOST_DEFINITIONS_BANNER, HOST_DEFINITIONS_PLUGIN } from "./host-definitions.js";
@@ -223,12 +224,25 @@ async function bundleHost(outputDirectory) {
   });
 }
 
+/** Writes the variant of each bundle of a page or a server that processes can share. @param {string} outputDirectory */
+async function writeSharedVariants(outputDirectory) {
+  const files = ["engine.js", BACKEND_BUNDLE, "indexed-db.js"].map((name) =>
+    path.join(outputDirectory, name),
+  );
+  async function writeVariant(/** @type {string} */ file) {
+    const variant = await analyzeInWorker("shared-variant.js", readFileSync(file, "utf8"));
+    if (typeof variant === "string") writeFileSync(`${file}.shared`, variant);
+  }
+  await Promise.all(files.filter(isFile).map(writeVariant));
+}
+
 try {
   const [projectDirectory = ".", outputDirectory = "."] = process.argv.slice(2);
   await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory));
   await bundleHost(path.resolve(outputDirectory));
   await bundleIndexedDb(path.resolve(outputDirectory), NODE_TARGET);
   await bundlePolyfills(path.resolve(outputDirectory), NODE_TARGET);
+  await writeSharedVariants(path.resolve(outputDirectory));
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

@@ -6,23 +6,16 @@
  * as it does in the host. That proxy also cannot tell the read of a missing global from a test with `typeof`.
  */
 
-import { once } from "node:events";
-import { Worker } from "node:worker_threads";
+import { analyzeInWorker } from "./analysis-worker.js";
 
 /** @typedef {{ name: string, start: number, end: number, isWrite?: boolean, isShorthand?: boolean, members?: string[] }} GlobalUse */
 
-/** The analysis recurses once for each operand of a chain such as `a + b + c`, and generated code has long ones. */
-const STACK_SIZE_MEGABYTES = 256;
 /** It is false where the engine evaluates the text of a function again. */
 const IMPORTS_TEST = 'typeof syncsimImports === "object"';
 
 /** @param {string} code */
 async function listGlobalUses(code) {
-  const options = { workerData: code, resourceLimits: { stackSizeMb: STACK_SIZE_MEGABYTES } };
-  const worker = new Worker(new URL("global-uses.js", import.meta.url), options);
-  /** @type {unknown[]} */
-  const messages = await once(worker, "message");
-  return /** @type {GlobalUse[]} */ (messages[0]);
+  return /** @type {GlobalUse[]} */ (await analyzeInWorker("global-uses.js", code));
 }
 
 /**

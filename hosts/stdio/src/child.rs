@@ -9,7 +9,9 @@ use std::rc::Rc;
 use syncsim::runner::{ChildForkServer, RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
-use syncsim_runner::{LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY};
+use syncsim_runner::{
+    LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY, SHARES_CODE_KEY,
+};
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
@@ -44,9 +46,11 @@ impl ChildSession {
         let process = spawn_process(task, metadata, &directory, coverage.is_some())?;
         let mut session = Session::new(process, directory.clone());
         session.coverage = coverage;
+        let shares_code = task.should_share_code() && metadata.contains_key(SHARES_CODE_KEY);
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
+            shares_code: shares_code.then_some(true),
         };
         let configuration: Configuration =
             session

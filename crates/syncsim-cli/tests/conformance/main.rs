@@ -34,6 +34,7 @@ mod stdio_calls;
 mod storage_faults;
 mod typescript;
 mod typescript_browser_defects;
+mod typescript_code_sharing;
 mod typescript_coverage;
 mod typescript_isolation;
 mod typescript_missing_apis;

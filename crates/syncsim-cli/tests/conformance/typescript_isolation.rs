@@ -1,6 +1,7 @@
 //! Nothing of an earlier execution, of another node, of the host or of the parser reaches the result of an execution.
 
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
+use syncsim_executor::CodeSharing;
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
 
@@ -49,20 +50,26 @@ fn deep_state_passes_up_to_the_limit() {
     assert_contains(&error.message, "more than 1000 nested");
 }
 
-static SIGNALS: Project = Project::new("hosts/javascript/test/isolation", BuildTarget::Native);
+pub static SIGNALS: Project = Project::new("hosts/javascript/test/isolation", BuildTarget::Native);
 
 const SIGNAL_CLIENT_COUNT: usize = 3;
 
-fn create_signal_scenario() -> Scenario {
+pub fn create_signal_scenario() -> Scenario {
     let text = format!("client_count = {SIGNAL_CLIENT_COUNT}\nedit_count = 1\nduration = '1m'");
     Scenario::parse(&text).unwrap()
 }
 
 /// Asserts that each client has checked at least `min_count` signals, and has neither seen another's nor
 /// lost its own. It writes them at its start, or `later`, when all clients are running.
-fn assert_private_signals(signal: &str, time: &str, min_count: usize) {
+pub fn assert_private_signals(
+    code_sharing: CodeSharing,
+    signal: &str,
+    time: &str,
+    min_count: usize,
+) {
     let options = [("signal", signal), ("time", time)];
     let mut executor = SIGNALS.start_executor(&options).unwrap();
+    executor.set_code_sharing(code_sharing);
     let log = read_scenario_log(&mut executor, &create_signal_scenario());
     let is_complete = |line: &String| {
         let count = line.strip_prefix("checked ");
@@ -77,12 +84,13 @@ fn assert_private_signals(signal: &str, time: &str, min_count: usize) {
 #[test]
 fn write_of_a_node_reaches_no_other_node() {
     for time in ["start", "later"] {
-        assert_private_signals("reversible", time, 60);
+        assert_private_signals(CodeSharing::Never, "reversible", time, 60);
     }
     for signal in ["prevent_extensions", "global_constant", "legacy_match"] {
-        assert_private_signals(signal, "later", 1);
+        assert_private_signals(CodeSharing::Never, signal, "later", 1);
     }
-    assert_private_signals("reachable_objects", "later", 3000);
+    assert_private_signals(CodeSharing::Never, "reachable_objects", "later", 3000);
+    assert_private_signals(CodeSharing::Never, "random_writes", "later", 400);
 }
 
 #[test]

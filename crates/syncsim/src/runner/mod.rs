@@ -109,6 +109,13 @@ impl Task {
         self.settings.locates_hang
     }
 
+    /// Returns true if the nodes of a JavaScript child are to share their functions and classes.
+    #[doc(hidden)]
+    pub fn should_share_code(&self) -> bool {
+        // Coverage has the offsets of the plain bundles.
+        self.settings.shares_code && !self.settings.measures_script_coverage
+    }
+
     /// Returns `None` unless a child process is to measure its line coverage, and otherwise the ends of
     /// the nodes' first second and of the settlement.
     #[doc(hidden)]

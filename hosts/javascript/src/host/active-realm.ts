@@ -5,6 +5,7 @@ import type { Bundle } from "./bundle.js";
 import type { CompletionDelays } from "./completion-delays.js";
 import type { Network, ProcessIdentity } from "./network/network.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
+import type { SharedContext } from "./sharing/shared-context.js";
 import type { Disk } from "./storage.js";
 import type { Timers } from "./timers.js";
 import type { WebCrypto } from "./web/crypto.js";
@@ -20,6 +21,8 @@ export interface Cookies {
 export interface RealmServices {
   readonly runtime: Runtime;
   readonly global: typeof globalThis;
+  /** The context of `global`, if other processes run in it too. */
+  readonly sharedContext: SharedContext | undefined;
   readonly bundle: Bundle;
   readonly identity: ProcessIdentity;
   readonly lifetime: Lifetime;

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { SourceMap, type SourceMapPayload } from "node:module";
 import type { Script } from "node:vm";
 
-import { getScript } from "./scripts.js";
+import { findSharedScript, getScript } from "./scripts.js";
 
 import { changeHostObjects, guardHostObject } from "./isolation/host-objects.js";
 
@@ -55,6 +55,11 @@ export class Bundle {
     // The text is not kept, because each fork would copy it.
     const matches = readFileSync(this.fileName, "utf8").matchAll(MODULE_IMPORT_PATTERN);
     return Array.from(matches, ([, name = ""]) => name);
+  }
+
+  /** Returns the variant that several processes can evaluate in one context, if the bundle has one. */
+  findSharedScript(): Script | undefined {
+    return findSharedScript(this.fileName);
   }
 
   readLines(): readonly string[] {

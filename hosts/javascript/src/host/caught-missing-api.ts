@@ -19,6 +19,7 @@ import {
   type MissingApi,
 } from "./missing-api.js";
 import type { Runtime } from "./runtime.js";
+import { inheritFromProxy } from "./sharing/forwarded-globals.js";
 import { findCallerLine } from "./stack.js";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
@@ -94,10 +95,6 @@ function createLookupTraps(
   };
 }
 
-function watchObject(owner: object, traps: ProxyHandler<object>): void {
-  Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, traps));
-}
-
 /** The simulated owners of each realm, by the name of their global. */
 const watchedOwners = new WeakMap<RealmServices, Map<string, object>>();
 
@@ -141,7 +138,7 @@ export function watchMembers(realm: RealmServices, owner: object, ownerName: str
     }
     return traps.get(prototype, name, receiver);
   }
-  watchObject(owner, { ...traps, get: getMember });
+  inheritFromProxy(owner, { ...traps, get: getMember });
 }
 
 /** Call it after the simulated globals of a node or a worker are installed. */
@@ -155,5 +152,5 @@ export function watchMissingApis(realm: RealmServices): void {
     isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
   const isFatal = (name: string) => findPortableGlobal(name, isBrowser) !== undefined;
   const traps = createLookupTraps(runtime, findGlobal, isFatal);
-  watchObject(global, { ...traps, set: createAssignmentTrap(realm) });
+  inheritFromProxy(global, { ...traps, set: createAssignmentTrap(realm) });
 }

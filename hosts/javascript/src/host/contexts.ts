@@ -2,7 +2,9 @@
 
 import * as vm from "node:vm";
 
+import { getActiveRuntime } from "./runtime.js";
 import { filterCallSites } from "./stack.js";
+import { replaceWallClock } from "./web/clocks.js";
 import { installPortableBuiltins } from "./web/language.js";
 import { installSharedGlobals } from "./web/shared.js";
 
@@ -12,11 +14,20 @@ const SPARE_CONTEXT_COUNT = 16;
 /** No code of the engine has run in these. */
 const spareContexts: (typeof globalThis)[] = [];
 
-function createNewContext(): typeof globalThis {
+/** Returns the global object of a new context that has only V8's own globals. */
+export function createBareContext(): typeof globalThis {
   // An ordinary global object is several times faster to access than a contextified one.
-  const global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
+  return vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
+}
+
+function createNewContext(): typeof globalThis {
+  return prepareContext(createBareContext());
+}
+
+export function prepareContext(global: typeof globalThis): typeof globalThis {
   installSharedGlobals(global);
   installPortableBuiltins(global);
+  replaceWallClock(global, getActiveRuntime);
   filterCallSites(global.Error);
   return global;
 }

@@ -12,6 +12,7 @@ import { Realm } from "./realm.js";
 import type { Configuration } from "./running-node.js";
 import { Runtime } from "./runtime.js";
 import { locateSchema } from "./schema-location.js";
+import { enableSharing } from "./sharing/shared-contexts.js";
 
 function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
   const defaults = engine.options ?? {};
@@ -75,6 +76,7 @@ export class Definition {
 
   async #configure(request: ConfigureRequest): Promise<object> {
     const engine = (this.#engine ??= await this.#realm.loadEngine());
+    if (request.shares_code) enableSharing();
     const options = resolveOptions(engine, request.options);
     const declared =
       typeof engine.contract === "function" ? engine.contract(options) : engine.contract;

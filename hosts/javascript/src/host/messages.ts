@@ -20,7 +20,7 @@ export type Frame = { node: NodeName; process?: string; monotonic_micros: number
 export type StoredData = { services: string[]; version_age: number; values: Record<string, Buffer>; files: Record<string, Buffer> };
 
 export type Request =
-  | { type: "configure"; protocol_version: number; options: Record<string, string> }
+  | { type: "configure"; protocol_version: number; options: Record<string, string>; shares_code?: boolean | null }
   | { type: "start_client"; notebooks: number[] } & StoredData
   | { type: "start_backend"; members: Record<string, number[]>; restore_count: number } & StoredData
   | { type: "connection_opened"; connection: number; peer: NodeName }

@@ -34,7 +34,6 @@ function compileBundles(): void {
 }
 
 function loadModules(): void {
-  // The guard finds the private classes of a module only if it reaches that module first by its own exports.
   prepareStreams();
   for (const name of listBundles().flatMap((bundle) => bundle.listImportedModules()))
     if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
@@ -48,7 +47,10 @@ function collectGarbage(): void {
   setFlagsFromString("--expose-gc");
   const runCollector = runInNewContext("gc") as (options?: { type: "minor" }) => void;
   setFlagsFromString("--no-expose-gc");
-  runCollector();
+  // V8 would fill the gaps between the guarded objects with data that changes, which unprotects their pages.
+  setFlagsFromString("--compact-on-every-full-gc");
+  for (let count = 0; count < 2; count++) runCollector();
+  setFlagsFromString("--no-compact-on-every-full-gc");
   // The write tracker protects the pages of the old generation once two scavenges have passed.
   for (let count = 0; count < 2; count++) {
     runCollector({ type: "minor" });

@@ -1,9 +1,10 @@
 /**
  * One `vm` context with simulated globals. Each node start evaluates a bundle in a new one, so no
- * module-level state is shared between nodes or survives a crash.
+ * module-level state is shared between nodes or survives a crash. sharing/ can give the same effect in one context.
  */
 
 import { dirname } from "node:path/posix";
+import type { Script } from "node:vm";
 
 import type { Engine } from "../engine.js";
 import { type RealmServices, registerRealm } from "./active-realm.js";
@@ -31,11 +32,13 @@ import { createRequire, loadModule } from "./node/modules.js";
 import { createConsole, createProcess } from "./node/process.js";
 import type { Runtime } from "./runtime.js";
 import { enterProcess } from "./shared-classes.js";
+import type { SharedContext } from "./sharing/shared-context.js";
+import { joinSharedContext } from "./sharing/shared-contexts.js";
 import { Disk } from "./storage.js";
 import { Timers } from "./timers.js";
-import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
+import { createMonotonicClocks } from "./web/clocks.js";
 import { createWebCrypto, type WebCrypto } from "./web/crypto.js";
-import { replaceLanguageBuiltins } from "./web/language.js";
+import { createWebAssembly } from "./web/language.js";
 import { defineLazily } from "./web/shared.js";
 
 /** The first parameter of the function that the bundler wraps a bundle in. */
@@ -56,6 +59,7 @@ type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void
 
 export class Realm implements RealmServices {
   readonly global: typeof globalThis;
+  readonly sharedContext: SharedContext | undefined;
   readonly lifetime = new Lifetime();
   readonly timers: Timers;
   readonly completionDelays: CompletionDelays;
@@ -74,7 +78,11 @@ export class Realm implements RealmServices {
   ) {
     // The host must not set up this realm with another process's changes of the built-ins.
     enterProcess(runtime.hostOverlay, runtime.pageGlobal);
-    this.global = createContext();
+    // A process runs its workers in turn with its page, without a switch, so those keep their own contexts.
+    if (!page && !runtime.isDetached)
+      runtime.contextMember = joinSharedContext(bundle, identity.node === "backend");
+    this.sharedContext = page ? undefined : runtime.contextMember?.context;
+    this.global = this.sharedContext?.global ?? createContext();
     this.page = page ?? this;
     if (!page) registerRealm(this);
     runtime.pageGlobal = this.page.global;
@@ -84,8 +92,6 @@ export class Realm implements RealmServices {
     this.disk = page?.disk ?? new Disk(runtime);
     this.network = page?.network ?? new Network(runtime, identity);
     this.webCrypto = createWebCrypto(runtime, this.completionDelays);
-    replaceLanguageBuiltins(this.global, runtime);
-    replaceWallClock(this.global, () => runtime);
     this.#installPortableGlobals();
     // The entry module has a client's code, whose imports may need them on the backend too.
     if (bundle.fileName !== BACKEND_BUNDLE)
@@ -108,7 +114,9 @@ export class Realm implements RealmServices {
   /** Evaluates the bundle and returns the exports of its entry module. */
   async evaluateBundle(): Promise<Record<string, unknown>> {
     let exports = {};
-    const evaluate = this.bundle.getScript().runInContext(this.global) as BundleFunction;
+    const shared = this.sharedContext?.enterBundle(this.bundle.findSharedScript() as Script);
+    const evaluate = (shared?.hoistFunctions() ??
+      this.bundle.getScript().runInContext(this.global)) as BundleFunction;
     const imports: BundleImports = {
       loadModule: (name) => loadModule(this, name),
       loadAddon: createRequire(this, "/"),
@@ -124,6 +132,7 @@ export class Realm implements RealmServices {
       checkAliasUse: (value, members) => checkAliasUse(this, value, members),
     };
     await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
+    shared?.finishEvaluation();
     return exports;
   }
 
@@ -155,6 +164,7 @@ export class Realm implements RealmServices {
       process: createProcess(this, clocks, this.bundle, loadBuiltin),
       performance: clocks.performance,
       crypto: this.webCrypto,
+      WebAssembly: createWebAssembly(),
       CloseEvent,
       MessageEvent,
     });

@@ -60,6 +60,7 @@ export class RunningNode {
     this.#isTab = this.#realm.isBrowser && Boolean(contract.survivedFaults?.includes("tab"));
     this.#connections = new Connections(this.#runtime);
     watchMissingApis(this.#realm);
+    this.#realm.sharedContext?.finishSetup();
     this.#driver = new ClientDriver(this.#realm);
     this.#operations = new OperationRunner(this.#runtime);
     this.#options = this.#realm.importJson(options);

@@ -18,6 +18,7 @@ import { runMicrotasks } from "./microtasks.js";
 import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
 import { enterProcess, enterRealm } from "./shared-classes.js";
+import type { ContextMember } from "./sharing/shared-context.js";
 import { mapLoggedFrames, mapStack } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
 
@@ -96,6 +97,8 @@ export class Runtime implements Handler {
   pageGlobal = globalThis;
   /** What this process has changed in the objects that all processes share. */
   readonly hostOverlay = new Overlay();
+  /** Its part of a context that it shares with other processes. */
+  contextMember: ContextMember | undefined;
   /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
   /** Each returns the targets of an `error` or `unhandledrejection` event if it is its worker's. */
@@ -162,6 +165,7 @@ export class Runtime implements Handler {
     this.#handlerSyncCount = 0;
     this.hasReadSocket = false;
     enterProcess(this.hostOverlay, this.pageGlobal);
+    this.contextMember?.context.enterMember(this.contextMember);
     const changedObject = findIrreversibleHostChange();
     if (changedObject === undefined) this.#nextTask = { run: firstTask };
     else this.fail(createIrreversibleChangeError(changedObject));
@@ -210,6 +214,9 @@ export class Runtime implements Handler {
   }
 
   createResponse(): Response {
+    // The runner then repeats the execution in separate contexts.
+    const defect = this.contextMember?.context.findDefect();
+    if (defect) this.#failure ??= describeFailure(new UnsupportedError("shared code", defect));
     return { id: this.#requestId, result: undefined, error: this.#failure };
   }
 

@@ -1,6 +1,7 @@
 /** The compiled scripts of the build. Each is compiled once, and evaluated in many contexts. */
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { setFlagsFromString } from "node:v8";
 import { Script } from "node:vm";
 
 const scripts = new Map<string, Script>();
@@ -12,4 +13,19 @@ export function getScript(fileName: string): Script {
     scripts.set(fileName, script);
   }
   return script;
+}
+
+/** Returns the variant of the script `fileName` that bundler/shared-variant.js has written, if there is one. */
+export function findSharedScript(fileName: string): Script | undefined {
+  const path = `${fileName}.shared`;
+  if (scripts.has(path) || !existsSync(path)) return scripts.get(path);
+  // The names that V8 infers for anonymous functions may depend on this flag, so it must be that of the plain script.
+  const isEager = process.execArgv.includes("--no-lazy");
+  if (isEager) setFlagsFromString("--no-lazy");
+  try {
+    scripts.set(path, new Script(readFileSync(path, "utf8"), { filename: fileName }));
+  } finally {
+    if (isEager) setFlagsFromString("--lazy");
+  }
+  return scripts.get(path);
 }

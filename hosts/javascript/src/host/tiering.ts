@@ -11,3 +11,11 @@ export function configureTiering(): void {
   // Later versions count calls, and have no such flag.
   if (parseInt(process.versions.node) === 20) setFlagsFromString("--interrupt-budget=2000000");
 }
+
+/** Call it before processes share code, on Node 20. A stack that could overflow ends such an execution. */
+export function configureSharedTiering(): void {
+  // This is V8's default, since each function is optimized once for all processes.
+  setFlagsFromString("--interrupt-budget=135168");
+  // Once objects of a site have survived in one process, V8 would allocate those of all in the old generation.
+  setFlagsFromString("--no-allocation-site-pretenuring");
+}

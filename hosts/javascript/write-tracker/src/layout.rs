@@ -19,6 +19,7 @@ const PROXY_TARGET_INDEX: usize = 2;
 const FUNCTION_PROTOTYPE_INDEX: usize = 7;
 /// The rest of the length field of a `PropertyArray` is the identity hash of its owner.
 const PROPERTY_ARRAY_LENGTH_MASK: usize = 1023;
+const PROPERTY_CELL_WORDS: u8 = 5;
 /// The attributes and the value of a global variable, in its `PropertyCell`.
 const PROPERTY_CELL_INDEXES: [usize; 2] = [2, 3];
 
@@ -77,6 +78,19 @@ impl Tagged {
         // SAFETY: each `Tagged` comes from a handle or from a field of a live object, and each caller
         // takes `index` from the layout of that object.
         Tagged(unsafe { read_word(self.get_address(index)) })
+    }
+
+    /// Replaces one small integer by another, which needs no write barrier.
+    pub fn write_small_integer(self, index: usize, value: Tagged) {
+        assert!(!self.read_field(index).is_object() && !value.is_object());
+        let pointer = ptr::with_exposed_provenance_mut::<usize>(self.get_address(index));
+        // SAFETY: as in `read_field`.
+        unsafe { pointer.write_volatile(value.0) };
+    }
+
+    /// Returns true if this object has the fixed size of a `PropertyCell`.
+    pub fn is_like_cell(self) -> bool {
+        self.get_map().read_field(MAP_SIZES_INDEX).0.to_le_bytes()[0] == PROPERTY_CELL_WORDS
     }
 
     pub fn get_map(self) -> Tagged {
@@ -191,15 +205,15 @@ impl WordCollector<'_> {
     }
 }
 
-/// Returns the address of the details of the named property `key`, unless other objects share them.
-fn find_property_details(object: Tagged, key: Tagged) -> Option<usize> {
+/// Returns the array and the index of the details of the named property `key`, unless other objects share them.
+fn find_property_details(object: Tagged, key: Tagged) -> Option<(Tagged, usize)> {
     if object.has_map_flag(IS_DICTIONARY_FLAG) {
         let dictionary = object.read_field(PROPERTIES_INDEX);
         // Each entry is a key, a value and details. The last one ends the dictionary.
         let end = ARRAY_HEADER_WORDS + dictionary.get_length();
         let mut indexes = (ARRAY_HEADER_WORDS..end - 2).rev().step_by(3);
         let index = indexes.find(|&index| dictionary.read_field(index) == key)?;
-        return Some(dictionary.get_address(index + 2));
+        return Some((dictionary, index + 2));
     }
     // Only a prototype has a map and descriptors of its own.
     if !object.has_map_flag(IS_PROTOTYPE_FLAG) {
@@ -211,21 +225,15 @@ fn find_property_details(object: Tagged, key: Tagged) -> Option<usize> {
     let descriptors = map.read_field(MAP_DESCRIPTORS_INDEX);
     let mut indexes = (1..=count).map(|number| number * DESCRIPTOR_WORDS);
     let index = indexes.find(|&index| descriptors.read_field(index) == key)?;
-    Some(descriptors.get_address(index + 1))
+    Some((descriptors, index + 1))
 }
 
 /// Makes the property `key` of the ordinary `object` configurable, which JavaScript cannot do. It has no
 /// effect unless `object` is a dictionary or a prototype. The caller must delete the property next, which
 /// invalidates the code that has relied on it.
 pub fn make_configurable(object: Tagged, key: Tagged) {
-    let Some(address) = find_property_details(object, key) else {
-        return;
-    };
-    // SAFETY: the word is a small integer before and after, so it needs no write barrier.
-    unsafe {
-        let details = Tagged(read_word(address));
-        assert!(!details.is_object());
-        ptr::with_exposed_provenance_mut::<usize>(address)
-            .write_volatile(details.0 & !NON_CONFIGURABLE_FLAG);
+    if let Some((array, index)) = find_property_details(object, key) {
+        let details = array.read_field(index).0;
+        array.write_small_integer(index, Tagged(details & !NON_CONFIGURABLE_FLAG));
     }
 }

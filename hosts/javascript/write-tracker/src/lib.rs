@@ -11,15 +11,19 @@ mod closures;
 mod layout;
 mod node_api;
 mod pages;
+mod protectors;
+mod stack_marks;
 mod tracker;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 
 use closures::ClosureReader;
 use layout::{KnownMaps, ObjectKind};
 use node_api::{CallInfo, Environment, Reference, SCAVENGE, Value};
 use pages::PageTable;
+use protectors::ProtectorRoots;
+use stack_marks::StackMarks;
 use tracker::Tracker;
 
 /// In the order of `ObjectKind` of write-tracker.ts.
@@ -30,6 +34,10 @@ const OBJECT_KINDS: [ObjectKind; 5] = [
     ObjectKind::FunctionProxy,
     ObjectKind::Global,
 ];
+
+/// About this many scans of the objects in a page cost as much as one fault.
+const SCANS_PER_EPOCH: u32 = 200;
+const MARK_DEPTH_BYTES: std::ops::Range<usize> = (16 << 10)..(512 << 10);
 
 struct Registration {
     environment: Environment,
@@ -47,6 +55,10 @@ impl Registration {
 thread_local! {
     /// By the ID of the tracker. No borrow lasts across an allocation in V8's heap, which may collect.
     static REGISTRATIONS: RefCell<Vec<Registration>> = const { RefCell::new(Vec::new()) };
+    static PROTECTOR_ROOTS: Cell<Option<ProtectorRoots>> = const { Cell::new(None) };
+    /// The scans since the last call of `protect_pages`.
+    static SCAN_COUNT: Cell<u32> = const { Cell::new(0) };
+    static STACK_MARKS: Cell<Option<StackMarks>> = const { Cell::new(None) };
     static CLOSURE_READER: RefCell<Option<ClosureReader>> = const { RefCell::new(None) };
 }
 
@@ -82,12 +94,22 @@ extern "C" fn finish_collection(_: *mut c_void, collection_type: c_int, _: c_int
         }
         // A scavenge moves every young object, so these are old.
         if collection_type == SCAVENGE {
-            pages.protect_pages(&unmoved_addresses);
-            for registration in registrations {
-                registration.tracker.exclude_protected_objects(pages);
-            }
+            pages.add_pages(&unmoved_addresses);
+            protect_pages(registrations, pages);
         }
     });
+}
+
+/// Begins a new epoch of `pages`.
+fn protect_pages(registrations: &mut [Registration], pages: &mut PageTable) {
+    SCAN_COUNT.set(0);
+    for registration in &mut *registrations {
+        registration.tracker.scan_objects(pages);
+    }
+    pages.protect_pages();
+    for registration in registrations {
+        registration.tracker.exclude_protected_objects(pages);
+    }
 }
 
 extern "C" fn create_tracker(environment: Environment, info: CallInfo) -> Value {
@@ -139,10 +161,13 @@ extern "C" fn take_dirty_index(environment: Environment, info: CallInfo) -> Valu
     let arguments = environment.read_arguments(info);
     let [id, should_scan] = arguments.map(|value| environment.read_index(value));
     let index = with_registrations(|registrations, pages| {
-        let registration = &mut registrations[id];
         if should_scan != 0 {
-            registration.tracker.scan_objects(pages);
+            registrations[id].tracker.scan_objects(pages);
+            if SCAN_COUNT.replace(SCAN_COUNT.get() + 1) >= SCANS_PER_EPOCH {
+                protect_pages(registrations, pages);
+            }
         }
+        let registration = &mut registrations[id];
         let index = registration.tracker.take_dirty_index()?;
         let array = registration.read_array();
         registration.tracker.take_snapshot(array, index);
@@ -173,6 +198,36 @@ extern "C" fn list_captured_functions(environment: Environment, info: CallInfo) 
     }
 }
 
+extern "C" fn mark_stack(environment: Environment, info: CallInfo) -> Value {
+    let [depth_bytes] = environment
+        .read_arguments(info)
+        .map(|value| environment.read_index(value));
+    assert!(MARK_DEPTH_BYTES.contains(&depth_bytes));
+    // SAFETY: V8 itself lets the stack grow by 984 KiB.
+    STACK_MARKS.set(Some(unsafe { StackMarks::write(depth_bytes) }));
+    Value::NONE
+}
+
+extern "C" fn is_stack_mark_overwritten(environment: Environment, _: CallInfo) -> Value {
+    let is_intact = STACK_MARKS.get().is_none_or(StackMarks::are_intact);
+    environment.create_integer(i32::from(!is_intact))
+}
+
+extern "C" fn record_protectors(environment: Environment, _: CallInfo) -> Value {
+    let undefined = environment.get_undefined().read_tagged();
+    // SAFETY: JavaScript has called this function, so an isolate is entered.
+    let roots = unsafe { ProtectorRoots::find(node_api::get_isolate_address(), undefined) };
+    PROTECTOR_ROOTS.set(Some(roots));
+    Value::NONE
+}
+
+extern "C" fn restore_protector(_: Environment, _: CallInfo) -> Value {
+    if let Some(roots) = PROTECTOR_ROOTS.take() {
+        roots.restore_protector();
+    }
+    Value::NONE
+}
+
 /// Node calls it once, in `process.dlopen`.
 #[unsafe(no_mangle)]
 extern "C" fn napi_register_module_v1(environment: Environment, exports: Value) -> Value {
@@ -184,5 +239,13 @@ extern "C" fn napi_register_module_v1(environment: Environment, exports: Value) 
     environment.export_function(exports, c"makeConfigurable", make_configurable);
     environment.export_function(exports, c"learnClosureLayout", learn_closure_layout);
     environment.export_function(exports, c"listCapturedFunctions", list_captured_functions);
+    environment.export_function(exports, c"markStack", mark_stack);
+    environment.export_function(
+        exports,
+        c"isStackMarkOverwritten",
+        is_stack_mark_overwritten,
+    );
+    environment.export_function(exports, c"recordProtectors", record_protectors);
+    environment.export_function(exports, c"restoreProtector", restore_protector);
     exports
 }

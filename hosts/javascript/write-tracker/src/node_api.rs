@@ -204,3 +204,8 @@ pub fn observe_collections(prologue: CollectionCallback, epilogue: CollectionCal
         add_epilogue(get_current_isolate(), epilogue, types);
     }
 }
+
+pub fn get_isolate_address() -> usize {
+    // SAFETY: it only reads a thread-local variable.
+    unsafe { get_current_isolate() }.expose_provenance()
+}

@@ -16,7 +16,7 @@ const CAN_PROTECT_PAGES: bool = cfg!(all(
     any(target_arch = "x86_64", target_arch = "aarch64")
 ));
 /// A page that keeps being written waits for at most 2 to this power of calls of `protect_pages`.
-const MAX_BACKOFF_EXPONENT: u32 = 8;
+const MAX_BACKOFF_EXPONENT: u32 = 6;
 
 type SignalHandler = unsafe extern "C" fn(c_int, *const usize, *mut c_void);
 
@@ -45,8 +45,10 @@ unsafe extern "C" {
 struct Page {
     address: usize,
     is_protected: bool,
+    /// The consecutive protections that have ended in the epoch in which they began.
     fault_count: u32,
-    /// It stays writable until `PageTable::epoch` reaches this value.
+    /// It stays writable until `PageTable::epoch` reaches this value. While it is protected, that is
+    /// the epoch in which the protection began.
     retry_epoch: u64,
 }
 
@@ -143,23 +145,21 @@ impl PageTable {
         assert_eq!(status, 0, "cannot handle SIGSEGV");
     }
 
-    /// Protects the pages of `addresses`, except those that were written recently. Each must be in the old
-    /// generation, which V8 neither unmaps nor protects between two full collections.
-    pub fn protect_pages(&mut self, addresses: &[usize]) {
+    /// Makes the pages of `addresses` candidates for `protect_pages`. Each must be in the old generation,
+    /// which V8 neither unmaps nor protects between two full collections.
+    pub fn add_pages(&mut self, addresses: &[usize]) {
         if !CAN_PROTECT_PAGES {
             return;
         }
         if self.page_bytes == 0 {
             self.install_handler();
         }
-        self.epoch += 1;
         let mut previous_address = 0;
-        let page_mask = !(self.page_bytes - 1);
-        for address in addresses.iter().map(|address| address & page_mask) {
-            if std::mem::replace(&mut previous_address, address) == address {
-                continue;
-            }
-            let index = self.find_page(address).unwrap_or_else(|index| {
+        for &word_address in addresses {
+            let address = self.get_page_address(word_address);
+            if std::mem::replace(&mut previous_address, address) != address
+                && let Err(index) = self.find_page(address)
+            {
                 let page = Page {
                     address,
                     is_protected: false,
@@ -167,11 +167,18 @@ impl PageTable {
                     retry_epoch: 0,
                 };
                 self.pages.insert(index, page);
-                index
-            });
-            let page = &mut self.pages[index];
+            }
+        }
+    }
+
+    /// Protects the pages that have not been written recently. Each tracker must have applied
+    /// `get_unprotected_pages`, which this clears.
+    pub fn protect_pages(&mut self) {
+        self.epoch += 1;
+        for page in &mut self.pages {
             if !page.is_protected && page.retry_epoch <= self.epoch {
-                page.is_protected = set_protection(address, self.page_bytes, PROT_READ);
+                page.is_protected = set_protection(page.address, self.page_bytes, PROT_READ);
+                page.retry_epoch = self.epoch;
             }
         }
         self.unprotected_pages.clear();
@@ -187,8 +194,14 @@ impl PageTable {
         if !std::mem::replace(&mut page.is_protected, false) {
             return false;
         }
-        page.retry_epoch = self.epoch + (1 << page.fault_count.min(MAX_BACKOFF_EXPONENT));
-        page.fault_count += 1;
+        // The protection has paid off if it has lasted for an epoch.
+        let has_paid_off = self.epoch > page.retry_epoch;
+        page.fault_count = if has_paid_off {
+            0
+        } else {
+            page.fault_count + 1
+        };
+        page.retry_epoch = self.epoch + (1 << (2 * page.fault_count).min(MAX_BACKOFF_EXPONENT));
         self.unprotected_pages.push(page.address);
         set_protection(page.address, self.page_bytes, PROT_READ_WRITE)
     }

@@ -186,10 +186,11 @@ impl Tracker {
         }
     }
 
-    /// Excludes the objects in protected pages from scans, and closes the gaps. Call it right after
-    /// `follow_moved_objects` and `PageTable::protect_pages`.
+    /// Excludes the objects in protected pages from scans, and closes the gaps. Call it after
+    /// `PageTable::protect_pages`, while each object is dirty or equals its snapshot.
     pub fn exclude_protected_objects(&mut self, pages: &PageTable) {
-        self.unprotected_page_count = pages.get_unprotected_pages().len();
+        debug_assert!(pages.get_unprotected_pages().is_empty());
+        self.unprotected_page_count = 0;
         let old_words = std::mem::take(&mut self.writable_words);
         let filler_address = Word::create_filler().address;
         let mut page_addresses = Vec::new();

@@ -91,6 +91,9 @@ pub enum Request<'a> {
     Configure {
         protocol_version: u32,
         options: &'a EngineOptions,
+        /// Only the host of the TypeScript SDK gets it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        shares_code: Option<bool>,
     },
     StartClient {
         notebooks: &'a [NotebookId],

@@ -1,6 +1,7 @@
 /** The global object of a page or a worker as an event target. */
 
 import { defineEventHandlers } from "../network/events.js";
+import { getPropertyOwner } from "../sharing/forwarded-globals.js";
 import { LISTENER_METHODS } from "../web/listeners.js";
 
 /** Makes `global` stand for `events`. It gets `onerror`, `onunhandledrejection` and a handler for each of `types`. */
@@ -19,7 +20,7 @@ export function installEventTarget(global: object, events: EventTarget, types: s
     if (Reflect.apply(handler, global, parameters) === true) (event as Event).preventDefault();
   });
   for (const name of [...allTypes, "error"].map((type) => `on${type}`)) {
-    Object.defineProperty(global, name, {
+    Object.defineProperty(getPropertyOwner(global, name), name, {
       configurable: true,
       get: (): unknown => Reflect.get(events, name),
       set: (handler) => Reflect.set(events, name, handler),

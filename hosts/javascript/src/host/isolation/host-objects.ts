@@ -6,7 +6,7 @@
 import { types } from "node:util";
 
 import { describePath, ObjectGuard, type Overlay, type Setting } from "./object-guard.js";
-import { listCapturedFunctions } from "./write-tracker.js";
+import { listCapturedFunctions, runWithoutInvalidation } from "./write-tracker.js";
 
 /** bundler/host-definitions.js makes each module of the host append its classes, functions and constants. */
 declare const hostDefinitions: Record<string, unknown>[];
@@ -23,6 +23,11 @@ export type Classes = Record<ClassName, { prototype: object }>;
 const prototypes = Object.fromEntries(
   CLASS_NAMES.map((name): [string, unknown] => [name, globalThis[name].prototype]),
 ) as Record<ClassName, { constructor: unknown }>;
+/** V8 gives a function inline caches only after some calls. */
+const WARM_UP_CALL_COUNT = 100;
+
+/** The objects to which the exports of Node lead by properties. */
+const exportedObjects = new Set<object>();
 let guard: ObjectGuard | undefined;
 
 /** Returns an instance of each built-in class that only an instance leads to. */
@@ -51,9 +56,27 @@ function isPrivateToHost(object: object): boolean {
   );
 }
 
+function setArrayConstructor(arrayClass: object): void {
+  prototypes.Array.constructor = arrayClass;
+}
+
+/**
+ * The first assignment of `setArrayConstructor` makes V8 leave the fast paths of `map`, `filter`, `slice` and the like
+ * in all contexts. They stay right, since those methods ignore the `Array` of another realm. V8 does not check an
+ * assignment that hits its inline cache, so this fills that cache and then undoes the invalidation.
+ */
+function keepArrayFastPaths(): void {
+  runWithoutInvalidation(() => {
+    // Classes with different maps keep V8 from specializing the field.
+    for (let count = 0; count < WARM_UP_CALL_COUNT; count++)
+      for (const arrayClass of [Object, Promise, Array]) setArrayConstructor(arrayClass);
+  });
+}
+
 function getGuard(): ObjectGuard {
   if (guard) return guard;
   guard = new ObjectGuard({ isForeign: isPrivateToHost });
+  keepArrayFastPaths();
   // These come first, for `ignoreWrites`.
   for (const name of CLASS_NAMES)
     guard.addObject(prototypes[name], `${name}.prototype`, "constructor");
@@ -77,7 +100,9 @@ export function guardHostObject<Value>(value: Value, name: string): Value {
  * it. An engine reaches those through instances, such as the class of each error code.
  */
 export function guardNodeExport<Value>(value: Value, name: string): Value {
-  for (const { object } of getGuard().addGraph(value, name))
+  guardHostObject(value, name);
+  // Some of these may have been guarded already, without their modules.
+  for (const object of getGuard().listGraph(value, exportedObjects))
     if (typeof object === "function") guardCapturedFunctions(object);
   return value;
 }
@@ -148,7 +173,7 @@ export function setHostConstructors(classes: Classes): void {
   prototypes.SyntaxError.constructor = classes.SyntaxError;
   prototypes.URIError.constructor = classes.URIError;
   prototypes.Object.constructor = classes.Object;
-  prototypes.Array.constructor = classes.Array;
+  setArrayConstructor(classes.Array);
   prototypes.Function.constructor = classes.Function;
   prototypes.Promise.constructor = classes.Promise;
   getGuard().ignoreWrites(CLASS_NAMES.length);

@@ -65,6 +65,20 @@ export function describePath({ parent, key }: GuardedObject): string {
   return parent ? `${describePath(parent)}.${String(key)}` : String(key);
 }
 
+function visitChildren(state: ObjectState, visitChild: (child: unknown, key: Key) => void): void {
+  visitChild(state.prototype, "__proto__");
+  for (let index = 0; index < state.keys.length; index++) {
+    const key = state.keys[index] as Key;
+    const descriptor = state.descriptors[index] as Record<string, unknown>;
+    if (descriptor.writable !== undefined) {
+      visitChild(descriptor.value, key);
+    } else {
+      visitChild(descriptor.get, key);
+      visitChild(descriptor.set, key);
+    }
+  }
+}
+
 function internKeys(guarded: GuardedObject, keys: Key[]): Key[] {
   if (hasSameKeys(keys, guarded.baseline.keys)) return guarded.baseline.keys;
   const lists = (guarded.keyLists ??= []);
@@ -104,7 +118,7 @@ export class ObjectGuard {
   readonly #options: GuardOptions;
   readonly #tracker = new WriteTracker();
   readonly #guardedObjects: GuardedObject[] = [];
-  readonly #knownObjects = new Set<object>();
+  readonly #knownObjects = new Map<unknown, GuardedObject>();
   readonly #settings: Setting[] = [];
   /** It never has a changed object, because a change is then one of the baseline. */
   readonly #baselineOverlay = new Overlay();
@@ -123,15 +137,25 @@ export class ObjectGuard {
     return this.#addObject(object, undefined, name, ignoredKey, isGlobal);
   }
 
-  /**
-   * Guards `root` and all that its properties and prototype refer to, and returns those that are new. No
-   * process may have changed them yet.
-   */
-  addGraph(root: unknown, name: string): GuardedObject[] {
+  /** Guards `root` and all that its properties and prototype refer to. No process may have changed them yet. */
+  addGraph(root: unknown, name: string): void {
     const startIndex = this.#guardedObjects.length;
     this.#addValue(root, undefined, name);
     this.addReferents(startIndex);
-    return this.#guardedObjects.slice(startIndex);
+  }
+
+  /** Returns the guarded objects to which `root` leads without one of `visitedObjects`, and adds them to those. */
+  listGraph(root: unknown, visitedObjects: Set<object>): object[] {
+    const found: GuardedObject[] = [];
+    const visitValue = (value: unknown): void => {
+      const guarded = this.#knownObjects.get(value);
+      if (!guarded || visitedObjects.has(guarded.object)) return;
+      visitedObjects.add(guarded.object);
+      found.push(guarded);
+    };
+    visitValue(root);
+    for (const { baseline } of found) visitChildren(baseline, visitValue);
+    return found.map(({ object }) => object);
   }
 
   /** Guards all that the objects from `startIndex` refer to. */
@@ -203,12 +227,12 @@ export class ObjectGuard {
     ignoredKey?: Key,
     isGlobal?: boolean,
   ): GuardedObject {
-    // Both steps may write to the object, so they precede its snapshot.
-    this.#knownObjects.add(object);
     const baseline = captureState(object, ignoredKey);
     const index = this.#guardedObjects.length;
     const guarded = { object, index, parent, key, ignoredKey, baseline, keyLists: undefined };
     this.#guardedObjects[index] = guarded;
+    // A map gives its keys a hash, and `captureState` creates a function's prototype. Both precede the snapshot.
+    this.#knownObjects.set(object, guarded);
     this.#tracker.addObject(object, isGlobal);
     return guarded;
   }
@@ -220,18 +244,7 @@ export class ObjectGuard {
   }
 
   #addChildren(guarded: GuardedObject): void {
-    const { prototype, keys, descriptors } = guarded.baseline;
-    this.#addValue(prototype, guarded, "__proto__");
-    for (let index = 0; index < keys.length; index++) {
-      const key = keys[index] as Key;
-      const descriptor = descriptors[index] as Record<string, unknown>;
-      if (descriptor.writable !== undefined) {
-        this.#addValue(descriptor.value, guarded, key);
-      } else {
-        this.#addValue(descriptor.get, guarded, key);
-        this.#addValue(descriptor.set, guarded, key);
-      }
-    }
+    visitChildren(guarded.baseline, (child, key) => this.#addValue(child, guarded, key));
   }
 
   /** Returns the running process's change of `guarded`, relative to the current baseline. */

@@ -19,6 +19,10 @@ interface Addon {
   /** `closure` must capture only `capturedClass`. */
   learnClosureLayout(closure: object, capturedClass: object): void;
   listCapturedFunctions(closure: object): object[] | undefined;
+  recordProtectors(): void;
+  restoreProtector(): void;
+  markStack(depthBytes: number): void;
+  isStackMarkOverwritten(): 0 | 1;
 }
 
 let addon: Addon | undefined;
@@ -74,6 +78,20 @@ export class WriteTracker {
 /** Returns the functions in the scopes around `closure`. It may omit a scope that an earlier call has listed. */
 export function listCapturedFunctions(closure: object): object[] | undefined {
   return loadAddon().listCapturedFunctions(closure);
+}
+
+/** Returns a function that tells whether the stack has since grown `depthBytes` beyond its current size. */
+export function watchStackDepth(depthBytes: number): () => boolean {
+  const loadedAddon = loadAddon();
+  loadedAddon.markStack(depthBytes);
+  return () => loadedAddon.isStackMarkOverwritten() === 1;
+}
+
+/** Runs `callback`. If that invalidates exactly one of V8's protectors, V8 then takes it for valid again. */
+export function runWithoutInvalidation(callback: () => void): void {
+  loadAddon().recordProtectors();
+  callback();
+  loadAddon().restoreProtector();
 }
 
 /** Deletes a named property even if it is not configurable. Returns false if that has failed. */

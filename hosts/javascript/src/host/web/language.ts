@@ -3,7 +3,7 @@
 import { types } from "node:util";
 
 import { toBuffer } from "../bytes.js";
-import type { Runtime } from "../runtime.js";
+import { getActiveRuntime } from "../runtime.js";
 import { acceptForeignInstances, getRunningGlobal } from "../shared-classes.js";
 import { installRecentBuiltins } from "./recent-builtins.js";
 import { cloneValue } from "./structured-clone.js";
@@ -80,7 +80,7 @@ async function readWasm(source: ResponseSource): Promise<ArrayBuffer> {
 }
 
 /** The asynchronous functions compile on a thread pool, so they are replaced by synchronous ones. */
-function createWebAssembly(): object {
+export function createWebAssembly(): object {
   const compile = (source: unknown): object => new WebAssembly.Module(toBuffer(source));
   const instantiate = (source: unknown, imports?: object): object => {
     if (source instanceof WebAssembly.Module) return new WebAssembly.Instance(source, imports);
@@ -109,14 +109,11 @@ export function installPortableBuiltins(global: Global): void {
   Object.assign(global, {
     WeakRef: StrongWeakRef,
     FinalizationRegistry: InertFinalizationRegistry,
-    WebAssembly: createWebAssembly(),
     structuredClone: (value: unknown, options?: { transfer?: Iterable<unknown> }) =>
       cloneValue(global, value, options?.transfer),
   });
-}
-
-export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void {
-  global.Math.random = () => runtime.random.generateFloat();
-  const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
+  global.Math.random = () => getActiveRuntime().random.generateFloat();
+  const rejectWait = (): never =>
+    getActiveRuntime().rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
   Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
 }

@@ -7,6 +7,7 @@ import { setFlagsFromString } from "node:v8";
 
 import { changeHostObjects, isHostObject } from "../isolation/host-objects.js";
 import { getScript } from "../scripts.js";
+import { getContextState } from "../sharing/context-state.js";
 import { BASE64_FAST_PATHS } from "./base64.js";
 import POLYFILLS from "./polyfills.json";
 
@@ -29,12 +30,13 @@ function findOwner(global: Global, path: string): object {
 /** Returns a function that evaluates the space-separated `modules` in `global`. */
 function createModuleLoader(global: Global): (modules: string) => void {
   const originalPromise = global.Promise;
-  let loaders: ModuleLoaders | undefined;
+  const state = getContextState(global);
   return (modules) => {
     const script = getScript(BUNDLE);
-    loaders ??= (
-      global === globalThis ? script.runInThisContext() : script.runInContext(global)
-    ) as ModuleLoaders;
+    const loaders = (state.polyfillLoaders ??=
+      global === globalThis
+        ? script.runInThisContext()
+        : script.runInContext(global)) as ModuleLoaders;
     // Dexie replaces the global `Promise` while a transaction's callback runs.
     const currentPromise = global.Promise;
     global.Promise = originalPromise;
@@ -70,9 +72,14 @@ function definePolyfill(owner: object, name: string, loadPolyfill: () => void): 
 }
 
 /** Libraries test for far more methods than they call, so only a call loads the polyfill. */
-function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => void): void {
+function definePolyfillMethod(
+  owner: object,
+  name: string,
+  loadPolyfill: () => void,
+  cache: Record<string, unknown>,
+  cacheKey: string,
+): void {
   const fastPath = BASE64_FAST_PATHS.get(name);
-  let polyfill: unknown;
   function findPolyfill(): unknown {
     const descriptor = Object.getOwnPropertyDescriptor(owner, name);
     Reflect.deleteProperty(owner, name);
@@ -85,7 +92,7 @@ function definePolyfillMethod(owner: object, name: string, loadPolyfill: () => v
     return (
       fastPath?.(this, parameters) ??
       Reflect.apply(
-        (polyfill ??= changeOwner(owner, findPolyfill)) as () => unknown,
+        (cache[cacheKey] ??= changeOwner(owner, findPolyfill)) as () => unknown,
         this,
         parameters,
       )
@@ -101,8 +108,11 @@ function addPolyfills(global: Global, isSelected: (ownerPath: string) => boolean
     const owner = findOwner(global, path);
     for (const [name, modules] of Object.entries(members)) {
       const isMethod = path !== "globalThis" && name !== "detached";
-      const define = isMethod ? definePolyfillMethod : definePolyfill;
-      if (!Object.hasOwn(owner, name)) define(owner, name, () => loadModules(modules));
+      if (Object.hasOwn(owner, name)) continue;
+      const loadPolyfill = () => loadModules(modules);
+      if (isMethod)
+        definePolyfillMethod(owner, name, loadPolyfill, getContextState(global), `${path}.${name}`);
+      else definePolyfill(owner, name, loadPolyfill);
     }
   }
 }

@@ -16,6 +16,7 @@ import {
   guardPrototype,
 } from "../isolation/host-objects.js";
 import { getActiveRuntime } from "../runtime.js";
+import { getPropertyOwner } from "../sharing/forwarded-globals.js";
 import { MAX_DELAY_MILLIS } from "../timers.js";
 import { blobReadChecks, inheritReadChecks } from "./blob-read-checks.js";
 import { createPooledBufferClass } from "./buffer.js";
@@ -249,10 +250,15 @@ function patchSharedGlobals(): void {
 /** Defines a writable property whose first value is computed on first use. */
 export function defineLazily(target: object, name: string, createValue: () => unknown): void {
   const set = (value: unknown): unknown => {
-    Object.defineProperty(target, name, { value, writable: true, configurable: true });
+    Object.defineProperty(getPropertyOwner(target, name), name, {
+      value,
+      writable: true,
+      configurable: true,
+    });
     return value;
   };
-  Object.defineProperty(target, name, { get: () => set(createValue()), set, configurable: true });
+  const descriptor = { get: () => set(createValue()), set, configurable: true };
+  Object.defineProperty(getPropertyOwner(target, name), name, descriptor);
 }
 
 export function installSharedGlobals(global: object): void {

@@ -1,10 +1,13 @@
 // Each client writes the signals in turn, and logs whether it has seen another's or lost its own.
 
 import { markReachableObjects } from "./reachable-objects.js";
+import { writeRandomly } from "./random-writes.js";
+import { describeReflection, describeWrappedBuiltin } from "./reflection.js";
 import { IRREVERSIBLE_SIGNALS, REVERSIBLE_SIGNALS } from "./signals.js";
 
 const TURN_MILLIS = 1000;
 const MAX_CLIENT_COUNT = 8;
+const RANDOM_CALL_COUNT = 400;
 
 /** Allocates enough for a few collections, which move the objects and protect their pages. */
 function allocateGarbage() {
@@ -30,6 +33,13 @@ async function checkReachableObjects(node) {
   console.log(`checked ${objectCount}`);
 }
 
+function checkRandomWrites(callCount) {
+  const changedIndexes = writeRandomly();
+  if (changedIndexes.length > 0) console.log(`leaked ${changedIndexes}`);
+  else if (callCount === RANDOM_CALL_COUNT) console.log(`checked ${callCount}`);
+  else setTimeout(checkRandomWrites, 1 + Math.random() * 10, callCount + 1);
+}
+
 export default {
   name: "isolation",
   model: "custom",
@@ -42,6 +52,12 @@ export default {
       time === "start" ? callback() : setTimeout(callback, (1 + node.id) * TURN_MILLIS);
     if (signal === "reachable_objects") {
       runInTurn(() => checkReachableObjects(node));
+    } else if (signal === "reflection") {
+      runInTurn(() => describeReflection().forEach((line) => console.log(JSON.stringify(line))));
+    } else if (signal === "visible_sharing") {
+      throw new Error(describeWrappedBuiltin());
+    } else if (signal === "random_writes") {
+      runInTurn(() => checkRandomWrites(0));
     } else {
       const signals = Object.entries(
         signal === "reversible" ? REVERSIBLE_SIGNALS : { [signal]: IRREVERSIBLE_SIGNALS[signal] },

@@ -14,6 +14,10 @@ const MODULE_NAMES = [
 const getRealPrototype = Object.getOwnPropertyDescriptor(Object.prototype, "__proto__").get;
 
 async function createRoots(node) {
+  // The first read of a lazy global replaces its accessors.
+  const accessors = Reflect.ownKeys(globalThis).map((name) =>
+    Object.getOwnPropertyDescriptor(globalThis, name),
+  );
   const load = createRequire("/");
   const modules = Object.fromEntries(MODULE_NAMES.map((name) => [name, load(name)]));
   const { crypto: nodeCrypto, fs, http, net, stream, zlib } = modules;
@@ -52,7 +56,7 @@ async function createRoots(node) {
     assertionError: await catchError(() => modules.assert.ok(false, "text")),
   };
   const globals = Reflect.ownKeys(globalThis).map((name) => [name, globalThis[name]]);
-  return { ...Object.fromEntries(globals), modules, instances, node };
+  return { ...Object.fromEntries(globals), accessors, modules, instances, node };
 }
 
 /** Returns the path of each object that has the mark of another node, and the number of marked objects. */

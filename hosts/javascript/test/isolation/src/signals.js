@@ -74,7 +74,7 @@ class Counter {
   }
 }
 
-const counts = { order: 0, patch: 0, override: 0 };
+const counts = { order: 0, patch: 0, override: 0, overflow: 0 };
 let variable = 0;
 const weakMap = new WeakMap();
 const pattern = /a/g;
@@ -114,6 +114,14 @@ function markProperty(getObject, key = "mark", write = (object) => (object[key] 
 
 function defineMark(getObject, key) {
   return markProperty(getObject, key, (object) => Object.defineProperty(object, key, { value: 1 }));
+}
+
+function measureStackDepth() {
+  try {
+    return 1 + measureStackDepth();
+  } catch {
+    return 0;
+  }
 }
 
 function moveToEnd(object, key) {
@@ -275,5 +283,7 @@ export const IRREVERSIBLE_SIGNALS = {
   prevent_extensions: [() => !Object.isExtensible(Sealed), () => Object.preventExtensions(Sealed)],
   global_constant: defineMark(() => globalThis, "constantMark"),
   legacy_match: [() => RegExp.$1 === "mark", () => /(mark)/.test("mark")],
+  // The depth of the overflow depends on which code is optimized.
+  stack_overflow: [() => counts.overflow > 0, () => (counts.overflow = measureStackDepth())],
   host_freeze: [() => Object.isFrozen(URL.prototype), () => Object.freeze(URL.prototype)],
 };

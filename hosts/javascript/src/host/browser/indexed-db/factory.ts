@@ -38,6 +38,9 @@ function finishClosing(connection: IDBDatabase): boolean {
   return true;
 }
 
+/** That of this realm. The patches must not capture it, because realms may share the library's classes. */
+let driver: FactoryDriver;
+
 /** Owns the `indexedDB` of this realm. */
 export class FactoryDriver implements Peer {
   readonly host = syncsimHost;
@@ -50,9 +53,21 @@ export class FactoryDriver implements Peer {
 
   constructor() {
     this.factory._databases = this.#databases;
-    this.#interceptRequests();
-    this.#interceptConnections();
+    this.factory._connectionQueues = {
+      get: (name) => ({
+        then: (runRequest) =>
+          void this.#processRequest(name, this.#newRequests.shift() as OpenRequest, runRequest),
+      }),
+      set: () => undefined,
+    };
+    // eslint-disable-next-line @typescript-eslint/no-this-alias -- see `driver`
+    driver = this;
     syncsimHost.addPeer(this);
+  }
+
+  static patchClasses(): void {
+    FactoryDriver.#interceptRequests();
+    FactoryDriver.#interceptConnections();
   }
 
   invalidateKey(key: string): void {
@@ -100,40 +115,33 @@ export class FactoryDriver implements Peer {
   }
 
   /** The library passes each request to its connection queue in a task, in the order of the calls. */
-  #interceptRequests(): void {
+  static #interceptRequests(): void {
     const { prototype } = IDBFactory;
     const [open, deleteDatabase] = (["open", "deleteDatabase"] as const).map((method) =>
       Reflect.get(prototype, method),
     ) as [IDBFactory["open"], IDBFactory["deleteDatabase"]];
     const addRequest = (request: IDBRequest, version: OpenRequest["version"]): IDBRequest => {
-      this.#newRequests.push({ request, version });
+      driver.#newRequests.push({ request, version });
       return request;
     };
     prototype.open = (...parameters) => {
       const version = parameters[1] === undefined ? undefined : Math.trunc(Number(parameters[1]));
-      return addRequest(open.apply(this.factory, parameters), version);
+      return addRequest(open.apply(driver.factory, parameters), version);
     };
     prototype.deleteDatabase = (...parameters) =>
-      addRequest(deleteDatabase.apply(this.factory, parameters), null);
+      addRequest(deleteDatabase.apply(driver.factory, parameters), null);
     prototype.databases = async () => {
       await waitForTask();
       return StoredDatabase.listSchemas().map(({ name, version }) => ({ name, version }));
     };
-    this.factory._connectionQueues = {
-      get: (name) => ({
-        then: (runRequest) =>
-          void this.#processRequest(name, this.#newRequests.shift() as OpenRequest, runRequest),
-      }),
-      set: () => undefined,
-    };
   }
 
-  #interceptConnections(): void {
+  static #interceptConnections(): void {
     const { prototype } = IDBDatabase;
     const createTransaction = Reflect.get(prototype, "_createTransaction");
     const updateConnection = (connection: IDBDatabase): void => {
       if (!connection._closePending || connection._closed || !finishClosing(connection)) return;
-      this.#updateConnectionLock(connection._rawDatabase.name);
+      driver.#updateConnectionLock(connection._rawDatabase.name);
     };
     prototype._createTransaction = function (...parameters) {
       const transaction = createTransaction.apply(this, parameters);

@@ -4,12 +4,13 @@
  */
 
 import { constants } from "node:os";
+import type { Script } from "node:vm";
 
 import type { StoredRecord } from "fake-indexeddb:internals";
 
 import type { RealmServices } from "../../active-realm.js";
 import type { Call } from "../../protocol.js";
-import { getScript } from "../../scripts.js";
+import { findSharedScript, getScript } from "../../scripts.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import { blobReadChecks } from "../../web/blob-read-checks.js";
 import { createDomException } from "../../web/dom-exception.js";
@@ -84,6 +85,13 @@ export class IndexedDbHost {
     this.files = new RecordFiles(realm, (call) => this.#makeCall(call));
     this.#peers = this.locks.tab.profile.getShared(createPeers);
     this.#pendingCommits = this.locks.tab.profile.getShared(createPendingCommits);
+  }
+
+  /** Runs `applyPatches`, unless this realm shares the library's classes with one that has. */
+  patchLibrary(applyPatches: () => void): void {
+    const { sharedContext } = this.realm;
+    if (sharedContext) sharedContext.patchOnce(getSharedScript(), applyPatches);
+    else applyPatches();
   }
 
   addPeer(peer: Peer): void {
@@ -260,14 +268,20 @@ type BundleFunction = (host: IndexedDbHost, promiseClass: unknown) => Record<str
 
 const realmGlobals = new WeakMap<RealmServices, Record<string, unknown>>();
 
+function getSharedScript(): Script {
+  return findSharedScript(BUNDLE) as Script;
+}
+
 /** Returns `indexedDB` and the classes of its API, by name. */
 export function getIndexedDbGlobals(realm: RealmServices): Record<string, unknown> {
   let globals = realmGlobals.get(realm);
   if (!globals) {
-    const script = getScript(BUNDLE);
-    const evaluate = script.runInContext(realm.global) as BundleFunction;
+    const shared = realm.sharedContext?.enterBundle(getSharedScript(), true);
+    const evaluate = (shared?.hoistFunctions() ??
+      getScript(BUNDLE).runInContext(realm.global)) as BundleFunction;
     // Dexie replaces the global `Promise` while a transaction's callback runs.
     globals = evaluate(new IndexedDbHost(realm), realm.global.Promise);
+    shared?.finishEvaluation();
     realmGlobals.set(realm, globals);
   }
   return globals;

@@ -8,9 +8,12 @@ import { patchNameParameters } from "./names.js";
 import { patchRecordStores } from "./store-cache.js";
 import { patchTransactions } from "./transaction.js";
 
-patchEventTargets();
-patchNameParameters();
-patchRecordStores();
-patchTransactions();
+syncsimHost.patchLibrary(() => {
+  patchEventTargets();
+  patchNameParameters();
+  patchRecordStores();
+  patchTransactions();
+  FactoryDriver.patchClasses();
+});
 
 export const globals = { ...library, indexedDB: new FactoryDriver().factory };

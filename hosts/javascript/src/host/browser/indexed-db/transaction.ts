@@ -9,18 +9,22 @@ import type { StoredDatabase } from "./stored-database.js";
 
 const { locks, queueTask, realm } = syncsimHost;
 const { runtime } = realm;
-const { prototype } = IDBTransaction;
-const original = {
-  abort: Reflect.get(prototype, "_abort"),
-  markFinished: Reflect.get(prototype, "_markFinished"),
-  objectStore: Reflect.get(prototype, "objectStore"),
-  start: Reflect.get(prototype, "_start"),
-};
 
 /** It is true while `objectStore` runs, which needs no active transaction. */
 let isLookup = false;
 
+function listLibraryMethods(prototype: IDBTransaction) {
+  return {
+    abort: Reflect.get(prototype, "_abort"),
+    markFinished: Reflect.get(prototype, "_markFinished"),
+    objectStore: Reflect.get(prototype, "objectStore"),
+    start: Reflect.get(prototype, "_start"),
+  };
+}
+
 export function patchTransactions(): void {
+  const { prototype } = IDBTransaction;
+  const original = (TransactionDriver.original = listLibraryMethods(prototype));
   Object.defineProperty(prototype, "_state", {
     get(this: IDBTransaction): TransactionState {
       return this._driver?.getState() ?? "active";
@@ -54,6 +58,9 @@ export function patchTransactions(): void {
 }
 
 export class TransactionDriver {
+  /** The library's methods. Realms that share its classes patch them once, so a variable could not keep these. */
+  declare static original: ReturnType<typeof listLibraryMethods>;
+
   readonly #transaction: IDBTransaction;
   readonly #database: StoredDatabase;
   readonly #lock: LockRequest;
@@ -109,7 +116,8 @@ export class TransactionDriver {
     // A store that an upgrade has just created gets its cache before its first record.
     if (this.#isUpgrade()) this.#caches = this.#database.listCaches(transaction._scope);
     const hasRequest = transaction._requests.some(({ request }) => request.readyState !== "done");
-    if (hasRequest || transaction.mode === "readonly") return original.start.call(transaction);
+    if (hasRequest || transaction.mode === "readonly")
+      return TransactionDriver.original.start.call(transaction);
     this.setState("committing");
     const records: RecordBatch = new Map();
     for (const cache of this.#caches) cache.addChanges(records);
@@ -122,7 +130,7 @@ export class TransactionDriver {
 
   finish(): void {
     // The library lists only upgrades in its database, and removes them here.
-    if (this.#isUpgrade()) original.markFinished.call(this.#transaction);
+    if (this.#isUpgrade()) TransactionDriver.original.markFinished.call(this.#transaction);
     else this.setState("finished");
     if (this.#transaction.mode !== "readonly") {
       for (const cache of this.#caches) cache.discardChanges();
@@ -205,7 +213,7 @@ export class TransactionDriver {
   }
 
   #complete(): void {
-    if (!this.#isFinished()) original.start.call(this.#transaction);
+    if (!this.#isFinished()) TransactionDriver.original.start.call(this.#transaction);
   }
 
   /** An aborted transaction has no effect, also if the failed sync has left its writes readable. */
