@@ -1,9 +1,6 @@
 //! A started build.
 
 use std::ops::ControlFlow;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
@@ -22,7 +19,7 @@ use crate::extraction::Extraction;
 use crate::native::NativeRunner;
 use crate::programs::has_child_fork_server;
 use crate::wasm::WasmRunner;
-use crate::{Build, ExecutorError, PlanSource};
+use crate::{AbortHandle, Build, ExecutorError, PlanSource};
 
 /// A started runner that executes one plan at a time. It is `Send`; dropping it ends the runner.
 ///
@@ -38,36 +35,6 @@ pub struct Executor {
     shows_output: bool,
     locates_hang: bool,
     abort_handle: AbortHandle,
-}
-
-/// Makes the running call of an [`Executor`], and all later ones, return [`ExecutorError::Host`].
-#[derive(Clone, Default)]
-pub struct AbortHandle {
-    is_aborted: Arc<AtomicBool>,
-    process: Arc<Mutex<Option<syncsim_sandbox::AbortHandle>>>,
-}
-
-impl AbortHandle {
-    pub fn abort(&self) {
-        self.is_aborted.store(true, Relaxed);
-        if let Some(process) = &*self.process.lock().expect("no holder panicked") {
-            process.abort();
-        }
-    }
-
-    pub(crate) fn set_process(&self, process: syncsim_sandbox::AbortHandle) {
-        *self.process.lock().expect("no holder panicked") = Some(process);
-        if self.is_aborted.load(Relaxed) {
-            self.abort();
-        }
-    }
-
-    pub fn check_not_aborted(&self) -> Result<(), ExecutorError> {
-        match self.is_aborted.load(Relaxed) {
-            true => Err(ExecutorError::Host("the executor was aborted".into())),
-            false => Ok(()),
-        }
-    }
 }
 
 pub(crate) fn create_settings(limits: ExecutionLimits) -> TaskSettings {

@@ -1,5 +1,6 @@
 //! Starts a build, native or wasm, and executes plans on it. All calls block.
 
+mod abort_handle;
 mod build;
 mod candidate;
 mod change_detector;
@@ -27,6 +28,7 @@ pub use syncsim_confinement::{
 pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 
+pub use self::abort_handle::AbortHandle;
 pub use self::build::{
     Build, BuildContent, EMPTY_DIRECTORY_MARKER, FileContent, SizeBudget,
     find_user_cache_directory, read_bundled_runner, store_blob, store_file,
@@ -38,7 +40,7 @@ pub use self::composition::{combine_services, combine_versions, find_composition
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};
 pub use self::diagnosis::locate_divergence;
-pub use self::executor::{AbortHandle, Executor};
+pub use self::executor::Executor;
 pub use self::extraction::{
     TemporaryDirectory, delete_abandoned_extractions, delete_own_extractions,
 };

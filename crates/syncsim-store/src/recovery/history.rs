@@ -13,21 +13,7 @@ use super::target::{RecoveryPath, Target};
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse};
-use crate::peer::{BootId, PeerChannel, PeerError};
-
-/// With the seconds since 1970 above these bits, a term stays exact as a JSON number.
-const RANDOM_BIT_COUNT: u32 = 20;
-
-/// Returns a term of at least `min_term`, for nodes that start together with `boot_ids`.
-///
-/// Each of them computes the same term, also from a `min_term` that another has raised to it. The
-/// clocks only make it likely that a later history has the higher terms.
-pub(super) fn choose_initial_term(min_term: u64, boot_ids: &[BootId]) -> u64 {
-    let clock_millis = boot_ids.iter().map(|id| id.get_clock_millis()).max();
-    let floor = min_term.max((clock_millis.unwrap_or(0) / 1000) << RANDOM_BIT_COUNT);
-    let random_number = boot_ids.iter().fold(0, |bits, id| bits ^ id.nonce);
-    floor + random_number.wrapping_sub(floor) % (1 << RANDOM_BIT_COUNT)
-}
+use crate::peer::{PeerChannel, PeerError};
 
 /// Fails unless this node's data and that of the peers behind `target` belong to one history.
 pub(super) async fn check_history(node: &Node, target: &Target) -> Result<(), PeerError> {
@@ -119,24 +105,5 @@ async fn has_other_history(node: &Node, peer_id: u64) -> Result<bool, PeerError>
         }
         PeerResponse::AppliedTerm(None) => Ok(false),
         _ => Err(PeerError::UnexpectedResponse),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nodes_that_start_together_choose_one_term_and_another_start_chooses_another() {
-        for clock_millis in [0, 1_800_000_000_000] {
-            let create_ids = |nonces: [u64; 3]| nonces.map(|id| BootId::new(1, clock_millis, id));
-            let term = choose_initial_term(7, &create_ids([100, 2000, 30_000]));
-            assert!((7..1 << 53).contains(&term));
-            assert_eq!(
-                choose_initial_term(term, &create_ids([30_000, 100, 2000])),
-                term
-            );
-            assert_ne!(choose_initial_term(7, &create_ids([1, 2, 4])), term);
-        }
     }
 }

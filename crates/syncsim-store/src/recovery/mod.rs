@@ -6,6 +6,7 @@
 
 pub(crate) mod copy;
 mod history;
+mod initial_term;
 pub(crate) mod marker;
 mod target;
 

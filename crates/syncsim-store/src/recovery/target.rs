@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
-use super::history::choose_initial_term;
+use super::initial_term::choose_initial_term;
 use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse, PeerStatus};
 use crate::peer::{PeerChannel, PeerError};

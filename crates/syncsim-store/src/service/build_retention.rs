@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::task_queues::{CLIENT_TIMEOUT, TaskQueues};
 use crate::error::StoreError;
-use crate::node::Node;
+use crate::state::State;
 use crate::state::rows::Rows;
 
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
@@ -71,17 +71,18 @@ impl BuildRetention {
 
     /// Returns the unused builds to remove unless they are in use: the retained ones, and then the
     /// oldest of the teams whose unused builds are largest, until the others fit the disk.
+    /// `spare_bytes` is its free space beyond `min_free_disk_bytes`.
     pub async fn list_removable_builds(
         &self,
-        node: &Node,
-        available_bytes: u64,
+        state: &State,
+        spare_bytes: u64,
         leader_start: Instant,
     ) -> Result<Vec<TeamBuild>, StoreError> {
         self.remove_expired_claims();
-        if node.state.get_enabled_version() < ProtocolVersion(4) {
+        if state.get_enabled_version() < ProtocolVersion(4) {
             return Ok(Vec::new());
         }
-        let sizes = self.measure_unused_builds(node).await?;
+        let sizes = self.measure_unused_builds(state).await?;
         let mut removable = {
             let mut uses = self.lock_uses();
             uses.sizes = sizes.iter().cloned().collect();
@@ -89,9 +90,8 @@ impl BuildRetention {
         };
         // A new leader has yet to hear from the clients of earlier queues.
         if leader_start.elapsed() >= CLIENT_TIMEOUT {
-            let free_bytes = available_bytes
-                .saturating_sub(node.config.admission.min_free_disk_bytes)
-                .saturating_sub(node.state.read(Rows::count_reserved_bytes).await?.1);
+            let free_bytes =
+                spare_bytes.saturating_sub(state.read(Rows::count_reserved_bytes).await?.1);
             removable.extend(select_excess_builds(
                 sizes,
                 free_bytes / UNUSED_SPACE_DIVISOR,
@@ -107,7 +107,7 @@ impl BuildRetention {
     /// Returns each unused build with its size, oldest first within a team.
     async fn measure_unused_builds(
         &self,
-        node: &Node,
+        state: &State,
     ) -> Result<Vec<(TeamBuild, u64)>, StoreError> {
         let known_sizes = std::mem::take(&mut self.lock_uses().sizes);
         let measure = move |rows: &Rows| {
@@ -126,7 +126,7 @@ impl BuildRetention {
             }
             Ok(sizes)
         };
-        Ok(node.state.read(measure).await?.1)
+        Ok(state.read(measure).await?.1)
     }
 
     fn remove_expired_claims(&self) {

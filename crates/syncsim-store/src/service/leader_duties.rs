@@ -150,8 +150,9 @@ impl Leadership {
     async fn remove_unused_builds(&self, node: &Node) -> Result<(), StoreError> {
         let retention = &self.build_retention;
         let available_bytes = self.available_bytes.load(Ordering::Relaxed);
-        for key in (retention.list_removable_builds(node, available_bytes, self.started_at)).await?
-        {
+        let spare_bytes = available_bytes.saturating_sub(node.config.admission.min_free_disk_bytes);
+        let builds = retention.list_removable_builds(&node.state, spare_bytes, self.started_at);
+        for key in builds.await? {
             let _guard = retention.removal_lock.write().await;
             let (team, build) = key.clone();
             let operation = Operation::RemoveUnusedBuild { team, build };

@@ -10,8 +10,8 @@ use syncsim_symbols::{Reader, SymbolTable, read_section};
 
 use crate::linux::image::ImageFile;
 use crate::linux::machine::address_space::AddressSpace;
-use crate::linux::machine::cpu::Registers;
 use crate::linux::machine::region::Backing;
+use crate::linux::machine::registers::Registers;
 use crate::manifest::PROJECT_DIRECTORY;
 
 const MAX_DEPTH: usize = 48;

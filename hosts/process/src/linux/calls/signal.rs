@@ -10,7 +10,8 @@ use crate::linux::kernel::signal::{
     DEFAULT_HANDLER, IGNORING_HANDLER, MAX_SIGNAL, UNBLOCKABLE_SIGNALS,
 };
 use crate::linux::kernel::thread::{Signal, WaitKey, get_signal_bit};
-use crate::linux::machine::cpu::{INITIAL_FLAGS, Registers};
+use crate::linux::machine::cpu::INITIAL_FLAGS;
+use crate::linux::machine::registers::Registers;
 
 const RED_ZONE_BYTES: u64 = 128;
 /// The offsets in `rt_sigframe`, in words. It begins with the handler's return address.

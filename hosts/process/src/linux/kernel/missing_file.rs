@@ -6,9 +6,6 @@
 
 use std::collections::BTreeSet;
 
-use super::file_tree::is_within;
-use super::state::Kernel;
-
 /// How runtimes print `ENOENT`, in lowercase.
 const ENOENT_TEXTS: [&str; 2] = ["enoent", "no such file"];
 /// Further such texts. They are common in other errors too, so they count only with the path.
@@ -17,15 +14,15 @@ const AMBIGUOUS_TEXTS: [&str; 4] = ["nosuchfile", "not found", "notfound", "coul
 /// The lookups of files that are not simulated, since the running handler last read from the disk or
 /// a socket.
 pub struct MissingFiles {
-    paths: BTreeSet<String>,
-    latest_path: String,
+    pub(super) paths: BTreeSet<String>,
+    pub(super) latest_path: String,
     /// The thread of the latest lookup, until it makes a call that does not serve to report a failure.
     pub thread_id: Option<u32>,
     /// Whether the handler had printed anything before the latest lookup. A crash report looks for
     /// many such files after its first line.
-    has_earlier_output: bool,
+    pub(super) has_earlier_output: bool,
     /// Whether a later lookup has failed for another kind of path, which an `ENOENT` may refer to.
-    has_other_missing_path: bool,
+    pub(super) has_other_missing_path: bool,
 }
 
 impl MissingFiles {
@@ -43,43 +40,5 @@ impl MissingFiles {
         let is_immediate = self.thread_id == Some(thread_id) && !self.has_earlier_output;
         let is_unnamed_cause = names_enoent && !self.has_other_missing_path;
         (is_immediate || is_unnamed_cause).then_some(&self.latest_path)
-    }
-}
-
-impl Kernel {
-    /// Records that the thread `thread_id` has found nothing at `path`.
-    pub fn record_missing_path(&mut self, thread_id: u32, path: &str) {
-        let process_id = self.get_thread(thread_id).process_id;
-        if !self.may_exist_on_linux(process_id, path) {
-            if let Some(files) = &mut self.missing_files {
-                files.has_other_missing_path = true;
-            }
-            return;
-        }
-        let earlier_files = self.missing_files.take();
-        let mut paths = earlier_files.map_or_else(BTreeSet::new, |files| files.paths);
-        paths.insert(path.to_owned());
-        self.missing_files = Some(Box::new(MissingFiles {
-            paths,
-            latest_path: path.to_owned(),
-            thread_id: Some(thread_id),
-            has_earlier_output: self.output.has_handler_output,
-            has_other_missing_path: false,
-        }));
-    }
-
-    /// Returns true for a path of `/proc` or `/sys`, unless it names a process, a thread or a descriptor
-    /// that does not exist.
-    fn may_exist_on_linux(&self, process_id: u32, path: &str) -> bool {
-        let Some(relative_path) = path.strip_prefix("/proc/") else {
-            return is_within(path, "/sys");
-        };
-        let is_number = |name: &str| name.starts_with(|first: char| first.is_ascii_digit());
-        match self.parse_task_path(process_id, path) {
-            Some(task_path) => !["fd/", "task/"]
-                .iter()
-                .any(|prefix| task_path.name.starts_with(prefix)),
-            None => !is_number(relative_path),
-        }
     }
 }

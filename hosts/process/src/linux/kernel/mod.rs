@@ -9,6 +9,7 @@ pub mod clock;
 pub mod description;
 pub mod error;
 pub mod exit;
+mod failed_lookup;
 pub mod file_event;
 pub mod file_tree;
 pub mod futex;

@@ -28,8 +28,6 @@ use crate::linux::image::Image;
 use crate::linux::machine::shared_object::SharedObject;
 use crate::linux::output::OutputLog;
 
-/// The number of processors that a guest sees. With two, runtimes start concurrent workers.
-pub const PROCESSOR_COUNT: u64 = 2;
 /// The memory that a guest sees.
 pub const MEMORY_BYTES: u64 = 4 << 30;
 

@@ -15,7 +15,7 @@ use super::loader::LoadedProgram;
 use super::loading::{ENTROPY_BYTES, Invocation, Loading, Recording, Template};
 use super::state::Kernel;
 use super::thread::Thread;
-use crate::linux::machine::cpu::Registers;
+use crate::linux::machine::registers::Registers;
 use crate::manifest::normalize_path;
 
 /// Each template is a real process.

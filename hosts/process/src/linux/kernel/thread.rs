@@ -9,9 +9,10 @@ use super::clock::Deadline;
 use super::description::DescriptionId;
 use super::loading::Loading;
 use super::lock_wait::LockWait;
-use super::state::PROCESSOR_COUNT;
 use crate::linux::machine::cpu::ThreadState;
 
+/// The number of processors that a guest sees. With two, runtimes start concurrent workers.
+pub const PROCESSOR_COUNT: u64 = 2;
 pub const ALL_PROCESSORS: u64 = (1 << PROCESSOR_COUNT) - 1;
 
 /// What a blocked thread waits for.

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
 use super::faulting::execute_host_instruction;
 use super::platform::{GUEST_ADDRESS_LIMIT, install_handler};
+use super::registers::Registers;
 
 /// Makes a guest that is running return to the simulator.
 pub(super) const INTERRUPT_SIGNAL: i32 = libc::SIGUSR2;
@@ -52,30 +53,6 @@ const TRAP_FLAG: u64 = 0x100;
 /// The processor sets it in the saved flags of some interruptions. No instruction can read it.
 const RESUME_FLAG: u64 = 0x1_0000;
 const PUSH_FLAGS_OPCODE: u8 = 0x9c;
-
-/// The general registers, in the order of Linux's `sigcontext`.
-#[derive(Clone, Copy, Default)]
-#[repr(C)]
-pub struct Registers {
-    pub r8: u64,
-    pub r9: u64,
-    pub r10: u64,
-    pub r11: u64,
-    pub r12: u64,
-    pub r13: u64,
-    pub r14: u64,
-    pub r15: u64,
-    pub rdi: u64,
-    pub rsi: u64,
-    pub rbp: u64,
-    pub rbx: u64,
-    pub rdx: u64,
-    pub rax: u64,
-    pub rcx: u64,
-    pub rsp: u64,
-    pub rip: u64,
-    pub flags: u64,
-}
 
 /// Asserts the offset that the assembly below uses for each register, which is also Linux's.
 macro_rules! assert_register_offsets {

@@ -8,6 +8,7 @@ use rustix::process::{PTracer, set_ptracer};
 use syncsim_sandbox::raise_debugger_trap;
 
 use super::address_space::{AddressSpace, CODE_AREA};
+use super::monitor::IS_DEBUGGED;
 use super::platform::require_success;
 use super::process::switch_to_task_process;
 use super::region::Backing;
@@ -22,7 +23,6 @@ condition $bpnum *(unsigned char *) $pc != 0xcd && *(unsigned short *) $pc != 0x
 set language auto
 ";
 
-static IS_DEBUGGED: AtomicBool = AtomicBool::new(false);
 static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes the next guest that runs stop in the debugger.
@@ -73,9 +73,4 @@ fn wait_for_debugger(memory: &AddressSpace, address: u64) {
     {
         std::thread::sleep(POLL_INTERVAL);
     }
-}
-
-/// Returns true once the execution has reached the event that is debugged.
-pub(super) fn is_debugged() -> bool {
-    IS_DEBUGGED.load(Relaxed)
 }

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::{__cpuid_count, __rdtscp};
 
-use super::cpu::Registers;
+use super::registers::Registers;
 use crate::manifest::TrappedInstruction;
 
 const ARCH_SET_CPUID: i32 = 0x1012;

@@ -19,6 +19,7 @@ mod pause_site;
 pub mod platform;
 pub mod process;
 pub mod region;
+pub mod registers;
 mod retained_mapping;
 pub mod shared_object;
 mod slot;

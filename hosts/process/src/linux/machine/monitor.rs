@@ -13,7 +13,6 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use syncsim::runner::{abandon_execution, is_stack_requested, report_child_memory_limit};
 
 use super::cpu::{BUSY_TICK_COUNT, INTERRUPT_SIGNAL};
-use super::debugger::is_debugged;
 use super::platform::{PAGE_BYTES, check_status, install_handler};
 use super::slot::{
     ACTIVE_INDEX, REAPED_CPU_MICROS, SLOTS, TASK_PROCESS_INDEX, list_guest_process_ids,
@@ -27,6 +26,9 @@ pub(super) const TICKS_PER_SPIN_CHECK: u64 = 4;
 const PEAK_ERROR_DIVISOR: u64 = 64;
 /// Each shared object has a descriptor, and Linux allows a process 65,530 mappings.
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 16;
+
+/// Set once the execution has reached the event that is debugged.
+pub(super) static IS_DEBUGGED: AtomicBool = AtomicBool::new(false);
 
 /// For each descriptor, whether it is that of anonymous shared memory.
 static SHARED_DESCRIPTORS: [AtomicBool; MAX_DESCRIPTOR_COUNT] =
@@ -128,7 +130,7 @@ fn watch_active_process(index: usize, process_id: Pid) {
     let is_active = ACTIVE_INDEX.load(Relaxed) == index;
     // A debugger would stop at each signal of the check.
     let busy_count = BUSY_TICK_COUNT.fetch_add(1, Relaxed);
-    let may_be_spinning = busy_count % TICKS_PER_SPIN_CHECK == 1 && !is_debugged();
+    let may_be_spinning = busy_count % TICKS_PER_SPIN_CHECK == 1 && !IS_DEBUGGED.load(Relaxed);
     // SAFETY: these calls take integers, and only this process reaps `process_id`.
     unsafe {
         match status {

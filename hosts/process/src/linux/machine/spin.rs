@@ -11,9 +11,10 @@ use libc::{PROT_READ, PROT_WRITE};
 use syncsim_core::random::RandomKey;
 
 use super::address_space::AddressSpace;
-use super::cpu::{BUSY_TICK_COUNT, Exit, Registers, ThreadState};
+use super::cpu::{BUSY_TICK_COUNT, Exit, ThreadState};
 use super::monitor::TICKS_PER_SPIN_CHECK;
 use super::platform::PAGE_BYTES;
+use super::registers::Registers;
 
 /// The most instructions in a cycle. Each costs a trap.
 const MAX_CYCLE_LENGTH: usize = 1024;
