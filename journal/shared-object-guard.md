@@ -41,6 +41,8 @@ The addon reads V8's object layout. The host tests that on sample objects at its
 - *Protecting pages at scavenges is enough.* A `quick` seed has few of them, and once all lazy modules were loaded before the fork, the addon had 9% of the samples of Hocuspocus. In its `quick` seed 1, with 7,052 objects,
   the scan had 16,000 words early on and settled at 7,400 when pages were protected every 200 scans. Compacting the heap before the fork brought that to 4,600: V8 had been allocating feedback vectors in the gaps between guarded objects.
   About a third of the rest are the `prototype` objects of plain functions, which the guard itself makes V8 create.
+- *More tuning will shrink the scan.* Scanning only an object's words in writable pages, epochs of 64 scans and a gentler backoff each moved the addon's share of `quick` seeds 1 to 4 by at most 0.6 points,
+  from 4.6% for Hocuspocus and 2.8% for Yjs, and the last two added as much in `mprotect`. The first is kept. What remains is one cache miss for each of about 750 objects that lie beside V8's own counters.
 
 ## V8's protectors
 
@@ -54,4 +56,4 @@ Giving each of the nine assignments its own inline cache removed `Isolate::IsInA
 ## Limits
 
 An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
-The test `write_of_a_node_reaches_no_other_node` has 63 signals, the marking of about 4,500 objects, and random writes between collections.
+The test `write_of_a_node_reaches_no_other_node` has 64 signals, the marking of about 4,500 objects, and random writes between collections.

@@ -8,7 +8,7 @@ use std::ptr;
 pub const WORD_BYTES: usize = size_of::<usize>();
 
 /// The map, the backing store of the properties, and that of the elements.
-const OBJECT_HEADER_WORDS: usize = 3;
+pub const OBJECT_HEADER_WORDS: usize = 3;
 /// The map and the length of a backing store.
 const ARRAY_HEADER_WORDS: usize = 2;
 const PROPERTIES_INDEX: usize = 1;
@@ -228,10 +228,14 @@ fn find_property_details(object: Tagged, key: Tagged) -> Option<(Tagged, usize)>
     Some((descriptors, index + 1))
 }
 
-/// Makes the property `key` of the ordinary `object` configurable, which JavaScript cannot do. It has no
+/// Makes the property `key` of `object` configurable, which JavaScript cannot do. It has no
 /// effect unless `object` is a dictionary or a prototype. The caller must delete the property next, which
 /// invalidates the code that has relied on it.
-pub fn make_configurable(object: Tagged, key: Tagged) {
+pub fn make_configurable(object: Tagged, kind: ObjectKind, key: Tagged) {
+    let object = match kind {
+        ObjectKind::FunctionProxy => object.read_field(PROXY_TARGET_INDEX),
+        _ => object,
+    };
     if let Some((array, index)) = find_property_details(object, key) {
         let details = array.read_field(index).0;
         array.write_small_integer(index, Tagged(details & !NON_CONFIGURABLE_FLAG));

@@ -108,7 +108,7 @@ fn protect_pages(registrations: &mut [Registration], pages: &mut PageTable) {
     }
     pages.protect_pages();
     for registration in registrations {
-        registration.tracker.exclude_protected_objects(pages);
+        registration.tracker.exclude_protected_words(pages);
     }
 }
 
@@ -144,14 +144,25 @@ extern "C" fn add_object(environment: Environment, info: CallInfo) -> Value {
     Value::NONE
 }
 
-extern "C" fn take_snapshots(environment: Environment, info: CallInfo) -> Value {
+extern "C" fn take_snapshot(environment: Environment, info: CallInfo) -> Value {
     let arguments = environment.read_arguments(info);
-    let [id, start_index, end_index] = arguments.map(|value| environment.read_index(value));
+    let [id, index] = arguments.map(|value| environment.read_index(value));
     with_registrations(|registrations, _| {
         let registration = &mut registrations[id];
         let array = registration.read_array();
-        for index in start_index..end_index {
-            registration.tracker.take_snapshot(array, index);
+        registration.tracker.take_snapshot(array, index);
+    });
+    Value::NONE
+}
+
+extern "C" fn update_snapshots(environment: Environment, info: CallInfo) -> Value {
+    let arguments = environment.read_arguments(info);
+    let [id, count] = arguments.map(|value| environment.read_index(value));
+    with_registrations(|registrations, _| {
+        let registration = &mut registrations[id];
+        let array = registration.read_array();
+        for index in 0..count {
+            registration.tracker.update_snapshot(array, index);
         }
     });
     Value::NONE
@@ -177,8 +188,9 @@ extern "C" fn take_dirty_index(environment: Environment, info: CallInfo) -> Valu
 }
 
 extern "C" fn make_configurable(environment: Environment, info: CallInfo) -> Value {
-    let [object, key] = environment.read_arguments(info).map(Value::read_tagged);
-    layout::make_configurable(object, key);
+    let [object, kind, key] = environment.read_arguments(info);
+    let kind = OBJECT_KINDS[environment.read_index(kind)];
+    layout::make_configurable(object.read_tagged(), kind, key.read_tagged());
     Value::NONE
 }
 
@@ -234,7 +246,8 @@ extern "C" fn napi_register_module_v1(environment: Environment, exports: Value) 
     node_api::observe_collections(prepare_collection, finish_collection);
     environment.export_function(exports, c"createTracker", create_tracker);
     environment.export_function(exports, c"addObject", add_object);
-    environment.export_function(exports, c"takeSnapshots", take_snapshots);
+    environment.export_function(exports, c"takeSnapshot", take_snapshot);
+    environment.export_function(exports, c"updateSnapshots", update_snapshots);
     environment.export_function(exports, c"takeDirtyIndex", take_dirty_index);
     environment.export_function(exports, c"makeConfigurable", make_configurable);
     environment.export_function(exports, c"learnClosureLayout", learn_closure_layout);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::layout::{KnownMaps, ObjectKind, Tagged, WordCollector, read_word};
+use crate::layout::{KnownMaps, OBJECT_HEADER_WORDS, ObjectKind, Tagged, WordCollector, read_word};
 use crate::pages::PageTable;
 
 #[derive(Clone, Copy)]
@@ -15,7 +15,7 @@ struct Word {
 static ZERO: usize = 0;
 
 impl Word {
-    /// Returns a word that never differs, for the gaps of `Tracker::writable_words`.
+    /// Returns a word that never differs, for the gaps of `Tracker::scanned_words`.
     fn create_filler() -> Self {
         let address = (&raw const ZERO).expose_provenance();
         Self { address, value: 0 }
@@ -31,16 +31,12 @@ fn has_changed(words: &[Word]) -> bool {
     words.iter().fold(0, compare_word) != 0
 }
 
-enum Snapshot {
-    /// A part of `Tracker::writable_words`.
-    Writable(Range<usize>),
-    /// All of these words are in protected pages, so they cannot have changed.
-    Protected(Box<[Word]>),
-}
-
 struct TrackedObject {
     kind: ObjectKind,
-    snapshot: Snapshot,
+    /// The snapshot.
+    words: Vec<Word>,
+    /// Its part of `Tracker::scanned_words`, which has a copy of each of `words` that is in a writable page.
+    scanned_range: Range<usize>,
     is_dirty: bool,
 }
 
@@ -49,14 +45,14 @@ pub struct Tracker {
     known_maps: KnownMaps,
     objects: Vec<TrackedObject>,
     /// The words that a scan compares, and the objects that they belong to.
-    writable_words: Vec<Word>,
-    writable_indexes: Vec<usize>,
+    scanned_words: Vec<Word>,
+    scanned_indexes: Vec<usize>,
     /// By the address of a protected page, the objects that have had a word in it.
     indexes_by_page: BTreeMap<usize, Vec<usize>>,
     /// The number of entries of `PageTable::get_unprotected_pages` that have been applied.
     unprotected_page_count: usize,
     dirty_indexes: Vec<usize>,
-    /// The result of `collect_addresses`.
+    /// Those of the latest snapshot.
     addresses: Vec<usize>,
 }
 
@@ -65,8 +61,8 @@ impl Tracker {
         Self {
             known_maps,
             objects: Vec::new(),
-            writable_words: Vec::new(),
-            writable_indexes: Vec::new(),
+            scanned_words: Vec::new(),
+            scanned_indexes: Vec::new(),
             indexes_by_page: BTreeMap::new(),
             unprotected_page_count: 0,
             dirty_indexes: Vec::new(),
@@ -77,62 +73,69 @@ impl Tracker {
     pub fn add_object(&mut self, array: Tagged, kind: ObjectKind) {
         self.objects.push(TrackedObject {
             kind,
-            snapshot: Snapshot::Protected(Box::default()),
+            words: Vec::new(),
+            scanned_range: 0..0,
             is_dirty: false,
         });
         self.take_snapshot(array, self.objects.len() - 1);
     }
 
-    /// Makes scans include the object at `index`, and returns its part of `writable_words`.
-    fn make_writable(&mut self, index: usize) -> Range<usize> {
+    /// Makes scans include all words of the object at `index`.
+    fn include_object(&mut self, index: usize) {
         let object = &mut self.objects[index];
-        let range = match &object.snapshot {
-            Snapshot::Writable(range) => return range.clone(),
-            Snapshot::Protected(words) => {
-                let start = self.writable_words.len();
-                self.writable_words.extend_from_slice(words);
-                start..self.writable_words.len()
-            }
-        };
-        object.snapshot = Snapshot::Writable(range.clone());
-        self.writable_indexes.push(index);
-        range
+        if object.scanned_range.is_empty() {
+            self.scanned_indexes.push(index);
+        }
+        if object.words.len() > object.scanned_range.len() {
+            self.scanned_words[object.scanned_range.clone()].fill(Word::create_filler());
+            let start = self.scanned_words.len();
+            object.scanned_range = start..start + object.words.len();
+            self.scanned_words.extend_from_slice(&object.words);
+        } else {
+            let range = object.scanned_range.clone();
+            let (words, gap) = self.scanned_words[range].split_at_mut(object.words.len());
+            words.copy_from_slice(&object.words);
+            gap.fill(Word::create_filler());
+        }
     }
 
-    fn collect_addresses(&mut self, array: Tagged, index: usize) {
+    /// Makes the current words of the object at `index` the expected ones.
+    pub fn take_snapshot(&mut self, array: Tagged, index: usize) {
+        let object = &mut self.objects[index];
         self.addresses.clear();
         let mut collector = WordCollector {
             known_maps: self.known_maps,
             addresses: &mut self.addresses,
         };
-        collector.add_object(array.get_element(index), self.objects[index].kind);
-    }
-
-    /// Makes the current words of the object at `index` the expected ones.
-    pub fn take_snapshot(&mut self, array: Tagged, index: usize) {
-        let mut range = self.make_writable(index);
-        self.collect_addresses(array, index);
-        if self.addresses.len() > range.len() {
-            self.writable_words[range].fill(Word::create_filler());
-            let start = self.writable_words.len();
-            range = start..start + self.addresses.len();
-            self.writable_words.resize(range.end, Word::create_filler());
-            self.objects[index].snapshot = Snapshot::Writable(range.clone());
-        }
-        let (words, gap) = self.writable_words[range].split_at_mut(self.addresses.len());
-        for (word, &address) in words.iter_mut().zip(&self.addresses) {
+        collector.add_object(array.get_element(index), object.kind);
+        object.words.clear();
+        object.words.extend(self.addresses.iter().map(|&address| {
             // SAFETY: the collector has just found it in a live object.
             let value = unsafe { read_word(address) };
-            *word = Word { address, value };
+            Word { address, value }
+        }));
+        self.include_object(index);
+    }
+
+    /// Like `take_snapshot`, but faster. Since the last snapshot, only objects may have been assigned to
+    /// properties, so that no new box of a number needs tracking.
+    pub fn update_snapshot(&mut self, array: Tagged, index: usize) {
+        let words = &mut self.objects[index].words;
+        if has_changed(&words[..OBJECT_HEADER_WORDS]) {
+            return self.take_snapshot(array, index);
         }
-        gap.fill(Word::create_filler());
+        for word in words {
+            // SAFETY: as in `has_changed`.
+            word.value = unsafe { read_word(word.address) };
+        }
+        self.include_object(index);
     }
 
     fn apply_unprotected_pages(&mut self, pages: &PageTable) {
         let page_addresses = pages.get_unprotected_pages();
         for address in &page_addresses[self.unprotected_page_count..] {
             for index in self.indexes_by_page.remove(address).unwrap_or_default() {
-                self.make_writable(index);
+                self.include_object(index);
             }
         }
         self.unprotected_page_count = page_addresses.len();
@@ -141,15 +144,12 @@ impl Tracker {
     /// Marks each object that differs from its snapshot as dirty.
     pub fn scan_objects(&mut self, pages: &PageTable) {
         self.apply_unprotected_pages(pages);
-        if !has_changed(&self.writable_words) {
+        if !has_changed(&self.scanned_words) {
             return;
         }
-        for &index in &self.writable_indexes {
+        for &index in &self.scanned_indexes {
             let object = &mut self.objects[index];
-            if let Snapshot::Writable(range) = &object.snapshot
-                && !object.is_dirty
-                && has_changed(&self.writable_words[range.clone()])
-            {
+            if !object.is_dirty && has_changed(&self.scanned_words[object.scanned_range.clone()]) {
                 object.is_dirty = true;
                 self.dirty_indexes.push(index);
             }
@@ -173,12 +173,10 @@ impl Tracker {
     ) {
         // An object in protected pages is old, and the collector has not updated a pointer in it.
         self.apply_unprotected_pages(pages);
-        let mut old_words = Vec::new();
-        for position in 0..self.writable_indexes.len() {
-            let index = self.writable_indexes[position];
-            let range = self.make_writable(index);
-            old_words.clear();
-            old_words.extend_from_slice(&self.writable_words[range]);
+        let mut old_words: Vec<Word> = Vec::new();
+        for position in 0..self.scanned_indexes.len() {
+            let index = self.scanned_indexes[position];
+            old_words.clone_from(&self.objects[index].words);
             self.take_snapshot(array, index);
             let pairs = old_words.iter().zip(&self.addresses);
             let unmoved = pairs.filter(|&(old, &address)| old.address == address);
@@ -186,40 +184,34 @@ impl Tracker {
         }
     }
 
-    /// Excludes the objects in protected pages from scans, and closes the gaps. Call it after
+    /// Excludes the words in protected pages from scans, and closes the gaps. Call it after
     /// `PageTable::protect_pages`, while each object is dirty or equals its snapshot.
-    pub fn exclude_protected_objects(&mut self, pages: &PageTable) {
+    pub fn exclude_protected_words(&mut self, pages: &PageTable) {
         debug_assert!(pages.get_unprotected_pages().is_empty());
         self.unprotected_page_count = 0;
-        let old_words = std::mem::take(&mut self.writable_words);
-        let filler_address = Word::create_filler().address;
-        let mut page_addresses = Vec::new();
-        for index in std::mem::take(&mut self.writable_indexes) {
-            let words = &old_words[self.make_writable(index)];
-            let words = &words[..words.partition_point(|word| word.address != filler_address)];
-            page_addresses.clear();
-            page_addresses.extend(
-                words
-                    .iter()
-                    .map(|word| pages.get_page_address(word.address)),
-            );
-            page_addresses.dedup();
-            if !page_addresses
-                .iter()
-                .all(|&address| pages.is_protected(address))
+        self.scanned_words.clear();
+        for index in std::mem::take(&mut self.scanned_indexes) {
+            let object = &mut self.objects[index];
+            let start = self.scanned_words.len();
+            let get_page = |word: &Word| pages.get_page_address(word.address);
+            for words in object
+                .words
+                .chunk_by(|left, right| get_page(left) == get_page(right))
             {
-                let start = self.writable_words.len();
-                self.writable_words.extend_from_slice(words);
-                self.objects[index].snapshot = Snapshot::Writable(start..start + words.len());
-                self.writable_indexes.push(index);
-                continue;
-            }
-            self.objects[index].snapshot = Snapshot::Protected(words.into());
-            for &address in &page_addresses {
-                let indexes = self.indexes_by_page.entry(address).or_default();
+                if !pages.is_protected(words[0].address) {
+                    self.scanned_words.extend_from_slice(words);
+                    continue;
+                }
+                let indexes = self.indexes_by_page.entry(get_page(&words[0])).or_default();
                 if !indexes.contains(&index) {
                     indexes.push(index);
                 }
+            }
+            object.scanned_range = start..self.scanned_words.len();
+            if object.scanned_range.is_empty() {
+                object.scanned_range = 0..0;
+            } else {
+                self.scanned_indexes.push(index);
             }
         }
     }

@@ -77,7 +77,7 @@ function getGuard(): ObjectGuard {
   if (guard) return guard;
   guard = new ObjectGuard({ isForeign: isPrivateToHost });
   keepArrayFastPaths();
-  // These come first, for `ignoreWrites`.
+  // These come first, for `ignoreAssignments`.
   for (const name of CLASS_NAMES)
     guard.addObject(prototypes[name], `${name}.prototype`, "constructor");
   guard.addReferents(0);
@@ -176,7 +176,7 @@ export function setHostConstructors(classes: Classes): void {
   setArrayConstructor(classes.Array);
   prototypes.Function.constructor = classes.Function;
   prototypes.Promise.constructor = classes.Promise;
-  getGuard().ignoreWrites(CLASS_NAMES.length);
+  getGuard().ignoreAssignments(CLASS_NAMES.length);
 }
 
 /** Returns the name of an object that still has the change of a process, although another one has run since. */

@@ -195,9 +195,9 @@ export class ObjectGuard {
     }
   }
 
-  /** Forgets the writes to the first `count` objects. Only their ignored keys may have changed since the last scan. */
-  ignoreWrites(count: number): void {
-    this.#tracker.ignoreWrites(0, count);
+  /** Forgets the assignments of objects to the first `count` objects. Only their ignored keys may have changed since the last scan. */
+  ignoreAssignments(count: number): void {
+    this.#tracker.ignoreAssignments(count);
   }
 
   /** Records the writes since the previous call as changes of the running process. */

@@ -12,10 +12,11 @@ interface Addon {
   createTracker(objects: object[]): number;
   /** Starts tracking the next element. */
   addObject(id: number, kind: number): void;
-  takeSnapshots(id: number, startIndex: number, endIndex: number): void;
+  takeSnapshot(id: number, index: number): void;
+  updateSnapshots(id: number, count: number): void;
   /** Returns the index of a written object, or -1. That object gets a new snapshot. */
   takeDirtyIndex(id: number, shouldScan: 0 | 1): number;
-  makeConfigurable(object: object, key: string | symbol): void;
+  makeConfigurable(object: object, kind: number, key: string | symbol): void;
   /** `closure` must capture only `capturedClass`. */
   learnClosureLayout(closure: object, capturedClass: object): void;
   listCapturedFunctions(closure: object): object[] | undefined;
@@ -59,9 +60,14 @@ export class WriteTracker {
     this.#addon.addObject(this.#id, isGlobal ? ObjectKind.global : getObjectKind(object));
   }
 
-  /** Forgets the writes to the `count` objects from `startIndex` since the previous scan. */
-  ignoreWrites(startIndex: number, count = 1): void {
-    this.#addon.takeSnapshots(this.#id, startIndex, startIndex + count);
+  /** Forgets the writes to the object at `index` since the previous scan. */
+  ignoreWrites(index: number): void {
+    this.#addon.takeSnapshot(this.#id, index);
+  }
+
+  /** Does that for the first `count` objects, if each write was the assignment of an object to a property. */
+  ignoreAssignments(count: number): void {
+    this.#addon.updateSnapshots(this.#id, count);
   }
 
   /** Returns the index of an object that may have been written to since it was last returned, or -1. */
@@ -94,15 +100,14 @@ export function runWithoutInvalidation(callback: () => void): void {
   loadAddon().restoreProtector();
 }
 
-/** Deletes a named property even if it is not configurable. Returns false if that has failed. */
+/** Deletes a named property of a tracked object even if it is not configurable. Returns false if that has failed. */
 export function deleteForcibly(object: object, key: string | symbol): boolean {
   if (Reflect.deleteProperty(object, key)) return true;
-  if (types.isProxy(object)) return false;
   // V8 makes an object a dictionary, which shares no attributes, when it loses any but its last property.
   const temporaryKeys = [Symbol(), Symbol()];
   for (const name of temporaryKeys) Reflect.defineProperty(object, name, { configurable: true });
   for (const name of temporaryKeys) Reflect.deleteProperty(object, name);
-  loadAddon().makeConfigurable(object, key);
+  loadAddon().makeConfigurable(object, getObjectKind(object), key);
   return Reflect.deleteProperty(object, key);
 }
 

@@ -25,7 +25,7 @@ const drawFlag = () => Math.random() < 0.7;
 
 function defineRandomly(object, key) {
   // The host cannot revert these if they are not configurable.
-  const mustBeConfigurable = typeof key === "number" || [globalThis, Date, Blob].includes(object);
+  const mustBeConfigurable = typeof key === "number" || object === globalThis;
   const attributes = { enumerable: drawFlag(), configurable: mustBeConfigurable || drawFlag() };
   const content = drawFlag()
     ? { value: createValue(), writable: drawFlag() }

@@ -245,6 +245,7 @@ export const REVERSIBLE_SIGNALS = {
   host_object_prototype: markProperty(() => URL.prototype.__proto__, Symbol.for("hostMark")),
   host_constant: defineMark(() => Buffer.prototype, "constantMark"),
   host_static_constant: defineMark(() => URL, "staticMark"),
+  host_proxy_constant: defineMark(() => Blob, "proxyMark"),
   host_method_overwrite: [
     () => new URL("http://a/").toJSON() === 1,
     () => (URL.prototype.toJSON = () => 1),
