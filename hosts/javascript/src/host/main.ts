@@ -31,11 +31,11 @@ Error.prepareStackTrace = formatStack;
 prepareSharedGlobals();
 const reportException = (error: unknown): void => getActiveRuntime().reportException(error);
 catchTickExceptions(reportException);
+prepareExecution();
 process.on("uncaughtException", reportException);
 process.on("unhandledRejection", (reason, promise) =>
   getActiveRuntime().reportRejection(reason, promise),
 );
-prepareExecution();
 // A fork inherits no thread.
 startWatchdog();
 serveRequests();

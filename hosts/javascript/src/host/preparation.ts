@@ -14,6 +14,7 @@ import { createSpareContexts } from "./contexts.js";
 import { collectHostChanges } from "./isolation/host-objects.js";
 import * as lazyModules from "./lazy-modules.js";
 import { getGuardedModule } from "./node/modules.js";
+import { Runtime } from "./runtime.js";
 import { getScript } from "./scripts.js";
 import { loadLazyGlobals, prepareStreams } from "./web/shared.js";
 
@@ -34,6 +35,8 @@ function compileBundles(): void {
 }
 
 function loadModules(): void {
+  // The `undici` of Node 22.9 reads the clock while it loads. This runtime has the time 0, and runs no task.
+  new Runtime("node").startHandler(0, () => undefined);
   prepareStreams();
   for (const name of listBundles().flatMap((bundle) => bundle.listImportedModules()))
     if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
