@@ -38,6 +38,7 @@ run_mypy scripts/benchmark-night
 run_mypy scripts/benchmark-problems
 run_mypy scripts/benchmark-process-host scripts/checkout_comparison.py
 run_mypy scripts/benchmark-shrink
+run_mypy scripts/benchmark-timeline
 run_mypy scripts/benchmark-typescript scripts/checkout_comparison.py
 run_mypy tests/platform/cpython
 MYPYPATH=tests/known-issues:tests/conformance/process/python run_mypy --explicit-package-bases tests/known-issues

@@ -19,6 +19,7 @@ pub mod problem;
 pub mod stream_text;
 pub mod summary;
 pub mod text;
+pub mod timeline;
 pub mod trace_annotation;
 pub mod trace_json;
 pub mod trace_text;

@@ -11,6 +11,7 @@ use syncsim_generator::list_disabled_features;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
+use syncsim_timeline::Timeline;
 
 use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
@@ -80,6 +81,9 @@ pub struct Summary {
     /// `None` if the build has none, or this machine could not measure it.
     #[serde(default)]
     pub line_coverage: Option<LineCoverage>,
+    /// Where the time went. `None` if the farm has no events of the campaign.
+    #[serde(default)]
+    pub timeline: Option<Timeline>,
 }
 
 /// Failures that are probably one bug. The fields from `seed` on describe the smallest of them.

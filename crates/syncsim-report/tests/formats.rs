@@ -13,6 +13,7 @@ use syncsim_report::junit::write_junit_report;
 use syncsim_report::problem::{FailureStatus, MaskedHarnessError};
 use syncsim_report::summary::{CampaignOutcome, Summary};
 use syncsim_report::text::escape_control_characters;
+use syncsim_report::timeline::list_timeline_lines;
 use syncsim_report::trace_text::EventText;
 
 use crate::fixture::*;
@@ -463,4 +464,29 @@ fn regression_has_the_text_that_the_filter_for_new_problems_matches() {
 fn comparison_shows_an_old_count_only_for_the_single_problem_that_continues_it() {
     assert!(render_statuses("text", [ProblemStatus::Persisting]).contains("before 343"));
     assert!(!render_statuses("text", [ProblemStatus::Persisting; 2]).contains("before 343"));
+}
+
+#[test]
+fn timeline_is_a_table_in_the_terminal_and_a_chart_in_the_page() {
+    let mut summary = create_summary("notebook", 1);
+    let expected_lines = [
+        "Time: 1.60 times the limit of 1.2s (5.0s of CPU time on 4 cores); 1 of 3 workers left; 1 change of leader",
+        "  Phase        half     90%    last  Last task",
+        "  execution    1.0s    1.5s    2.0s  more work (seed 16, 1.5s)",
+        "  analysis                     4.0s",
+        "  Until 1.5s: 75% computing, 0% sending, 0% on disk, 25% waiting (20% for a task, 5% for a build)",
+        "  CPU time: notebook 5.0s, lost 500ms",
+        "  notebook",
+    ];
+    let timeline = summary.timeline.as_ref().unwrap();
+    assert_eq!(
+        list_timeline_lines(timeline, summary.total_seconds),
+        expected_lines
+    );
+    let details = create_details(&summary, "notebook");
+    // In the second of four seconds, three idle cores are stacked on one of four.
+    let idle_area = r#"<path class="use-task" d="M25.00 75.0V0.0H50.00V75.0z">"#;
+    assert!(render_html(&summary, &details).contains(idle_area));
+    summary.timeline = None;
+    assert!(!render_html(&summary, &details).contains("Where the time went"));
 }

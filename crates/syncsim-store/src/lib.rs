@@ -10,6 +10,7 @@
 //! | [`scheduler`] | Leases, as soft state of the leader |
 //! | `state` | The replicated state machine and its file |
 //! | `builds` | Build files and their replication |
+//! | `timeline` | Each campaign's timed events, outside Raft |
 //! | `raft` | openraft's log, state machine and network |
 //! | `recovery` | What a node does before it may vote |
 //! | `peer` | Messages between nodes, and boot IDs |
@@ -28,6 +29,7 @@ mod server;
 mod service;
 mod settings;
 mod state;
+mod timeline;
 
 pub use disk::identity::{NodeIdentity, initialize_disk};
 pub use disk::{Disk, DiskFile};

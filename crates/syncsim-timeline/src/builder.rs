@@ -12,7 +12,7 @@ use crate::chunk::Chunk;
 use crate::costs::{SeedCost, SeedCosts};
 use crate::event::{Event, TaskEvent, TaskStatus};
 use crate::fleet::{Clock, FleetSamples, LeaderKey};
-use crate::phases::{PhaseRecords, Runner, WorkerDirectory};
+use crate::phases::{PhaseRecords, WorkerDirectory};
 use crate::purpose::Purpose;
 use crate::series::Interval;
 use crate::table::{CpuTime, Timeline, round_figure};
@@ -24,6 +24,8 @@ const REQUIRED_EXECUTION_COUNT: u32 = 2;
 const MIN_DURATION_SECONDS: f64 = 1e-3;
 /// A leader takes its first sample a moment after the submission, which is no gap.
 const MAX_UNCOVERED_SECONDS: f64 = 2.0;
+/// A worker that leaves after a longer time without a task has finished, as with `--exit-when-idle`.
+const MAX_INTERRUPTED_IDLE_SECONDS: f64 = 1.0;
 
 /// What the store has saved durably about the campaign. It shows what the events lack.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,9 @@ struct WorkerRecord {
     machine: Option<String>,
     /// The indexes of the tasks that each leader has received.
     task_indexes: Vec<(LeaderKey, RangeInclusive<u64>)>,
+    /// The end of the last task that the worker has reported, and of the last of any task.
     last_end_seconds: f64,
+    busy_until_seconds: f64,
     last_contact_seconds: Option<f64>,
 }
 
@@ -77,16 +81,20 @@ impl WorkerRecord {
 }
 
 impl WorkerDirectory for BTreeMap<u64, WorkerRecord> {
-    fn find_machine(&self, worker: u64) -> Option<String> {
-        let machine = self.get(&worker)?.machine.clone();
-        Some(machine.unwrap_or_else(|| format!("worker {worker:016x}")))
+    fn get_machine(&self, worker: u64) -> String {
+        let machine = self.get(&worker).and_then(|record| record.machine.clone());
+        machine.unwrap_or_else(|| format!("worker {worker:016x}"))
     }
 
-    fn has_left_before(&self, worker: u64, seconds: f64) -> bool {
-        let departure = self
-            .get(&worker)
-            .and_then(WorkerRecord::find_departure_seconds);
-        departure.is_some_and(|departure_seconds| departure_seconds < seconds)
+    fn was_interrupted_before(&self, worker: u64, seconds: f64) -> bool {
+        self.get(&worker).is_some_and(|record| {
+            record
+                .find_departure_seconds()
+                .is_some_and(|departure_seconds| {
+                    departure_seconds
+                        < seconds.min(record.busy_until_seconds + MAX_INTERRUPTED_IDLE_SECONDS)
+                })
+        })
     }
 }
 
@@ -165,16 +173,17 @@ impl TimelineBuilder {
         let core_count = Some(usage.compute_mean_slot_count()).filter(|&count| count > 0.0)?;
         let limit_cpu_seconds = self.estimate_limit_cpu_seconds();
         let until_seconds = self.phases.find_ninety_percent_seconds(&self.workers);
-        let has_left = |&&worker: &&u64| {
-            self.workers
-                .has_left_before(worker, totals.duration_seconds)
-        };
+        let departures = self
+            .workers
+            .values()
+            .filter_map(WorkerRecord::find_departure_seconds);
+        let early_departures = departures.filter(|&seconds| seconds < totals.duration_seconds);
         Some(Timeline {
             limit_seconds: round_figure(limit_cpu_seconds / core_count),
             limit_cpu_seconds: round_figure(limit_cpu_seconds),
             core_count: round_figure(core_count),
             worker_count: self.workers.len() as u64,
-            lost_worker_count: self.workers.keys().filter(has_left).count() as u64,
+            lost_worker_count: early_departures.count() as u64,
             leader_change_count: self.fleet.count_leaders() - 1,
             phases: self.phases.list_times(&self.workers, &self.costs),
             shares: usage.compute_shares(until_seconds.unwrap_or(totals.duration_seconds)),
@@ -233,7 +242,7 @@ impl TimelineBuilder {
         }
     }
 
-    fn add_task(&mut self, runner: Runner, interval: Interval, mut task: TaskEvent) {
+    fn add_task(&mut self, worker: Option<u64>, interval: Interval, mut task: TaskEvent) {
         let CampaignTotals {
             first_seed,
             seed_count,
@@ -274,10 +283,11 @@ impl TimelineBuilder {
                 self.add_cpu_time(Purpose::Overhead, task.status, None, remaining_seconds);
         }
         // The client's cores are not the fleet's.
-        if runner.is_some() {
+        if let Some(record) = worker.and_then(|worker| self.workers.get_mut(&worker)) {
+            record.busy_until_seconds = record.busy_until_seconds.max(interval.end);
             self.series.add_task(&interval, &task, wasted_seconds);
         }
-        self.phases.add_task(runner, interval, task);
+        self.phases.add_task(worker, interval, task);
     }
 
     /// Returns `seconds` if they were repeated or lost, and otherwise 0.
@@ -325,7 +335,11 @@ impl TimelineBuilder {
             repeated_seconds: round_figure(time.repeated_seconds),
             lost_seconds: round_figure(time.lost_seconds),
         };
-        self.cpu.iter().map(round_time).collect()
+        let times = self
+            .cpu
+            .iter()
+            .filter(|(_, time)| **time != CpuTime::default());
+        times.map(round_time).collect()
     }
 
     fn list_gaps(&self, covered_seconds: f64) -> Vec<String> {

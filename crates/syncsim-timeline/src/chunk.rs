@@ -21,15 +21,15 @@ const MAX_PAYLOAD_BYTES: usize = 2 * EventBuffer::MAX_BYTES;
 pub struct ChunkHeader {
     /// The Raft term of the leader.
     pub term: u64,
-    /// When it began to lead. That identifies it within its term, and is the origin of its clock.
+    /// When it began to record the campaign. That is the origin of the times of the chunk and its events.
     pub origin_unix_millis: u64,
-    /// Counts the chunks of one campaign and leader from 0.
+    /// Counts the chunks of one term and origin from 0.
     pub sequence: u64,
     pub time_micros: i64,
     /// The time of all job slots in each [`SlotState`] since the origin. It is cumulative, so a
     /// missing chunk costs only resolution.
     pub slot_micros: [u64; SlotState::COUNT],
-    /// The job slots of the workers that the leader has taken over from its predecessor.
+    /// The job slots of the workers that the leader has taken over from its predecessor since the origin.
     pub inherited_slot_count: u64,
 }
 

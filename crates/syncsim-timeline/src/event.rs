@@ -48,14 +48,14 @@ impl TaskEvent {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TaskStatus {
     Completed,
     /// It ended without a result: at a limit, by a kill, or by a fault of its host.
     Failed,
     /// Its result was no longer needed.
     Canceled,
-    /// Its worker stopped answering. The event ends at the worker's last request.
+    /// Its worker has left, or stopped answering. In the latter case it ends at the last request.
     Lost,
     /// It had not ended when the events were read.
     Running,

@@ -1,18 +1,17 @@
 //! What the leaders' chunk headers say about the fleet's job slots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::chunk::ChunkHeader;
 use crate::event::SlotState;
 use crate::series::{Interval, TimeSeries};
 
-/// One uninterrupted period of one leader: its term, and the origin of its clock.
+/// One uninterrupted recording by one leader: its term, and the origin of its clock.
 pub(crate) type LeaderKey = (u64, u64);
 
 /// Places the times of a leader's clock in the campaign.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    /// Negative if the leader is older than the campaign.
     pub origin_seconds: f64,
 }
 
@@ -51,7 +50,7 @@ impl FleetSamples {
     }
 
     pub fn count_leaders(&self) -> u64 {
-        self.headers.len() as u64
+        BTreeSet::from_iter(self.headers.keys().map(|(term, _)| term)).len() as u64
     }
 
     /// Counts the chunks that are known to be missing, because a later one of their leader exists.
@@ -76,9 +75,11 @@ impl FleetSamples {
         let mut previous_end_seconds = None;
         for (&leader, headers) in &self.headers {
             let clock = Clock::from_leader(leader, submitted_at_unix_millis);
-            let headers = Vec::from_iter(headers.values());
-            let (first, last) = (headers[0], headers[headers.len() - 1]);
-            let period = clock.convert_interval(first.time_micros, last.time_micros);
+            // Every counter is zero at the origin.
+            let origin = ChunkHeader::default();
+            let headers = Vec::from_iter([&origin].into_iter().chain(headers.values()));
+            let last = headers[headers.len() - 1];
+            let period = clock.convert_interval(0, last.time_micros);
             if let Some(previous_end_seconds) = previous_end_seconds {
                 // Nobody watched the fleet between two leaders. The workers that both have known
                 // were present, and those of a local farm that was stopped and resumed were not.

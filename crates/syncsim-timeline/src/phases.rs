@@ -15,26 +15,28 @@ const LAST_TASK_COUNT: usize = 5;
 /// one seed on equal machines differ by less.
 const OUTLIER_FACTOR: f64 = 1.5;
 
-/// A worker's ID, or `None` for the client.
-pub(crate) type Runner = Option<u64>;
-type SlotKey = (Runner, u32);
+/// A worker's ID, and the index of one of its slots.
+type SlotKey = (u64, u32);
 
 /// What the phases need to know about workers.
 pub(crate) trait WorkerDirectory {
-    fn find_machine(&self, worker: u64) -> Option<String>;
+    fn get_machine(&self, worker: u64) -> String;
 
-    fn has_left_before(&self, worker: u64, seconds: f64) -> bool;
+    /// Returns whether the worker has left before `seconds`, and before it had run out of tasks.
+    fn was_interrupted_before(&self, worker: u64, seconds: f64) -> bool;
 }
 
 struct PlacedTask {
-    runner: Runner,
+    worker: u64,
     interval: Interval,
     task: TaskEvent,
 }
 
 #[derive(Default)]
 struct PhaseRecord {
-    /// From each slot's first start to its last end.
+    /// From the first start to the last end, also of the client's tasks.
+    interval: Option<Interval>,
+    /// The same for each slot.
     slot_intervals: BTreeMap<SlotKey, Interval>,
     task_count: u64,
     total_task_seconds: f64,
@@ -48,19 +50,20 @@ pub(crate) struct PhaseRecords {
     phases: BTreeMap<Phase, PhaseRecord>,
 }
 
-fn extend_interval(intervals: &mut BTreeMap<SlotKey, Interval>, slot: SlotKey, other: &Interval) {
-    let interval = intervals.entry(slot).or_insert_with(|| other.clone());
+fn extend_interval(interval: &mut Interval, other: &Interval) {
     *interval = interval.start.min(other.start)..interval.end.max(other.end);
 }
 
 impl PhaseRecords {
-    pub fn add_task(&mut self, runner: Runner, interval: Interval, task: TaskEvent) {
+    /// `worker` is `None` for a task of the client, which has no slot.
+    pub fn add_task(&mut self, worker: Option<u64>, interval: Interval, task: TaskEvent) {
         let record = self.phases.entry(task.purpose.get_phase()).or_default();
-        extend_interval(
-            &mut record.slot_intervals,
-            (runner, task.slot_index),
-            &interval,
-        );
+        extend_interval(record.interval.get_or_insert(interval.clone()), &interval);
+        let Some(worker) = worker else {
+            return;
+        };
+        let slot = record.slot_intervals.entry((worker, task.slot_index));
+        extend_interval(slot.or_insert(interval.clone()), &interval);
         // The campaign has not waited for these, and their durations say nothing about a task's.
         if matches!(task.status, TaskStatus::Canceled | TaskStatus::Lost) {
             return;
@@ -74,7 +77,7 @@ impl PhaseRecords {
             record.last_tasks.insert(
                 rank,
                 PlacedTask {
-                    runner,
+                    worker,
                     interval,
                     task,
                 },
@@ -91,34 +94,33 @@ impl PhaseRecords {
             .insert(seed);
     }
 
-    /// Returns when 90% of the workers' slots had ended their last task of any phase.
+    /// Returns when 90% of the slots had ended their last task of any phase.
     pub fn find_ninety_percent_seconds(&self, workers: &impl WorkerDirectory) -> Option<f64> {
-        let ends = list_ends(&self.merge_worker_slots(), workers);
-        (!ends.is_empty()).then(|| get_quantile(&ends, 90))
+        find_quantile(&list_ends(&self.merge_slot_intervals(), workers), 90)
     }
 
     pub fn list_times(&self, workers: &impl WorkerDirectory, costs: &SeedCosts) -> Vec<PhaseTimes> {
-        let mut starts = Vec::from_iter(self.merge_worker_slots().values().map(|slot| slot.start));
+        let mut starts =
+            Vec::from_iter(self.merge_slot_intervals().values().map(|slot| slot.start));
         starts.sort_by(f64::total_cmp);
-        let mut rows = Vec::from_iter(create_times(Phase::Start, 0.0, &starts));
+        let start_times = starts
+            .last()
+            .map(|&last| create_times(Phase::Start, &(0.0..last), &starts));
+        let mut rows = Vec::from_iter(start_times);
         for (&phase, record) in &self.phases {
-            let starts = record
-                .slot_intervals
-                .values()
-                .map(|interval| interval.start);
-            let start_seconds = starts.fold(f64::INFINITY, f64::min);
-            let ends = list_ends(&record.slot_intervals, workers);
-            let Some(mut times) = create_times(phase, start_seconds, &ends) else {
+            let Some(interval) = &record.interval else {
                 continue;
             };
+            let mut times =
+                create_times(phase, interval, &list_ends(&record.slot_intervals, workers));
             times.mean_task_seconds = round_figure(record.get_mean_task_seconds());
             let describe_task = |last: &PlacedTask| LastTask {
                 seed: last.task.seed,
-                machine: last.runner.and_then(|worker| workers.find_machine(worker)),
+                machine: workers.get_machine(last.worker),
                 start_seconds: round_figure(last.interval.start),
                 end_seconds: round_figure(last.interval.end),
                 cpu_seconds: round_figure(last.task.get_cpu_seconds()),
-                cause: record.find_cause(last, times.half_seconds, costs),
+                cause: record.find_cause(last, times.half_seconds.unwrap_or_default(), costs),
             };
             times.last_tasks = record.last_tasks.iter().map(describe_task).collect();
             rows.push(times);
@@ -126,16 +128,14 @@ impl PhaseRecords {
         rows
     }
 
-    fn merge_worker_slots(&self) -> BTreeMap<SlotKey, Interval> {
+    fn merge_slot_intervals(&self) -> BTreeMap<SlotKey, Interval> {
         let mut intervals = BTreeMap::new();
         for (&slot, interval) in self
             .phases
             .values()
             .flat_map(|record| &record.slot_intervals)
         {
-            if slot.0.is_some() {
-                extend_interval(&mut intervals, slot, interval);
-            }
+            extend_interval(intervals.entry(slot).or_insert(interval.clone()), interval);
         }
         intervals
     }
@@ -182,19 +182,17 @@ fn find_normal_seconds(task: &TaskEvent, costs: &SeedCosts) -> f64 {
     task.get_cpu_seconds() - excess_seconds
 }
 
-/// Returns the ends in ascending order. A worker that left early would pass for one that finished early.
+/// Returns the ends in ascending order. An interrupted worker would pass for one that finished early.
 fn list_ends(intervals: &BTreeMap<SlotKey, Interval>, workers: &impl WorkerDirectory) -> Vec<f64> {
     let last_seconds = intervals
         .values()
         .map(|interval| interval.end)
         .fold(0.0, f64::max);
-    let is_counted = |runner: Runner, interval: &Interval| {
-        interval.end >= last_seconds
-            || runner.is_none_or(|worker| !workers.has_left_before(worker, last_seconds))
-    };
     let mut ends: Vec<f64> = intervals
         .iter()
-        .filter(|((runner, _), interval)| is_counted(*runner, interval))
+        .filter(|&(&(worker, _), interval)| {
+            interval.end >= last_seconds || !workers.was_interrupted_before(worker, last_seconds)
+        })
         .map(|(_, interval)| interval.end)
         .collect();
     ends.sort_by(f64::total_cmp);
@@ -202,21 +200,28 @@ fn list_ends(intervals: &BTreeMap<SlotKey, Interval>, workers: &impl WorkerDirec
 }
 
 /// Returns the time at which at least `percent` of `sorted_times` had passed.
-fn get_quantile(sorted_times: &[f64], percent: usize) -> f64 {
-    debug_assert!(!sorted_times.is_empty() && sorted_times.is_sorted());
-    // A clock that is behind the submitting leader's may place a task before the submission.
-    sorted_times[(sorted_times.len() * percent).div_ceil(100) - 1].max(0.0)
+fn find_quantile(sorted_times: &[f64], percent: usize) -> Option<f64> {
+    debug_assert!(sorted_times.is_sorted());
+    let index = (sorted_times.len() * percent)
+        .div_ceil(100)
+        .checked_sub(1)?;
+    Some(round_time(sorted_times[index]))
 }
 
-fn create_times(phase: Phase, start_seconds: f64, sorted_ends: &[f64]) -> Option<PhaseTimes> {
-    (!sorted_ends.is_empty()).then(|| PhaseTimes {
+/// A clock that is behind the submitting leader's may place a task before the submission.
+fn round_time(seconds: f64) -> f64 {
+    round_figure(seconds.max(0.0))
+}
+
+fn create_times(phase: Phase, interval: &Interval, sorted_ends: &[f64]) -> PhaseTimes {
+    PhaseTimes {
         name: phase,
         core_count: sorted_ends.len() as u64,
-        start_seconds: round_figure(start_seconds.max(0.0)),
-        half_seconds: round_figure(get_quantile(sorted_ends, 50)),
-        ninety_percent_seconds: round_figure(get_quantile(sorted_ends, 90)),
-        last_seconds: round_figure(get_quantile(sorted_ends, 100)),
+        start_seconds: round_time(interval.start),
+        half_seconds: find_quantile(sorted_ends, 50),
+        ninety_percent_seconds: find_quantile(sorted_ends, 90),
+        last_seconds: round_time(interval.end),
         mean_task_seconds: 0.0,
         last_tasks: Vec::new(),
-    })
+    }
 }

@@ -10,6 +10,8 @@ pub enum Phase {
     Start,
     Execution,
     Shrink,
+    Coverage,
+    Export,
     Gate,
     Analysis,
     /// A phase of a later release.
@@ -23,6 +25,8 @@ impl Phase {
             Self::Start => "start",
             Self::Execution => "execution",
             Self::Shrink => "shrink",
+            Self::Coverage => "coverage",
+            Self::Export => "export",
             Self::Gate => "gate",
             Self::Analysis => "analysis",
             Self::Other => "other",
@@ -82,8 +86,15 @@ define_purposes! {
     /// What a job of executions costs beyond them: the worker's thread and the starts of runners.
     Overhead = 3, "overhead", Execution;
     Shrink = 4, "shrink", Shrink;
+    /// The sample of seeds that measures line coverage.
+    Coverage = 7, "coverage", Coverage;
+    /// The client's copying of verdicts and failure files.
+    Export = 8, "export", Export;
+    /// The gate's plans on the campaign's build.
     Gate = 5, "gate", Gate;
-    /// Suspects, diagrams, hash seeds and line coverage.
+    /// The gate's plans on the baseline.
+    Baseline = 9, "baseline", Gate;
+    /// Problems, suspects, diagrams and hash seeds.
     Analysis = 6, "analysis", Analysis;
     Other = 0, "other", Other;
 }

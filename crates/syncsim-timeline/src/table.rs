@@ -29,15 +29,16 @@ pub struct Timeline {
     pub chart: Chart,
 }
 
-/// When the cores that took part in a phase had ended their last task of it. Cores that left before
-/// its end do not count.
+/// When the cores that took part in a phase had ended their last task of it. Cores that left in
+/// the middle of their work do not count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhaseTimes {
     pub name: Phase,
     pub core_count: u64,
     pub start_seconds: f64,
-    pub half_seconds: f64,
-    pub ninety_percent_seconds: f64,
+    /// `None`, like the next one, for a phase that only the client has timed.
+    pub half_seconds: Option<f64>,
+    pub ninety_percent_seconds: Option<f64>,
     pub last_seconds: f64,
     /// A worker runs short executions in batches, each of which is one task.
     pub mean_task_seconds: f64,
@@ -48,8 +49,7 @@ pub struct PhaseTimes {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LastTask {
     pub seed: Option<Seed>,
-    /// `None` for a task of the client.
-    pub machine: Option<String>,
+    pub machine: String,
     pub start_seconds: f64,
     pub end_seconds: f64,
     pub cpu_seconds: f64,

@@ -12,6 +12,7 @@ use crate::series::{Interval, TimeSeries};
 use crate::table::{Chart, ChartSeries, Shares, SlotUse, round_figure};
 
 const CHART_INTERVAL_COUNT: usize = 80;
+const SHARE_INTERVAL_COUNT: usize = 256;
 
 /// A use, and for `Computing` the phase, which is `None` for repeated and lost work.
 type UseKey = (SlotUse, Option<Phase>);
@@ -85,8 +86,17 @@ impl SlotUsage<'_> {
     }
 
     pub fn compute_shares(&self, until_seconds: f64) -> Shares {
-        let uses = self.divide_interval(&(0.0..until_seconds));
-        let total_seconds = uses.values().sum::<f64>().max(f64::MIN_POSITIVE);
+        // A cause explains only the free slots of its own time. Tasks may run on without a leader.
+        let step_seconds = until_seconds / SHARE_INTERVAL_COUNT as f64;
+        let uses: Vec<(UseKey, f64)> = (0..SHARE_INTERVAL_COUNT)
+            .map(|index| index as f64 * step_seconds)
+            .flat_map(|start| self.divide_interval(&(start..start + step_seconds)))
+            .collect();
+        let total_seconds = uses
+            .iter()
+            .map(|(_, seconds)| seconds)
+            .sum::<f64>()
+            .max(f64::MIN_POSITIVE);
         let mut shares = BTreeMap::<SlotUse, f64>::new();
         for ((slot_use, _), seconds) in uses {
             *shares.entry(slot_use).or_default() += seconds / total_seconds;

@@ -117,8 +117,8 @@ fn get_phase(timeline: &Timeline, phase: Phase) -> &PhaseTimes {
 fn get_quantiles(timeline: &Timeline, phase: Phase) -> [f64; 3] {
     let times = get_phase(timeline, phase);
     [
-        times.half_seconds,
-        times.ninety_percent_seconds,
+        times.half_seconds.unwrap(),
+        times.ninety_percent_seconds.unwrap(),
         times.last_seconds,
     ]
 }
@@ -170,7 +170,7 @@ fn limit_excludes_repeats_and_triage_and_phases_have_their_quantiles() {
         list_cpu_times(&timeline)[0],
         ("execution", [52.0, 3.0, 0.0])
     );
-    assert_eq!(list_cpu_times(&timeline)[2], ("shrink", [9.0, 0.0, 0.0]));
+    assert_eq!(list_cpu_times(&timeline)[1], ("shrink", [9.0, 0.0, 0.0]));
     // Until 10 s, the ten cores have computed for 54 s.
     assert_eq!(
         (timeline.shares.until_seconds, timeline.shares.computing),
@@ -260,8 +260,8 @@ fn last_task_has_the_cause_of_its_delay() {
         let (timeline, _) = fold_campaign(40, &[(SlotState::Idle, 840)], events);
         let last = &get_phase(&timeline, Phase::Execution).last_tasks[0];
         assert_eq!(
-            (last.seed, last.machine.as_deref(), last.cause),
-            (Some(Seed(50)), Some("m20"), expected_cause)
+            (last.seed, last.machine.as_str(), last.cause),
+            (Some(Seed(50)), "m20", expected_cause)
         );
     }
 }
@@ -271,7 +271,20 @@ fn lost_worker_is_neither_present_nor_finished_unless_it_returns() {
     let mut events = vec![report_task(1, create_execution(1, 0, 20))];
     events.extend(lose_worker(2, create_execution(2, 0, 4)));
     // The leader has counted worker 2 until its timeout at 10 s.
-    let (timeline, builder) = fold_campaign(20, &[(SlotState::OwnLease, 30)], events.clone());
+    let mut builder = create_builder(20, 0, 0);
+    builder.add_chunk(create_chunk(
+        0,
+        10,
+        &[(SlotState::OwnLease, 20)],
+        Vec::new(),
+    ));
+    builder.add_chunk(create_chunk(
+        1,
+        20,
+        &[(SlotState::OwnLease, 30)],
+        events.clone(),
+    ));
+    let timeline = builder.create_timeline().unwrap();
     assert_eq!((timeline.core_count, timeline.lost_worker_count), (1.2, 1));
     assert_eq!(get_quantiles(&timeline, Phase::Execution), [20.0; 3]);
     assert_eq!(
@@ -289,6 +302,26 @@ fn lost_worker_is_neither_present_nor_finished_unless_it_returns() {
         list_cpu_times(&timeline)[0],
         ("execution", [32.0, 0.0, 0.0])
     );
+}
+
+#[test]
+fn worker_that_leaves_when_it_is_idle_has_finished() {
+    let [_, departure] = lose_worker(2, create_execution(2, 0, 9));
+    let events = vec![
+        report_task(1, create_execution(1, 0, 20)),
+        report_task(2, create_execution(2, 0, 4)),
+        departure,
+    ];
+    let (timeline, _) = fold_campaign(
+        20,
+        &[(SlotState::OwnLease, 24), (SlotState::Idle, 11)],
+        events,
+    );
+    assert_eq!(
+        get_quantiles(&timeline, Phase::Execution),
+        [4.0, 20.0, 20.0]
+    );
+    assert_eq!((timeline.core_count, timeline.lost_worker_count), (1.45, 1));
 }
 
 /// The first leader is lost at 10 s, and the second starts at 14 s. The worker sends it a task again.
@@ -371,8 +404,12 @@ fn client_tasks_follow_the_campaign_and_use_no_core_of_the_fleet() {
     let (expected, mut builder) = fold_campaign(10, &[(SlotState::OwnLease, 10)], events);
     builder.add_client_task(create_task(Purpose::Gate, 0, 1, 4));
     let timeline = builder.create_timeline().unwrap();
-    assert_eq!(get_quantiles(&timeline, Phase::Gate), [15.0; 3]);
-    assert_eq!(list_cpu_times(&timeline)[2], ("gate", [4.0, 0.0, 0.0]));
+    let gate = get_phase(&timeline, Phase::Gate);
+    assert_eq!(
+        (gate.start_seconds, gate.half_seconds, gate.last_seconds),
+        (11.0, None, 15.0)
+    );
+    assert_eq!(list_cpu_times(&timeline)[1], ("gate", [4.0, 0.0, 0.0]));
     assert_eq!(
         (timeline.shares, timeline.chart),
         (expected.shares, expected.chart)
@@ -462,4 +499,19 @@ proptest! {
         prop_assert!(!text.contains("NaN") && !text.contains("inf"), "{text}");
         prop_assert!(builder.list_costs().all(|cost| cost.seed.0 < 100));
     }
+}
+
+#[test]
+fn outage_during_which_a_task_runs_on_is_no_waiting() {
+    let mut builder = create_builder(20, 0, 0);
+    builder.add_chunk(create_chunk(0, 10, &[(SlotState::Idle, 10)], Vec::new()));
+    let states = [(SlotState::Idle, 10), (SlotState::Reconnection, 10)];
+    builder.add_chunk(create_chunk(
+        1,
+        20,
+        &states,
+        vec![report_task(1, create_execution(0, 10, 10))],
+    ));
+    let shares = builder.create_timeline().unwrap().shares;
+    assert_eq!(shares.waiting_causes, [(SlotUse::NoTask, 0.5)].into());
 }

@@ -92,6 +92,16 @@ pub struct JobOutput {
     pub campaign_error: Option<String>,
     /// Whether the host's kernel has killed a process for lack of memory while the job ran.
     pub has_kernel_kill: bool,
+    pub usage: JobUsage,
+}
+
+/// What a job has cost its host. A backend that cannot tell leaves it zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct JobUsage {
+    /// The CPU time of every thread and process that has worked for the job.
+    pub cpu_micros: u64,
+    /// For how long the machine's average core has waited for a disk meanwhile.
+    pub disk_micros: u64,
 }
 
 impl JobOutput {

@@ -8,7 +8,9 @@ mod build_error;
 mod host;
 mod logic;
 
-pub use self::backend::{Backend, ExchangeEvent, Job, JobOutput, MemorySample, TaskOutcome};
+pub use self::backend::{
+    Backend, ExchangeEvent, Job, JobOutput, JobUsage, MemorySample, TaskOutcome,
+};
 pub use self::build_error::BuildError;
 pub use self::host::{WorkerError, keep_connected, protect_farm_files, run_worker};
 pub use self::logic::{DrainTrigger, WorkerOptions, run_worker_logic};

@@ -51,6 +51,9 @@ pub enum FarmCommand {
         /// Wait up to this long for a leader, and for every store node to catch up
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         wait: Option<Duration>,
+        /// Also list each worker, and the tasks that it runs
+        #[arg(long)]
+        workers: bool,
         /// Print the status as JSON
         #[arg(long)]
         json: bool,

@@ -41,9 +41,11 @@ pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
             path,
             farm,
             wait,
+            workers,
             json,
         } => {
-            return print_farm_status(&path.or(farm).unwrap_or_default(), wait, json).await;
+            return print_farm_status(&path.or(farm).unwrap_or_default(), wait, workers, json)
+                .await;
         }
         FarmCommand::DiscardResults {
             directory,

@@ -15,6 +15,7 @@ use super::export::export_campaign;
 use super::integrity::SavedResults;
 use super::paths::GATE_PROGRESS_FILE_NAME;
 use super::results::ResultWriter;
+use super::timeline::ClientTasks;
 use crate::campaign::CampaignInput;
 use crate::error::CliResult;
 use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
@@ -38,6 +39,7 @@ pub struct Analysis<'a> {
 pub struct BackgroundTasks {
     coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
     gate: Option<(GateRun, FailureFeed)>,
+    client_tasks: ClientTasks,
 }
 
 fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
@@ -49,10 +51,12 @@ fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
 
 impl Analysis<'_> {
     pub fn start_tasks(&self) -> BackgroundTasks {
-        let options = create_dispatch_options(self.farm, Some(1));
+        let client_tasks = ClientTasks::default();
+        let options = client_tasks.record_tasks(create_dispatch_options(self.farm, Some(1)));
         BackgroundTasks {
             coverage_sampler: self.input.start_coverage_sampler(options, self.deadline),
             gate: None,
+            client_tasks,
         }
     }
 
@@ -64,8 +68,9 @@ impl Analysis<'_> {
         status: &CampaignStatus,
     ) -> CliResult<Option<u64>> {
         if tasks.gate.is_none() && status.overview.counts.fail_count > 0 {
+            let options = create_dispatch_options(self.farm, self.job_count);
             let run = self
-                .start_gate(create_dispatch_options(self.farm, self.job_count))
+                .start_gate(tasks.client_tasks.record_tasks(options))
                 .await?;
             tasks.gate = run.map(|run| (run, FailureFeed::new()));
         }
@@ -87,6 +92,7 @@ impl Analysis<'_> {
     ) -> CliResult<Summary> {
         check_export(client, campaign, self.directory).await?;
         let options = select_dispatch_options(self.farm, self.job_count).await;
+        let options = tasks.client_tasks.record_tasks(options);
         let start_sampler =
             || (self.input).start_coverage_sampler(limit_waiting(options.clone()), self.deadline);
         let sampler = tasks.coverage_sampler.or_else(start_sampler);
@@ -95,7 +101,15 @@ impl Analysis<'_> {
             None => self.start_gate(options.clone()).await?,
         };
         let queue = self.create_queue(options);
-        export_campaign(client, campaign, &self.create_writer(&queue), gate, sampler).await
+        export_campaign(
+            client,
+            campaign,
+            &self.create_writer(&queue),
+            gate,
+            sampler,
+            tasks.client_tasks,
+        )
+        .await
     }
 
     /// Analyzes a complete campaign again, from its output directory.

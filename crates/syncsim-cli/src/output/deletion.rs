@@ -45,6 +45,7 @@ pub fn delete_results(
     remove_files(
         &[
             COMPARISON_FILE_NAME,
+            COSTS_FILE_NAME,
             GATE_PROGRESS_FILE_NAME,
             PROBLEM_IDS_FILE_NAME,
         ]

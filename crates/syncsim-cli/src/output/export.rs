@@ -4,6 +4,7 @@
 //! that says `complete` vouches for every other file.
 
 use std::io::{BufReader, BufWriter, Seek, Write};
+use std::time::Instant;
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
@@ -15,6 +16,7 @@ use syncsim_problems::CoverageSampler;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
 use syncsim_task::OwnedQueue;
+use syncsim_timeline::Purpose;
 
 use super::directory::OutputDirectory;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
@@ -25,6 +27,7 @@ use super::paths::*;
 use super::provenance::write_provenance;
 use super::results::{FailureCollector, ResultWriter};
 use super::summary::create_summary;
+use super::timeline::{CampaignEvents, ClientTasks};
 use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, check_identity, fetch_failure_entry, parse_failure};
 use crate::error::{CliError, CliResult};
@@ -51,11 +54,13 @@ pub async fn export_campaign(
     writer: &ResultWriter<'_>,
     gate: Option<GateRun>,
     coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
+    client_tasks: ClientTasks,
 ) -> CliResult<Summary> {
     let ResultWriter {
         input, directory, ..
     } = *writer;
     let spool_error = || CliError::from_io("write a temporary file in", &directory.path);
+    let start = Instant::now();
     for _ in 0..MAX_EXPORT_ROUND_COUNT {
         let status = check_identity(client.get_campaign(campaign).await?, &input.spec)?;
         // The lines get their problems once all failures are known.
@@ -64,8 +69,19 @@ pub async fn export_campaign(
         let mut harness_errors_file =
             AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;
         let write_line = |line: &[u8]| spool.write_all(line).map_err(spool_error());
-        let verdicts = write_verdicts(client, &status, write_line).await?;
-        let mut files = write_provenance(client, &status, directory).await?;
+        let download = CampaignEvents::download(
+            client,
+            &status,
+            client_tasks.clone(),
+            start,
+            writer.queue.get_deadline(),
+        );
+        // Each list takes a round trip for each page, and all of them may follow `--timeout`.
+        let (verdicts, mut files, events) = tokio::try_join!(
+            write_verdicts(client, &status, write_line),
+            write_provenance(client, &status, directory),
+            async { Ok(download.await) },
+        )?;
         let tally = write_failures(
             client,
             campaign,
@@ -78,6 +94,7 @@ pub async fn export_campaign(
         if tally.revision != status.overview.revision {
             continue;
         }
+        events.add_phase(Purpose::Export, start);
         let analyzer = GroupAnalyzer::new(input, directory, writer.queue);
         let summary = Summary {
             complete: status.overview.state == CampaignState::Complete
@@ -99,7 +116,7 @@ pub async fn export_campaign(
         files.push(harness_errors_file);
         spool.rewind().map_err(spool_error())?;
         let verdicts = BufReader::new(spool.get_ref());
-        return writer.write_results(summary, tally.failures, gate, verdicts, files);
+        return writer.write_results(summary, tally.failures, gate, verdicts, files, Some(events));
     }
     Err(CliError::Incomplete(format!(
         "verdicts of campaign {campaign} were revised during each of {MAX_EXPORT_ROUND_COUNT} exports; export it again"

@@ -23,6 +23,7 @@ mod saved_build;
 mod saved_verdict;
 mod summary;
 mod summary_text;
+mod timeline;
 mod verdicts;
 
 pub use self::analysis::{Analysis, BackgroundTasks};

@@ -17,6 +17,9 @@ pub const MACHINES_FILE_NAME: &str = "machines.jsonl";
 
 pub const REVISIONS_FILE_NAME: &str = "revisions.jsonl";
 
+/// It has no digest: no result rests on it, so its loss must not make a campaign run again.
+pub const COSTS_FILE_NAME: &str = "costs.jsonl";
+
 pub const SCENARIO_FILE_NAME: &str = "scenario.toml";
 
 pub const HTML_REPORT_FILE_NAME: &str = "report.html";
@@ -60,6 +63,7 @@ pub(super) fn list_reserved_names() -> impl Iterator<Item = &'static str> {
     (RESULT_FILE_NAMES.into_iter())
         .chain(PROVENANCE_FILE_NAMES)
         .chain([
+            COSTS_FILE_NAME,
             LINE_COVERAGE_FILE_NAME,
             GATE_PROGRESS_FILE_NAME,
             PROBLEM_IDS_FILE_NAME,

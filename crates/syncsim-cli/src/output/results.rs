@@ -13,6 +13,7 @@ use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
 use syncsim_task::TaskQueue;
+use syncsim_timeline::Purpose;
 
 use super::deletion::delete_masked_failures;
 use super::directory::OutputDirectory;
@@ -24,6 +25,7 @@ use super::paths::*;
 use super::plan_details::create_plan_details;
 use super::problem_ids::ShownProblemIds;
 use super::problems::ProblemAnalyzer;
+use super::timeline::CampaignEvents;
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::{CampaignInput, InterruptiblePhase};
 use crate::error::{CliError, CliResult};
@@ -77,10 +79,12 @@ impl ResultWriter<'_> {
             gate,
             BufReader::new(verdicts),
             Vec::new(),
+            None,
         )
     }
 
     /// Fills in what `summary` says about failures, and commits it last, after `files` and its own.
+    /// Without `events`, the timeline stays that of the command which exported the campaign.
     pub fn write_results(
         &self,
         mut summary: Summary,
@@ -88,6 +92,7 @@ impl ResultWriter<'_> {
         gate: Option<GateRun>,
         verdicts: impl BufRead,
         mut files: Vec<AtomicFile>,
+        events: Option<CampaignEvents>,
     ) -> CliResult<Summary> {
         let Self {
             input,
@@ -105,7 +110,11 @@ impl ResultWriter<'_> {
             .transpose()?;
         if gate_result.is_some() {
             summary.total_seconds += start.elapsed().as_secs_f64();
+            if let Some(events) = &events {
+                events.add_phase(Purpose::Gate, start);
+            }
         }
+        let analysis_start = Instant::now();
         let (groups, group_details) = GroupAnalyzer::new(input, directory, queue)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
         let analyzer = ProblemAnalyzer {
@@ -148,6 +157,14 @@ impl ResultWriter<'_> {
         summary.failure_groups = groups;
         summary.problems = analysis.problems;
         summary.known_failures = analysis.known_failures;
+        if let Some(events) = events {
+            if summary.fail_count > 0 {
+                events.add_phase(Purpose::Analysis, analysis_start);
+            }
+            let (timeline, costs_file) = events.write_costs(directory)?;
+            summary.timeline = timeline;
+            files.push(costs_file);
+        }
         let mut html_file = create_file(HTML_REPORT_FILE_NAME)?;
         html_file.write_with(|writer| write_html_report(&summary, &details, writer))?;
         let mut junit_file = create_file(JUNIT_REPORT_FILE_NAME)?;

@@ -51,5 +51,6 @@ pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary
         coverage: status.coverage.clone(),
         excused: (&status.coverage).into(),
         line_coverage: None,
+        timeline: None,
     }
 }

@@ -8,6 +8,7 @@ use syncsim_report::text::{
     escape_control_characters, escape_lines, format_count, format_quantity, format_seconds,
     truncate_text,
 };
+use syncsim_report::timeline::list_timeline_lines;
 use syncsim_report::untested::describe_untested_features;
 
 use super::paths::HTML_REPORT_FILE_NAME;
@@ -91,6 +92,10 @@ fn list_notes(summary: &Summary) -> Vec<String> {
             .map(|coverage| coverage.describe()),
     );
     notes.extend(describe_untested_features(&summary.untested));
+    notes.extend(match &summary.timeline {
+        Some(timeline) => list_timeline_lines(timeline, summary.total_seconds),
+        None => vec!["Time: the farm has no timeline of this campaign".to_owned()],
+    });
     notes
 }
 

@@ -36,6 +36,7 @@ mod saved_results;
 mod signals;
 mod store_faults;
 mod task_queues;
+mod timeline;
 mod trace;
 mod upgrade;
 mod workers;

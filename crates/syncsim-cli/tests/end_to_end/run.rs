@@ -44,6 +44,7 @@ fn correct_engine_passes_every_seed_twice() {
     let expected_names = [
         "builds",
         "campaign.json",
+        "costs.jsonl",
         "failures",
         "harness_errors.jsonl",
         "junit.xml",

@@ -6,6 +6,7 @@ mod build;
 mod campaign;
 mod provenance;
 mod task;
+mod timeline;
 mod watermark;
 
 use std::collections::BTreeSet;

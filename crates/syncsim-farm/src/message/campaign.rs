@@ -181,7 +181,7 @@ impl CampaignSpec {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CampaignState {
-    /// Accepted, with no saved record yet.
+    /// Accepted, with no saved record, and no lease under the current leader.
     Queued,
     Running,
     /// Every seed has a verdict and every shrink task has ended.

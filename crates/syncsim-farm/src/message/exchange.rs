@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_runner::BuildDigest;
 
-use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload};
+use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload, WorkerActivity};
 use crate::encoding::{
     ProtocolVersion, since_version_2, since_version_3, since_version_4, since_version_5,
 };
@@ -81,6 +81,9 @@ pub struct WorkerState {
     /// The long jobs beside which it offers no shared slot, for lack of memory.
     #[serde(default, with = "since_version_5")]
     pub displaceable_job_count: u32,
+    /// For the campaigns' timelines. `None` from a worker of an earlier version.
+    #[serde(default, with = "since_version_5")]
+    pub activity: Option<WorkerActivity>,
 }
 
 impl WorkerState {

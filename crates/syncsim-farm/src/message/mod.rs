@@ -10,6 +10,7 @@ mod export;
 mod farm;
 mod provenance;
 mod task;
+mod timeline;
 
 use std::time::Duration;
 
@@ -25,8 +26,9 @@ pub use self::export::*;
 pub use self::farm::*;
 pub use self::provenance::*;
 pub use self::task::*;
+pub use self::timeline::*;
 use crate::encoding::ProtocolVersion;
-use crate::id::{CampaignId, ClusterId, LogId, StoreId};
+use crate::id::{CampaignId, ClusterId, LogId, StoreId, WorkerId};
 use crate::identity::Identity;
 use crate::limits::MAX_WAIT;
 
@@ -123,6 +125,11 @@ pub enum Request {
     GetNodeProgress,
     /// Any store node answers with the version that it has applied. Answer: `EnabledVersion`.
     GetEnabledVersion,
+    /// Any store node answers with its own copy of the campaign's events, from the byte `offset` on.
+    /// Answer: `Timeline`.
+    ReadTimeline { campaign: CampaignId, offset: u64 },
+    /// Lists one page of the connected workers from `first` on. Answer: `Workers`.
+    ListWorkers { first: WorkerId },
 }
 
 impl Request {
@@ -132,6 +139,7 @@ impl Request {
             Self::SubmitCampaign { spec, .. } => {
                 spec.protocol_version.max(ProtocolVersion::OLDEST_SUPPORTED)
             }
+            Self::ReadTimeline { .. } | Self::ListWorkers { .. } => ProtocolVersion(5),
             Self::ListMachines { .. }
             | Self::SaveBlob(_)
             | Self::CommitBlobList(_)
@@ -199,6 +207,8 @@ impl Request {
             | Self::ExchangeTasks(_)
             | Self::SaveConclusions { .. }
             | Self::ListConclusions { .. }
+            | Self::ReadTimeline { .. }
+            | Self::ListWorkers { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
     }
@@ -226,6 +236,8 @@ pub enum Response {
     LogTerm(Option<u64>),
     NodeProgress(NodeProgress),
     EnabledVersion(ProtocolVersion),
+    Timeline(TimelinePage),
+    Workers(WorkerPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,13 +7,14 @@ use askama::Template;
 use syncsim_runner::ContainmentLevel;
 
 use super::prose::{escape_text, format_line_ranges, format_prose};
+use super::timeline_chart::TimelineChart;
 use super::{PlanDetail, VerdictClass, VerdictIndex};
 use crate::excused::describe_excuses;
 use crate::line_coverage::{FileCoverage, LineCoverage};
 use crate::problem::{FailureStatus, Problem, SavedPlanStatus};
 use crate::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, Summary};
 use crate::text::{self, format_count, format_quantity};
-use crate::trace_text;
+use crate::{timeline as timeline_text, trace_text};
 
 /// What the page shows beyond `summary.json`.
 #[derive(Default)]

@@ -4,6 +4,7 @@ mod campaign;
 mod comparison;
 mod plan_detail;
 mod prose;
+mod timeline_chart;
 mod verdict_index;
 
 pub use self::campaign::{ReportDetails, describe_containment, write_html_report};

@@ -72,6 +72,7 @@ impl Node {
             run_compaction(&self, &raft),
             run_election_backoff(&self, &raft),
             self.run_space_reclamation(),
+            self.timeline_files.run_sweeps(&self.state),
             // From now on, a missing log must not look like a new farm.
             self.end_disk_phase(DiskPhase::Bootstrap),
         )?;

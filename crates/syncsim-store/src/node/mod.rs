@@ -27,6 +27,7 @@ use crate::service::plan_size_cache::PlanSizeCache;
 use crate::settings::Settings;
 use crate::state::State;
 use crate::state::rows::Rows;
+use crate::timeline::files::TimelineFiles;
 
 /// Returns the milliseconds since the Unix epoch. Correctness never depends on it.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -66,6 +67,7 @@ pub struct Node {
     pub(crate) state: State,
     pub(crate) builds: BuildFiles,
     pub(crate) downloads: Downloads,
+    pub(crate) timeline_files: TimelineFiles,
     pub(crate) peers: Peers,
     pub(crate) transfers: Transfers,
     pub(crate) leadership: CurrentLeadership,
@@ -121,6 +123,7 @@ impl Node {
                 log.clone(),
                 error,
             )?,
+            timeline_files: TimelineFiles::new(disk.clone(), options.admission.min_free_disk_bytes),
             disk,
             log,
             state,
@@ -163,6 +166,10 @@ impl Node {
 
     pub(crate) fn get_unix_millis(&self) -> u64 {
         (self.wall_clock)()
+    }
+
+    pub(crate) fn get_wall_clock(&self) -> WallClock {
+        self.wall_clock.clone()
     }
 
     pub(crate) fn draw_random(&self) -> u64 {

@@ -111,6 +111,10 @@ impl Node {
                 own_marker: find_marker(self).await?,
                 is_contradicted: contradicts_marker(self, marker).await?,
             },
+            PeerRequest::AppendTimelines { frames } => {
+                self.timeline_files.append_frames(frames).await;
+                PeerResponse::TimelinesAppended
+            }
             PeerRequest::ProbeBlob { build } => PeerResponse::BlobProbed {
                 is_running: self.get_raft().is_some(),
                 is_present: self.builds.contains(build),

@@ -80,6 +80,10 @@ pub(crate) enum PeerRequest {
     CompareMarker {
         marker: Option<id::LogId>,
     },
+    /// Has a node append a chunk of timed events to each campaign's file. It needs protocol version 5.
+    AppendTimelines {
+        frames: Vec<(id::CampaignId, Bytes)>,
+    },
 }
 
 impl PeerRequest {
@@ -134,6 +138,7 @@ pub(crate) enum PeerResponse {
         own_marker: Option<id::LogId>,
         is_contradicted: bool,
     },
+    TimelinesAppended,
 }
 
 /// A node's Raft state, unflushed changes included.

@@ -95,6 +95,7 @@ impl Validator {
             | PeerRequest::GetAppliedTerm { .. }
             | PeerRequest::ProbeBlob { .. }
             | PeerRequest::CompareMarker { .. }
+            | PeerRequest::AppendTimelines { .. }
             | PeerRequest::OpenSnapshot
             | PeerRequest::ReadSnapshot { .. }
             | PeerRequest::ReadBuildChunk { .. } => Ok(()),
@@ -137,6 +138,7 @@ impl Validator {
             | PeerResponse::AppliedTerm(_)
             | PeerResponse::BlobProbed { .. }
             | PeerResponse::MarkerCompared { .. }
+            | PeerResponse::TimelinesAppended
             | PeerResponse::Failed(_) => Ok(()),
         }
     }

@@ -29,6 +29,7 @@ impl RequestContext<'_> {
 
     async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
         let mut status = self.read_campaign(id, Rows::get_campaign_status).await?;
+        self.leadership.update_campaign_state(&mut status.overview);
         status.scheduling = self.leadership.scheduler.get_scheduling_status(id).await?;
         Ok(Response::Campaign(Box::new(status)))
     }
@@ -115,7 +116,11 @@ impl RequestContext<'_> {
     pub(super) async fn list_campaigns(&self, first: CampaignId) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let page = self.read(move |rows| Ok(rows.list_campaigns(&team, first)?));
-        page.await.map(Response::Campaigns)
+        let mut page = page.await?;
+        for overview in &mut page.campaigns {
+            self.leadership.update_campaign_state(overview);
+        }
+        Ok(Response::Campaigns(page))
     }
 
     pub(super) async fn cancel_campaign(

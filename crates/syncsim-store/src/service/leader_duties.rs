@@ -21,6 +21,7 @@ use crate::scheduler::TICK_INTERVAL;
 use crate::state::admission::count_usable_bytes;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
+use crate::timeline::TimelineWriter;
 
 /// A leader that has not heard from a majority for this long stops answering.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -83,6 +84,7 @@ async fn lead_farm(
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
         plan_sizes: node.plan_sizes.clone(),
+        timeline: TimelineWriter::new(node, vote.leader_id.term),
         started_at: Instant::now(),
         inherits_leases,
         available_bytes: AtomicU64::new(0),
@@ -108,6 +110,7 @@ async fn lead_farm(
         biased;
         () = leadership.run_ticks(node) => {}
         result = leadership.run_housekeeping(node) => result?,
+        () = leadership.timeline.run_flushes(node) => {}
     }
     tracing::info!("store node {node_id} is no longer the leader");
     node.leadership.end();

@@ -21,6 +21,7 @@ use crate::raft::Vote;
 use crate::raft::state_machine::Raft;
 use crate::scheduler::{SchedulerEvent, SchedulerHandle};
 use crate::state::Observer;
+use crate::timeline::TimelineWriter;
 
 /// How long a request waits for a new leader to load its scheduler.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
@@ -33,6 +34,7 @@ pub(crate) struct Leadership {
     pub(super) plan_sizes: Arc<PlanSizeCache>,
     pub(super) task_queues: Mutex<TaskQueues>,
     pub(super) shrink_states: Mutex<ShrinkStates>,
+    pub(super) timeline: TimelineWriter,
     pub(super) started_at: Instant,
     /// Whether the silent holder of a saved lease counts as lost.
     pub(super) inherits_leases: bool,
@@ -54,6 +56,7 @@ impl Observer for Leadership {
         if !self.inherits_leases {
             events.retain(|event| !matches!(event, SchedulerEvent::LeaseInherited(_)));
         }
+        self.record_campaign_events(&events);
         for event in &events {
             match event {
                 SchedulerEvent::CampaignAdded { .. } => self.plan_sizes.campaign_added.notify_one(),

@@ -14,6 +14,7 @@ mod shrink_states;
 mod status;
 mod task;
 mod task_queues;
+mod timeline;
 mod version;
 
 use std::sync::{Arc, Mutex};
@@ -44,6 +45,15 @@ fn convert_log_id(log_id: LogId) -> id::LogId {
     id::LogId {
         term: log_id.leader_id.term,
         index: log_id.index,
+    }
+}
+
+fn get_team(identity: &Identity) -> Result<TeamName, FarmError> {
+    match identity {
+        Identity::Client { team } => Ok(team.clone()),
+        identity => Err(FarmError::PermissionDenied(format!(
+            "{identity} has no team"
+        ))),
     }
 }
 
@@ -85,6 +95,10 @@ impl Node {
             Request::GetLogTerm { index } => self.get_log_term(index).await,
             Request::GetBuildChunk { build, index } => {
                 self.get_build_chunk(identity, build, index).await
+            }
+            Request::ReadTimeline { campaign, offset } => {
+                self.read_timeline(get_team(identity)?, campaign, offset)
+                    .await
             }
             request => {
                 let leadership = self.get_leadership().await?;
@@ -199,6 +213,7 @@ impl RequestContext<'_> {
                 (self.read_campaign(campaign, list).await).map(Response::Conclusions)
             }
             Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
+            Request::ListWorkers { first } => self.list_workers(first),
             Request::GetFarmStatus => {
                 // A backup that follows the answer must not lack the entry that enables a version.
                 Box::pin(version::enable_common_version(self.node, self.leadership)).await;
@@ -209,6 +224,7 @@ impl RequestContext<'_> {
             | Request::GetNodeStatus
             | Request::GetNodeProgress
             | Request::GetEnabledVersion
+            | Request::ReadTimeline { .. }
             | Request::GetLogTerm { .. } => {
                 unreachable!("the callers answer these requests")
             }
@@ -217,12 +233,15 @@ impl RequestContext<'_> {
 
     async fn answer_exchange(&self, request: ExchangeRequest) -> Result<Response, FarmError> {
         request.validate()?;
+        let timeline = &self.leadership.timeline;
+        timeline.record_request(&request);
         let ExchangeRequest {
             mut batches,
             mut worker,
         } = request;
         let leadership = self.leadership;
         let worker_id = worker.id;
+        let sequence = worker.sequence;
         let pending_commit =
             (!batches.is_empty()).then(|| leadership.scheduler.begin_commit(worker_id));
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
@@ -247,16 +266,12 @@ impl RequestContext<'_> {
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
         leadership.lock_shrink_states().attach_states(&mut response);
+        timeline.record_response(worker_id, sequence, &response);
         Ok(Response::Exchange(response))
     }
 
     fn get_team(&self) -> Result<TeamName, FarmError> {
-        match self.identity {
-            Identity::Client { team } => Ok(team.clone()),
-            identity => Err(FarmError::PermissionDenied(format!(
-                "{identity} has no team"
-            ))),
-        }
+        get_team(self.identity)
     }
 
     async fn propose(

@@ -8,7 +8,7 @@ use syncsim_farm::id::{CampaignId, SeedRange};
 
 use super::campaign::Campaign;
 use super::key::BLOCK_SEED_COUNT;
-use super::key::{self, CampaignData};
+use super::key::{self, CampaignData, get_block_index};
 use super::rows::Rows;
 use super::slot::Slot;
 use crate::error::StoreError;
@@ -99,6 +99,30 @@ impl Rows {
             self.put(key, &states);
         }
         Ok(())
+    }
+
+    /// Returns the lowest seed from `first` on whose block has a record.
+    pub(super) fn find_recorded_seed(
+        &self,
+        campaign: &Campaign,
+        first: Seed,
+    ) -> Result<Option<Seed>, StoreError> {
+        let first_index = get_block_index(first);
+        let prefix = key::encode_data(campaign.get_id(), CampaignData::BlockStates);
+        let start = key::append_number(
+            prefix.clone(),
+            first_index - first_index % INDEX_ROW_BLOCK_COUNT,
+        );
+        let mut found_index = None;
+        self.scan(&prefix, &start, |row| {
+            let mut states =
+                (key::read_last_number(row.key)..).zip(row.decode::<Vec<BlockState>>()?);
+            let found =
+                states.find(|&(index, state)| index >= first_index && state != BlockState::Absent);
+            found_index = found.map(|(index, _)| index);
+            Ok(found.map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(())))
+        })?;
+        Ok(found_index.map(|index| get_block_seeds(campaign, index).first.max(first)))
     }
 
     /// Returns the index and state of each block that has a record, in order.

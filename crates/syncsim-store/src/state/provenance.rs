@@ -113,28 +113,36 @@ impl Rows {
         /// Each seed of a page may have an entry with several long names.
         const MAX_SEED_COUNT: u32 = 4096;
         let mut names = BTreeMap::new();
-        self.list_slots(campaign, first, MAX_SEED_COUNT, |entries, seed, slot| {
-            let mut machines = Vec::new();
-            for origin in slot.list_origins() {
-                let name = match names.entry(origin.machine) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => entry.insert(self.get_machine_name(origin.machine)?),
-                };
-                machines.push(name.clone());
-            }
-            machines.sort();
-            match entries.last_mut() {
-                Some(MachineEntry {
-                    seeds,
-                    machines: last_machines,
-                }) if *last_machines == machines => seeds.count += 1,
-                _ => entries.push(MachineEntry {
-                    seeds: SeedRange::from_seed(seed),
-                    machines,
-                }),
-            }
-            Ok(())
-        })
+        let mut page =
+            self.list_slots(campaign, first, MAX_SEED_COUNT, |entries, seed, slot| {
+                let mut machines = Vec::new();
+                for origin in slot.list_origins() {
+                    let name = match names.entry(origin.machine) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            entry.insert(self.get_machine_name(origin.machine)?)
+                        }
+                    };
+                    machines.push(name.clone());
+                }
+                machines.sort();
+                match entries.last_mut() {
+                    Some(MachineEntry {
+                        seeds,
+                        machines: last_machines,
+                    }) if *last_machines == machines => seeds.count += 1,
+                    _ => entries.push(MachineEntry {
+                        seeds: SeedRange::from_seed(seed),
+                        machines,
+                    }),
+                }
+                Ok(())
+            })?;
+        // An interrupted campaign may have millions of seeds without a record, and so without a machine.
+        if let Some(next) = page.next {
+            page.next = self.find_recorded_seed(campaign, next)?;
+        }
+        Ok(page)
     }
 
     pub fn list_revisions(

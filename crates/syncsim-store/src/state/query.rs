@@ -102,6 +102,21 @@ impl Rows {
         Ok(ids.last().copied().map(CampaignId))
     }
 
+    /// Returns those of `campaigns` that are deleted. One whose submission is not applied yet is not.
+    pub fn list_deleted_campaigns(
+        &self,
+        campaigns: Vec<CampaignId>,
+    ) -> Result<Vec<CampaignId>, StoreError> {
+        let last_id = CampaignId(self.get_totals()?.last_campaign_id);
+        let mut deleted_campaigns = Vec::new();
+        for id in campaigns {
+            if id <= last_id && !self.contains(&key::encode_campaign(id))? {
+                deleted_campaigns.push(id);
+            }
+        }
+        Ok(deleted_campaigns)
+    }
+
     pub fn list_verdicts(
         &self,
         campaign: &Campaign,

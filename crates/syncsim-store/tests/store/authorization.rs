@@ -27,6 +27,26 @@ async fn roles_and_teams_are_enforced() {
         (&other_client, Request::DeleteCampaign { campaign }),
         (
             &other_client,
+            Request::ReadTimeline {
+                campaign,
+                offset: 0,
+            },
+        ),
+        (
+            &farm.worker,
+            Request::ReadTimeline {
+                campaign,
+                offset: 0,
+            },
+        ),
+        (
+            &farm.worker,
+            Request::ListWorkers {
+                first: Default::default(),
+            },
+        ),
+        (
+            &other_client,
             Request::GetCampaign {
                 campaign,
                 wait_millis: 0,

@@ -14,4 +14,5 @@ mod farm;
 mod faults;
 mod metrics;
 mod restore;
+mod timeline;
 mod verdicts;

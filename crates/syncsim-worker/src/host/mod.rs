@@ -18,6 +18,7 @@ mod shrink_task;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

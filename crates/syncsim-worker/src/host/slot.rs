@@ -19,6 +19,7 @@ use super::core_claim::CoreClaim;
 use super::known_hangs::{BuildHangs, KnownHangs};
 use super::queue_task::{encode_output, run_queue_task};
 use super::shrink_task::ShrinkHost;
+use super::usage::UsageMeter;
 use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
 use crate::logic::encode_shrunk_failure;
@@ -109,6 +110,7 @@ impl Slot {
                 executor: None,
                 previous_executor: None,
                 core_claim: None,
+                runner_cpu_micros: 0,
             };
             slot.serve_messages(receiver);
         })?;
@@ -164,6 +166,8 @@ struct SlotThread {
     /// The gate alternates between a build and its baseline.
     previous_executor: Option<(BuildKey, SharedExecutor)>,
     core_claim: Option<CoreClaim>,
+    /// What the runners have used for the current job.
+    runner_cpu_micros: u64,
 }
 
 impl SlotThread {
@@ -172,7 +176,9 @@ impl SlotThread {
             match message {
                 Message::RunJob(job, build, hangs, cancellation, sender) => {
                     let hangs = hangs.get_campaign_hangs(&job);
-                    let output = self.run_job(&job, &build, &hangs, &cancellation);
+                    let meter = UsageMeter::start();
+                    let mut output = self.run_job(&job, &build, &hangs, &cancellation);
+                    output.usage = meter.finish(std::mem::take(&mut self.runner_cpu_micros));
                     _ = sender.send(output);
                 }
                 Message::ReleaseBuild(key) => {
@@ -264,6 +270,7 @@ impl SlotThread {
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
             cancellation.set_running_call(Some(executor.lock_executor().get_abort_handle()))?;
+            let initial_cpu_micros = executor.lock_executor().get_total_cpu_micros();
             let call = AssertUnwindSafe(|| match input {
                 JobInput::Scenario(scenario) => call_executor(
                     executor,
@@ -275,6 +282,8 @@ impl SlotThread {
                 JobInput::QueueTask(task) => run_queue_task(&mut executor.lock_executor(), task),
             });
             let result = catch_unwind(call);
+            let cpu_micros = executor.lock_executor().get_total_cpu_micros();
+            self.runner_cpu_micros += cpu_micros.saturating_sub(initial_cpu_micros);
             // An aborted executor refuses all later calls.
             cancellation
                 .set_running_call(None)
@@ -308,10 +317,11 @@ impl SlotThread {
     fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&SharedExecutor, BuildError> {
         let started = match self.executor.take() {
             Some(started) => started,
-            None => (
-                BuildKey::from(&*job.spec),
-                start_executor(build, &job.spec.environment)?.into(),
-            ),
+            None => {
+                let executor = start_executor(build, &job.spec.environment)?;
+                self.runner_cpu_micros += executor.get_total_cpu_micros();
+                (BuildKey::from(&*job.spec), executor.into())
+            }
         };
         Ok(&self.executor.insert(started).1)
     }

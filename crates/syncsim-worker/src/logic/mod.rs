@@ -1,6 +1,7 @@
 //! The worker's logic. It uses only `tokio::time`, a [`FarmClient`] and a [`Backend`], so it runs
 //! deterministically under paused time. This file is the asynchronous shell.
 
+mod activity;
 mod admission;
 mod build_table;
 mod departure;
@@ -166,6 +167,7 @@ impl Shell<'_> {
     ) -> Result<(), ClientError> {
         self.backend
             .observe_exchange(ExchangeEvent::Failed(exchange));
+        self.logic.activity.resend_tasks();
         match &error {
             // Resending would fail forever. The tasks stay pending, so they are leased again.
             ClientError::Farm(FarmError::InvalidRequest(_)) => {

@@ -16,6 +16,7 @@ use syncsim_runner::Attempt;
 use tokio::time::Instant;
 
 use super::WorkerOptions;
+use super::activity::ActivityRecorder;
 use super::build_table::BuildTable;
 use super::drain::Drain;
 use super::local_lease::{KillHandling, LeaseProgress, LocalLease};
@@ -66,6 +67,7 @@ pub(super) struct WorkerLogic {
     timings: BTreeMap<CampaignId, Timing>,
     pub builds: BuildTable,
     pub outbox: Outbox,
+    pub activity: ActivityRecorder,
     /// Whether something has happened that the leader should learn at once.
     pub has_urgent_update: bool,
     pub commands: Vec<Command>,
@@ -93,6 +95,7 @@ impl WorkerLogic {
             timings: BTreeMap::new(),
             builds: BuildTable::default(),
             outbox: Outbox::new(options.machine, options.machine_name.clone(), random),
+            activity: ActivityRecorder::new(now),
             has_urgent_update: false,
             commands: Vec::new(),
             memory: MemoryBudget::new(options.memory_bytes),
@@ -221,6 +224,7 @@ impl WorkerLogic {
             free_memory_bytes: free_bytes,
             memory_shortages: self.memory_shortages[..self.sent_shortage_count].to_vec(),
             displaceable_job_count: (job_count - short_job_count).saturating_sub(shared_count),
+            activity: Some(self.activity.create_activity(now)),
         };
         if self.refuses_leases() || self.is_waiting_for_memory {
             worker.prefetch_count = 0;
@@ -255,6 +259,7 @@ impl WorkerLogic {
         now: Instant,
     ) {
         self.outbox.remove_batches(batch_count);
+        self.activity.confirm_request(now);
         self.memory_shortages
             .drain(..std::mem::take(&mut self.sent_shortage_count));
         self.has_urgent_update |= self.outbox.has_sealed_batch();
@@ -313,6 +318,7 @@ impl WorkerLogic {
         else {
             return;
         };
+        self.activity.end_task(slot_index, &output, now);
         let local = &mut self.leases[index];
         self.memory.record_job_end(local.has_run_beside_others, now);
         let started_at = self.slots[slot_index].busy_since.take().unwrap_or(now);
@@ -429,6 +435,8 @@ impl WorkerLogic {
             local.progress = LeaseProgress::Runnable;
             self.slots[slot_index].busy_since = None;
             self.memory.record_job_end(true, now);
+            self.activity
+                .cancel_task(slot_index, self.drain.is_some(), now);
             self.commands.push(Command::CancelJob { slot_index });
         }
     }
@@ -495,6 +503,7 @@ impl WorkerLogic {
                 build_key: Some(local.build_key.clone()),
             };
             local.progress = LeaseProgress::Running { slot_index };
+            self.activity.start_task(slot_index, &local.lease, now);
             let timeout_factor = 2u64.saturating_pow(local.lease.timeout_count.into());
             let limits = local
                 .spec

@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod queues;
+mod workers;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use syncsim_report::text::{escape_control_characters, format_count, format_quant
 
 use self::diagnosis::{Diagnosis, diagnose_farm};
 use self::queues::{add_other_teams, list_expiries};
+use self::workers::{WorkerReport, format_worker, list_workers};
 use crate::campaign::{FarmConnection, renew_local_farm};
 use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::{NodeProcess, list_node_processes};
@@ -43,6 +45,9 @@ struct FarmReport {
     registry_version: u64,
     certificates: Vec<CertificateReport>,
     fleet: Option<FleetStatus>,
+    /// Only with `--workers`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    workers: Option<Vec<WorkerReport>>,
     queues: Vec<TeamQueue>,
     blocked_teams: Vec<BlockedTeam>,
     /// The nodes that are running on this machine from this directory.
@@ -120,6 +125,7 @@ pub(super) fn find_status_config(farm: &FarmDirectory) -> Option<PathBuf> {
 pub async fn print_farm_status(
     path: &Path,
     wait: Option<Duration>,
+    lists_workers: bool,
     is_json: bool,
 ) -> CliResult<ExitStatus> {
     let run_farm_path = path.join(FARM_DIRECTORY_NAME);
@@ -168,9 +174,16 @@ pub async fn print_farm_status(
         tokio::time::sleep(POLL_INTERVAL).await;
     };
     if report.leader.is_some() {
+        let teams = farm.list_teams();
+        let mut other_config_paths =
+            Vec::from_iter(teams.iter().map(|team| farm.get_client_config_path(team)));
+        other_config_paths.retain(|path| *path != config_path);
+        if lists_workers {
+            report.workers =
+                Some(list_workers(&connection.client, &other_config_paths, RETRY_TIMEOUT).await?);
+        }
         add_other_teams(
-            &farm,
-            &config_path,
+            other_config_paths,
             RETRY_TIMEOUT,
             &mut report.queues,
             &mut report.blocked_teams,
@@ -275,6 +288,7 @@ async fn query_farm(
         error: result.as_ref().err().map(ToString::to_string),
         stores,
         fleet: result.as_ref().ok().map(|status| status.fleet),
+        workers: None,
         blocked_teams: (result
             .iter()
             .flat_map(|status| status.blocked_teams.clone()))
@@ -338,6 +352,7 @@ fn format_report(report: &FarmReport) -> String {
             format_quantity(fleet.job_count, "job"),
             format_quantity(fleet.lease_count, "lease"),
         ));
+        lines.extend(report.workers.iter().flatten().flat_map(format_worker));
         lines.push(format!(
             "Queue:{}",
             if report.queues.is_empty() {

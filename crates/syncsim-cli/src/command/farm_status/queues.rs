@@ -1,6 +1,6 @@
 //! A team sees only its own queue and certificate, so a farm's directory asks with each team's certificate.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use syncsim_farm::client::FarmClient;
@@ -11,7 +11,10 @@ use syncsim_farm::registry::Expiry;
 use tokio::task::JoinSet;
 
 /// Returns `None` if the certificate at `config_path` is unreadable, revoked or expired.
-fn create_team_client(config_path: &Path, retry_timeout: Duration) -> Option<FarmClient> {
+pub(super) fn create_team_client(
+    config_path: &Path,
+    retry_timeout: Duration,
+) -> Option<FarmClient> {
     let access = ClientConfig::load(config_path).ok()?.farm;
     let tls = TlsContext::load(&access).ok()?;
     if tls.is_revoked() || tls.get_own_expiry().has_passed() {
@@ -31,17 +34,15 @@ async fn query_team(config_path: &Path, retry_timeout: Duration) -> Option<FarmS
     client.get_farm_status().await.ok()
 }
 
-/// Adds the entries of the teams of `farm` to those that `queried_config_path` has got.
+/// Adds the entries of the teams of `config_paths` to those of the team that has been queried.
 pub(super) async fn add_other_teams(
-    farm: &FarmDirectory,
-    queried_config_path: &Path,
+    config_paths: Vec<PathBuf>,
     retry_timeout: Duration,
     queues: &mut Vec<TeamQueue>,
     blocked_teams: &mut Vec<BlockedTeam>,
 ) {
-    let teams = farm.list_teams();
-    let paths = teams.iter().map(|team| farm.get_client_config_path(team));
-    let queries: JoinSet<_> = (paths.filter(|path| path != queried_config_path))
+    let queries: JoinSet<_> = config_paths
+        .into_iter()
         .map(|path| async move { query_team(&path, retry_timeout).await })
         .collect();
     for status in queries.join_all().await.into_iter().flatten() {
