@@ -17,6 +17,7 @@
 //! | `disk` | The data directory |
 
 mod builds;
+mod clock;
 mod disk;
 mod error;
 mod metrics;
@@ -31,10 +32,11 @@ mod settings;
 mod state;
 mod timeline;
 
+pub use clock::WallClock;
 pub use disk::identity::{NodeIdentity, initialize_disk};
 pub use disk::{Disk, DiskFile};
 pub use error::StoreError;
-pub use node::{Node, NodeOptions, WallClock};
+pub use node::{Node, NodeOptions};
 pub use peer::{PeerChannel, PeerTransport};
 pub use server::{
     has_complete_data, initialize_store, record_orderly_stop, run_store, run_store_with_settings,

@@ -15,10 +15,10 @@ use syncsim_farm::message::{
 };
 use syncsim_farm::record::ShrinkResult;
 use syncsim_problems::{FailureSet, FoundProblem, Origin, find_problems};
+use syncsim_report::group::order_groups;
 use syncsim_runner::failure::{Failure, FailureGroupKey, ShrunkFailure};
 
 use super::input::{CampaignInput, parse_document};
-use super::status::list_ordered_groups;
 use crate::error::CliResult;
 
 /// Later groups, which are the rarest variants of earlier ones, belong to no problem.
@@ -39,6 +39,12 @@ pub struct EstimatedProblem {
     /// The keys of its shrunk groups.
     #[serde(skip)]
     pub group_keys: BTreeSet<FailureGroupKey>,
+}
+
+pub(super) fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {
+    order_groups(status.failure_groups.iter().collect(), |group| {
+        (&group.key, group.failure_count)
+    })
 }
 
 /// It keeps each group's example, so that a later estimate requests only those of new groups.

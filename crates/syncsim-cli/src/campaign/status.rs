@@ -9,7 +9,6 @@ use syncsim_farm::message::{
     CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
     HarnessErrorGroup, SchedulingStatus,
 };
-use syncsim_report::group::order_groups;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds,
@@ -19,7 +18,7 @@ use syncsim_report::untested::{
 };
 use syncsim_runner::EngineDescription;
 
-use super::EstimatedProblem;
+use super::problems::{EstimatedProblem, list_ordered_groups};
 use super::progress::{describe_group, describe_workers};
 use crate::error::ExitStatus;
 use crate::terminal::{apply_style, get_status_style};
@@ -247,10 +246,4 @@ fn list_untested(status: &CampaignStatus) -> Vec<UntestedFeature> {
         }
         _ => Vec::new(),
     }
-}
-
-pub(super) fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {
-    order_groups(status.failure_groups.iter().collect(), |group| {
-        (&group.key, group.failure_count)
-    })
 }

@@ -11,6 +11,7 @@ use tokio::sync::SetOnce;
 
 use crate::builds::BuildFiles;
 use crate::builds::downloads::Downloads;
+use crate::clock::WallClock;
 use crate::disk::identity::{DiskPhase, NodeIdentity, claim_disk, write_identity_file};
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::{FatalError, StoreError};
@@ -28,9 +29,6 @@ use crate::settings::Settings;
 use crate::state::State;
 use crate::state::rows::Rows;
 use crate::timeline::files::TimelineFiles;
-
-/// Returns the milliseconds since the Unix epoch. Correctness never depends on it.
-pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 pub struct NodeOptions {
     pub identity: NodeIdentity,

@@ -21,7 +21,7 @@ use crate::scheduler::TICK_INTERVAL;
 use crate::state::admission::count_usable_bytes;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
-use crate::timeline::TimelineWriter;
+use crate::timeline::{Recorder, TimelineWriter};
 
 /// A leader that has not heard from a majority for this long stops answering.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -77,6 +77,13 @@ async fn lead_farm(
 ) -> Result<(), StoreError> {
     let (scheduler, task) = SchedulerHandle::new(node.config.scheduler, node.draw_random());
     drop(node.spawn_task(task));
+    let lease_timeout = node.config.scheduler.lease_timeout;
+    let recorder = Recorder::new(
+        vote.leader_id.term,
+        lease_timeout,
+        node.get_wall_clock(),
+        Instant::now(),
+    );
     let leadership = Arc::new(Leadership {
         raft: raft.clone(),
         vote,
@@ -84,7 +91,7 @@ async fn lead_farm(
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
         plan_sizes: node.plan_sizes.clone(),
-        timeline: TimelineWriter::new(node, vote.leader_id.term),
+        timeline: TimelineWriter::new(recorder, &node.peers),
         started_at: Instant::now(),
         inherits_leases,
         available_bytes: AtomicU64::new(0),
@@ -110,7 +117,7 @@ async fn lead_farm(
         biased;
         () = leadership.run_ticks(node) => {}
         result = leadership.run_housekeeping(node) => result?,
-        () = leadership.timeline.run_flushes(node) => {}
+        () = leadership.timeline.run_flushes(&node.timeline_files, &node.peers) => {}
     }
     tracing::info!("store node {node_id} is no longer the leader");
     node.leadership.end();

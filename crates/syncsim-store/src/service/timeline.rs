@@ -30,7 +30,7 @@ impl Node {
             snapshot = writer
                 .lock_recorder()
                 .create_snapshot(campaign, Instant::now());
-            writer.flush_frames(self).await;
+            writer.flush_frames(&self.timeline_files).await;
         }
         let mut page = self.timeline_files.read_page(campaign, offset).await?;
         if let (Some(snapshot), None) = (snapshot, page.next_offset) {

@@ -28,10 +28,10 @@ use syncsim_farm::message::{ExchangeRequest, ExchangeResponse};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use self::files::TimelineFiles;
 pub(crate) use self::recorder::Recorder;
-use crate::node::Node;
-use crate::peer::PeerChannel;
 use crate::peer::message::PeerRequest;
+use crate::peer::{PeerChannel, Peers};
 
 /// The resolution of the fleet's state, and how long only the leader and the worker have an event.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
@@ -79,10 +79,8 @@ pub(crate) struct TimelineWriter {
 }
 
 impl TimelineWriter {
-    pub fn new(node: &Node, term: u64) -> Self {
-        let lease_timeout = node.config.scheduler.lease_timeout;
-        let recorder = Recorder::new(term, lease_timeout, node.get_wall_clock(), Instant::now());
-        let peer_ids = node.peers.get_peer_ids().iter();
+    pub fn new(recorder: Recorder, peers: &Peers) -> Self {
+        let peer_ids = peers.get_peer_ids().iter();
         Self {
             recorder: Mutex::new(recorder),
             flush_lock: tokio::sync::Mutex::default(),
@@ -113,7 +111,7 @@ impl TimelineWriter {
     }
 
     /// Never returns. A slow disk or peer delays neither the other one nor the timeouts of workers.
-    pub async fn run_flushes(&self, node: &Node) {
+    pub async fn run_flushes(&self, files: &TimelineFiles, peers: &Peers) {
         let seal_chunks = async {
             loop {
                 sleep(FLUSH_INTERVAL).await;
@@ -124,25 +122,25 @@ impl TimelineWriter {
         let write_frames = async {
             loop {
                 self.frames_sealed.notified().await;
-                self.flush_frames(node).await;
+                self.flush_frames(files).await;
             }
         };
         let forwarders = self
             .forwarders
             .iter()
-            .map(|forwarder| forwarder.forward_frames(node));
+            .map(|forwarder| forwarder.forward_frames(peers));
         futures_util::join!(seal_chunks, write_frames, join_all(forwarders));
     }
 
     /// Returns when this node's files have every sealed chunk.
-    pub async fn flush_frames(&self, node: &Node) {
+    pub async fn flush_frames(&self, files: &TimelineFiles) {
         let _guard = self.flush_lock.lock().await;
         let frames = self.lock_recorder().take_frames();
         for forwarder in &self.forwarders {
             forwarder.backlog.lock().unwrap().add_frames(&frames);
             forwarder.frames_added.notify_one();
         }
-        node.timeline_files.append_frames(frames).await;
+        files.append_frames(frames).await;
     }
 }
 
@@ -163,10 +161,10 @@ impl Forwarder {
         }
     }
 
-    async fn forward_frames(&self, node: &Node) {
+    async fn forward_frames(&self, peers: &Peers) {
         loop {
             self.frames_added.notified().await;
-            if node.peers.get_version(self.peer) < Some(ProtocolVersion(5)) {
+            if peers.get_version(self.peer) < Some(ProtocolVersion(5)) {
                 continue;
             }
             let frames = Vec::from_iter(self.backlog.lock().unwrap().frames.iter().cloned());
@@ -176,7 +174,7 @@ impl Forwarder {
             }
             // If only the reply is lost, the node gets the frames twice, and the client ignores the copies.
             let request = PeerRequest::AppendTimelines { frames };
-            match node.peers.call(self.peer, PeerChannel::Bulk, request).await {
+            match peers.call(self.peer, PeerChannel::Bulk, request).await {
                 Ok(_) => self.backlog.lock().unwrap().remove_frames(frame_count),
                 Err(_) => sleep(RETRY_DELAY).await,
             }

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use self::campaigns::Recordings;
 use self::worker::WorkerEntry;
 use super::Frame;
-use crate::node::WallClock;
+use crate::clock::WallClock;
 
 /// The leader remembers which tasks this many lost workers have sent, in case they return.
 const MAX_DEPARTED_WORKER_COUNT: usize = 16_384;
