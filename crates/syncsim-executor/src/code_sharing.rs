@@ -8,9 +8,10 @@ use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_runner::composition::Composition;
 use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::session::{PlanSource, Session};
 use syncsim_runner::{Attempt, SHARES_CODE_KEY};
 
-use crate::{Build, Executor, ExecutorError, PlanSource};
+use crate::{Build, ExecutorError};
 
 /// Its value selects the [`CodeSharing`] of each new executor.
 const VARIABLE_NAME: &str = "SYNCSIM_CODE_SHARING";
@@ -40,7 +41,7 @@ pub enum CodeSharing {
 }
 
 impl CodeSharing {
-    pub(crate) fn from_environment() -> Result<Self, ExecutorError> {
+    fn from_environment() -> Result<Self, ExecutorError> {
         let value = std::env::var_os(VARIABLE_NAME).unwrap_or_default();
         match value.to_str() {
             Some("" | "never") => Ok(Self::Never),
@@ -124,50 +125,56 @@ fn combine_attempts(shared: &Attempt, mut separate: Attempt) -> Attempt {
     separate
 }
 
-impl Executor {
-    /// Overrides the value of the environment variable.
-    pub fn set_code_sharing(&mut self, code_sharing: CodeSharing) {
-        self.code_sharing = code_sharing;
-    }
+/// The mode of one executor, and what it has observed.
+pub(crate) struct SharingPolicy {
+    pub(crate) mode: CodeSharing,
+    pub(crate) counts: SharingCounts,
+    is_supported: bool,
+}
 
-    pub fn get_sharing_counts(&self) -> SharingCounts {
-        self.sharing_counts
+impl SharingPolicy {
+    pub(crate) fn new(build: &Build) -> Result<Self, ExecutorError> {
+        Ok(Self {
+            mode: CodeSharing::from_environment()?,
+            counts: SharingCounts::default(),
+            is_supported: can_share_code(build),
+        })
     }
 
     /// Returns the seed of `source` if its execution is to share code first.
     fn select_shared_seed(
         &mut self,
+        session: &mut Session,
         source: PlanSource<'_>,
     ) -> Result<Option<Seed>, ExecutorError> {
         let PlanSource::Seed(scenario, seed) = source else {
             return Ok(None);
         };
-        let is_selected = matches!(self.code_sharing, CodeSharing::ByPlan | CodeSharing::Always)
-            && self.sharing_counts.consecutive_fallback_count < MAX_FALLBACK_COUNT
-            && can_share_code(&self.build)
-            && (self.code_sharing == CodeSharing::Always
-                || is_large_plan(&self.generate_plan(scenario, seed)?));
+        let is_selected = matches!(self.mode, CodeSharing::ByPlan | CodeSharing::Always)
+            && self.counts.consecutive_fallback_count < MAX_FALLBACK_COUNT
+            && self.is_supported
+            && (self.mode == CodeSharing::Always
+                || is_large_plan(&session.generate_plan(scenario, seed)?));
         Ok(is_selected.then_some(seed))
     }
 
     /// Executes `source` with shared code where [`CodeSharing`] selects that.
     pub(crate) fn execute_with_fallback(
         &mut self,
+        session: &mut Session,
         source: PlanSource<'_>,
         settings: TaskSettings,
     ) -> Result<Attempt, ExecutorError> {
-        let Some(seed) = self.select_shared_seed(source)? else {
-            return self.session.execute_to_end(source, settings, |_| {});
+        let Some(seed) = self.select_shared_seed(session, source)? else {
+            return session.execute_to_end(source, settings, |_| {});
         };
         let shared_settings = TaskSettings {
             shares_code: true,
             ..settings
         };
-        let shared = self
-            .session
-            .execute_to_end(source, shared_settings, |_| {})?;
+        let shared = session.execute_to_end(source, shared_settings, |_| {})?;
         let shared_result = find_comparable_result(&shared);
-        let counts = &mut self.sharing_counts;
+        let counts = &mut self.counts;
         counts.execution_count += 1;
         counts.consecutive_fallback_count = match shared_result {
             Some(_) => 0,
@@ -178,7 +185,7 @@ impl Executor {
             return Ok(shared);
         }
         counts.repetition_count += 1;
-        let separate = self.session.execute_to_end(source, settings, |_| {})?;
+        let separate = session.execute_to_end(source, settings, |_| {})?;
         Ok(combine_attempts(&shared, separate))
     }
 }

@@ -13,7 +13,7 @@ use syncsim_runner::{
     Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
 };
 
-use crate::code_sharing::{CodeSharing, SharingCounts};
+use crate::code_sharing::{CodeSharing, SharingCounts, SharingPolicy};
 use crate::confinement::explain_start_error;
 use crate::extraction::Extraction;
 use crate::native::NativeRunner;
@@ -29,8 +29,7 @@ pub struct Executor {
     pub(crate) session: Session,
     /// The CPU time that other runners have spent on its behalf.
     added_cpu_micros: u64,
-    pub(crate) code_sharing: CodeSharing,
-    pub(crate) sharing_counts: SharingCounts,
+    sharing: SharingPolicy,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
     locates_hang: bool,
@@ -105,8 +104,7 @@ impl Executor {
             build: build.clone(),
             session,
             added_cpu_micros: 0,
-            code_sharing: CodeSharing::from_environment()?,
-            sharing_counts: SharingCounts::default(),
+            sharing: SharingPolicy::new(build)?,
             mechanisms: report.mechanisms,
             shows_output: false,
             locates_hang: true,
@@ -149,6 +147,15 @@ impl Executor {
         self.locates_hang = is_located;
     }
 
+    /// Overrides the value of the environment variable.
+    pub fn set_code_sharing(&mut self, code_sharing: CodeSharing) {
+        self.sharing.mode = code_sharing;
+    }
+
+    pub fn get_sharing_counts(&self) -> SharingCounts {
+        self.sharing.counts
+    }
+
     pub fn get_abort_handle(&self) -> AbortHandle {
         self.abort_handle.clone()
     }
@@ -169,10 +176,12 @@ impl Executor {
         let settings = TaskSettings {
             shows_output: self.shows_output,
             locates_hang: self.locates_hang,
-            shares_code: self.code_sharing == CodeSharing::Unchecked,
+            shares_code: self.sharing.mode == CodeSharing::Unchecked,
             ..create_settings(limits)
         };
-        let attempt = self.execute_with_fallback(source, settings)?;
+        let attempt = self
+            .sharing
+            .execute_with_fallback(&mut self.session, source, settings)?;
         Extraction::check_content(&self.build, &attempt)?;
         Ok(attempt)
     }
@@ -186,7 +195,7 @@ impl Executor {
     ) -> Result<Option<Attempt>, ExecutorError> {
         let settings = TaskSettings {
             streams_trace: true,
-            shares_code: self.code_sharing == CodeSharing::Unchecked,
+            shares_code: self.sharing.mode == CodeSharing::Unchecked,
             shows_output: self.shows_output,
             locates_hang: self.locates_hang,
             ..create_settings(limits)
