@@ -27,4 +27,4 @@ pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 8;
+pub const GATE_VERSION: u32 = 9;

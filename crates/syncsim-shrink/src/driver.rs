@@ -5,11 +5,14 @@ use std::rc::Rc;
 use syncsim_core::plan::Plan;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
+use crate::executor::CandidateExecutor;
+use crate::options::{ShrinkDepth, ShrinkOptions};
+use crate::passes;
 use crate::prediction::predict_candidates;
 use crate::search::{FailingPlan, Origin, Request, Search, Stopped};
+use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
 use crate::state::{Execution, ShrinkState, hash_plan};
 use crate::verification::{Mismatch, verify_results};
-use crate::{CandidateExecutor, ShrinkOptions, passes};
 
 pub(crate) struct Driver<'a, X> {
     pub executor: &'a mut X,
@@ -40,7 +43,8 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         let Some(failing_plan) = FailingPlan::new(plan.clone(), execution) else {
             return Ok(Err(Mismatch::OriginalPlan(Box::new(result))));
         };
-        (self.executor).set_last_stage(failing_plan.symptom.last_stage);
+        self.executor
+            .set_last_stage(failing_plan.symptom.last_stage);
         let (status, best) = self.run_search(&Origin {
             contract: self.executor.get_contract(),
             failing_plan: Rc::new(failing_plan),
@@ -65,45 +69,61 @@ impl<X: CandidateExecutor> Driver<'_, X> {
     }
 
     fn run_search(&mut self, origin: &Origin) -> Result<(ShrinkStatus, FailingPlan), X::Error> {
-        let mut executor_error = None;
+        // The best plan grows while a pass replaces random faults with explicit ones.
+        let mut smallest = origin.failing_plan.clone();
+        let mut early_end = None;
         let mut execute = |request: Request<'_>| {
-            if executor_error.is_some() {
+            if early_end.is_some() {
                 return Err(Stopped);
             }
-            let execution = self.get_execution(origin, request).map_err(|error| {
-                executor_error = Some(error);
-                Stopped
-            })?;
-            self.count_execution(execution.event_count);
-            Ok(execution)
+            if request.best.plan.steps.len() <= smallest.plan.steps.len() {
+                smallest = request.best.clone();
+            }
+            match self.find_execution(origin, request, &smallest.plan) {
+                Ok(Some(execution)) => {
+                    self.count_execution(execution.event_count);
+                    Ok(execution)
+                }
+                result => {
+                    early_end = Some(result.map(drop));
+                    Err(Stopped)
+                }
+            }
         };
         let mut search = Search::new(&mut execute, origin, &[]);
         let status = passes::run_passes(&mut search, origin.options);
         let best = search.into_best();
-        executor_error.map_or(Ok((status, best)), Err)
+        match early_end {
+            None => Ok((status, best)),
+            Some(result) => result.map(|()| (ShrinkStatus::Partial, Rc::unwrap_or_clone(smallest))),
+        }
     }
 
-    /// Returns the saved execution of `request`, or executes it.
-    fn get_execution(
+    /// Returns the saved execution of `request`, or executes it. Returns `None` if the search ends.
+    fn find_execution(
         &mut self,
         origin: &Origin,
         request: Request<'_>,
-    ) -> Result<Execution, X::Error> {
+        smallest_plan: &Plan,
+    ) -> Result<Option<Execution>, X::Error> {
+        if origin.options.depth == ShrinkDepth::Coarse
+            && smallest_plan.steps.len() <= MAX_ACCEPTABLE_STEP_COUNT
+        {
+            return Ok(None);
+        }
         let plan_hash = hash_plan(request.plan);
         if let Some(execution) = self.state.find_execution(request.index, plan_hash) {
-            return Ok(execution.clone());
+            return Ok(Some(execution.clone()));
         }
-        self.executor
-            .save_progress(&self.state, &request.best.plan)?;
+        self.executor.save_progress(&self.state, smallest_plan)?;
+        if self.executor.should_stop() {
+            return Ok(None);
+        }
         if let count @ 1.. = self.executor.get_prefetch_count(request.plan)
             && request.recording.is_none()
         {
-            self.executor.prefetch_candidates(predict_candidates(
-                origin,
-                &self.state,
-                &request,
-                count,
-            ));
+            let plans = predict_candidates(origin, &self.state, &request, count);
+            self.executor.prefetch_candidates(plans);
         }
         let mut recording = request.recording;
         let result = self
@@ -112,7 +132,7 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         let execution = Execution::new(result.as_ref(), recording);
         self.state
             .set_execution(request.index, plan_hash, execution.clone());
-        Ok(execution)
+        Ok(Some(execution))
     }
 
     fn count_execution(&mut self, event_count: Option<u64>) {

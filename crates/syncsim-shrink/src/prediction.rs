@@ -96,6 +96,7 @@ fn list_rejected_candidates(
         }
         Ok(Execution {
             event_count: Some(next.best.event_count),
+            edit_count: next.best.edit_count,
             symptom: (decisions.get(position) == Some(&true)).then(|| next.best.symptom.clone()),
             recording: None,
         })

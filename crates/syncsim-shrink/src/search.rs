@@ -11,14 +11,18 @@ use syncsim_core::result::Witness;
 use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
-use super::ShrinkOptions;
 use super::candidate::{has_permitted_edit, respects_client_kinds, sort_edit_ids};
+use super::options::{EngineHost, ShrinkOptions};
 use super::recording::{ExecutedEdit, Recording};
 use super::state::{Execution, Symptom, hash_plan};
 
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
 const WORK_PER_STEP: u64 = 4;
+/// These replace `WORK_PER_EXECUTION` for [`EngineHost::Processes`]. Its smallest candidate takes
+/// 0.25 s or more, so the base budget would otherwise last for hours.
+const WORK_PER_HOST_START: u64 = 5_000;
+const WORK_PER_CLIENT_START: u64 = 500;
 /// The budget is this multiple of the original plan's work, plus `BASE_WORK_BUDGET`.
 const WORK_BUDGET_FACTOR: u64 = 50;
 const BASE_WORK_BUDGET: u64 = 40_000_000;
@@ -42,7 +46,7 @@ pub(super) struct Request<'a> {
     pub index: usize,
     pub plan: &'a Plan,
     pub recording: Option<Recording>,
-    pub best: &'a FailingPlan,
+    pub best: &'a Rc<FailingPlan>,
     /// The attempts that this search has made so far.
     pub attempts: &'a [Attempt],
 }
@@ -54,6 +58,7 @@ pub(super) struct FailingPlan {
     pub plan: Plan,
     pub symptom: Symptom,
     pub event_count: u64,
+    pub edit_count: u32,
 }
 
 impl FailingPlan {
@@ -63,8 +68,17 @@ impl FailingPlan {
             plan,
             symptom: execution.symptom?,
             event_count: execution.event_count?,
+            edit_count: execution.edit_count,
         })
     }
+}
+
+/// What a candidate that has another failure shares with the best plan. Others have the default.
+#[derive(Clone, Copy, Default)]
+pub(super) struct NearMiss {
+    /// The index of its own witness edit among its sorted steps.
+    pub witness_index: Option<usize>,
+    pub has_same_oracle: bool,
 }
 
 /// The effect of one call of [`Search::try_plan`].
@@ -73,7 +87,7 @@ pub(super) struct Attempt {
     /// `None` if there was no new and valid candidate.
     pub plan_hash: Option<u128>,
     pub accepted_plan: SearchResult<Option<Rc<FailingPlan>>>,
-    other_witness_index: Option<usize>,
+    near_miss: NearMiss,
     remaining_work: u64,
     execution_count: usize,
 }
@@ -89,6 +103,7 @@ pub(super) struct Origin {
 pub(super) struct Search<'a, 'e> {
     execute: &'a mut Execute<'e>,
     pub contract: &'a Contract,
+    host: EngineHost,
     best: Rc<FailingPlan>,
     /// The last plan before a pass added steps, unless the best plan has become as small again.
     smaller_plan: Option<Rc<FailingPlan>>,
@@ -97,8 +112,10 @@ pub(super) struct Search<'a, 'e> {
     /// The attempts of an equal search, which this one repeats without building their plans.
     known_attempts: std::slice::Iter<'a, Attempt>,
     attempts: Vec<Attempt>,
-    /// If the latest candidate had another failure, the index of that one's witness edit among its sorted steps.
-    other_witness_index: Option<usize>,
+    /// That of the latest candidate.
+    near_miss: NearMiss,
+    /// How many fired faults the latest plan had whose explicit form stayed too large.
+    pub rejected_fault_count: Option<usize>,
     next_step_id: u32,
     random_key: RandomKey,
     remaining_work: u64,
@@ -116,7 +133,7 @@ impl<'a, 'e> Search<'a, 'e> {
         let FailingPlan {
             plan, event_count, ..
         } = &*origin.failing_plan;
-        let factor = if origin.options.is_thorough {
+        let factor = if origin.options.is_thorough() {
             THOROUGH_BUDGET_FACTOR
         } else {
             1
@@ -124,16 +141,19 @@ impl<'a, 'e> Search<'a, 'e> {
         Self {
             execute,
             contract: &origin.contract,
+            host: origin.options.host,
             best: origin.failing_plan.clone(),
             smaller_plan: None,
             tried_plans: BTreeSet::from([origin.plan_hash]),
             known_attempts: known_attempts.iter(),
             attempts: Vec::new(),
-            other_witness_index: None,
+            near_miss: NearMiss::default(),
+            rejected_fault_count: None,
             next_step_id: find_unused_step_id(plan),
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
-                * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, *event_count)),
+                * (BASE_WORK_BUDGET
+                    + WORK_BUDGET_FACTOR * compute_work(origin.options.host, plan, *event_count)),
             reserved_work: 0,
             execution_count: 1,
         }
@@ -163,8 +183,17 @@ impl<'a, 'e> Search<'a, 'e> {
             .collect()
     }
 
-    pub fn get_other_witness_index(&self) -> Option<usize> {
-        self.other_witness_index
+    pub fn get_near_miss(&self) -> NearMiss {
+        self.near_miss
+    }
+
+    /// Returns how many edits of the best plan ran before it failed.
+    pub fn get_executed_edit_count(&self) -> u32 {
+        self.best.edit_count
+    }
+
+    pub fn compute_best_work(&self) -> u64 {
+        compute_work(self.host, &self.best.plan, self.best.event_count)
     }
 
     pub fn get_remaining_work(&self) -> u64 {
@@ -225,7 +254,7 @@ impl<'a, 'e> Search<'a, 'e> {
             }
         };
         self.tried_plans.extend(attempt.plan_hash);
-        self.other_witness_index = attempt.other_witness_index;
+        self.near_miss = attempt.near_miss;
         self.remaining_work = attempt.remaining_work;
         self.execution_count = attempt.execution_count;
         let Some(failing_plan) = attempt.accepted_plan? else {
@@ -247,11 +276,11 @@ impl<'a, 'e> Search<'a, 'e> {
             .map(|plan| (hash_plan(&plan), plan))
             .filter(|(hash, _)| !self.tried_plans.contains(hash))
             .unzip();
-        self.other_witness_index = None;
+        self.near_miss = NearMiss::default();
         Attempt {
             plan_hash,
             accepted_plan: candidate.map_or(Ok(None), |plan| self.judge_candidate(plan)),
-            other_witness_index: self.other_witness_index,
+            near_miss: self.near_miss,
             remaining_work: self.remaining_work,
             execution_count: self.execution_count,
         }
@@ -266,8 +295,11 @@ impl<'a, 'e> Search<'a, 'e> {
             return Ok(Some(Rc::new(failing)));
         }
         let witness = failing.symptom.witness.edit.map(|edit| StepId(edit.0));
-        self.other_witness_index =
-            (failing.plan.steps.iter()).position(|step| Some(step.id) == witness);
+        let mut steps = failing.plan.steps.iter();
+        self.near_miss = NearMiss {
+            witness_index: steps.position(|step| Some(step.id) == witness),
+            has_same_oracle: failing.symptom.oracle == self.best.symptom.oracle,
+        };
         Ok(None)
     }
 
@@ -292,13 +324,22 @@ impl<'a, 'e> Search<'a, 'e> {
         &mut self,
         explore: impl FnOnce(&mut Self) -> SearchResult,
     ) -> SearchResult<bool> {
+        self.try_exploration_below(self.best.plan.steps.len(), explore)
+    }
+
+    /// Like [`Search::try_exploration`], for a result of fewer than `step_limit` steps.
+    pub fn try_exploration_below(
+        &mut self,
+        step_limit: usize,
+        explore: impl FnOnce(&mut Self) -> SearchResult,
+    ) -> SearchResult<bool> {
         let previous = self.best.clone();
         let result = explore(self);
-        let is_smaller = self.best.plan.steps.len() < previous.plan.steps.len();
-        if !is_smaller {
+        let is_kept = self.best.plan.steps.len() < step_limit;
+        if !is_kept {
             self.replace_best(previous);
         }
-        result.map(|()| is_smaller)
+        result.map(|()| is_kept)
     }
 
     /// Runs `run_pass` on `percent` of the budget that is available. Returns false if it stopped.
@@ -345,8 +386,7 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Replaces the exhausted budget with a small one.
     pub fn renew_budget(&mut self) {
-        self.remaining_work =
-            FINAL_BUDGET_FACTOR * compute_work(&self.best.plan, self.best.event_count);
+        self.remaining_work = FINAL_BUDGET_FACTOR * self.compute_best_work();
     }
 
     fn execute_bounded(
@@ -376,7 +416,7 @@ impl<'a, 'e> Search<'a, 'e> {
         // An execution without a result has used a whole timeout.
         let work = (execution.event_count)
             .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |count| {
-                compute_work(plan, count)
+                compute_work(self.host, plan, count)
             });
         self.remaining_work = self.remaining_work.saturating_sub(work);
         Ok(execution)
@@ -392,6 +432,12 @@ fn find_unused_step_id(plan: &Plan) -> u32 {
     ids.max().unwrap_or(0)
 }
 
-fn compute_work(plan: &Plan, event_count: u64) -> u64 {
-    WORK_PER_EXECUTION + WORK_PER_STEP * plan.steps.len() as u64 + event_count
+fn compute_work(host: EngineHost, plan: &Plan, event_count: u64) -> u64 {
+    let fixed_work = match host {
+        EngineHost::Linked => WORK_PER_EXECUTION,
+        EngineHost::Processes => {
+            WORK_PER_HOST_START + WORK_PER_CLIENT_START * plan.clients.len() as u64
+        }
+    };
+    fixed_work + WORK_PER_STEP * plan.steps.len() as u64 + event_count
 }

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::recording::Recording;
 
 /// Rises when the encoding of [`ShrinkState`] changes.
-const STATE_VERSION: u32 = 1;
+const STATE_VERSION: u32 = 2;
 /// A runner may report any count. No execution reaches this one, and no budget or limit overflows with it.
 const MAX_EVENT_COUNT: u64 = 1 << 48;
 
@@ -56,6 +56,7 @@ impl From<&Violation> for Symptom {
 pub(crate) struct Execution {
     /// `None` if it ended without a result.
     pub event_count: Option<u64>,
+    pub edit_count: u32,
     pub symptom: Option<Symptom>,
     pub recording: Option<Recording>,
 }
@@ -68,10 +69,19 @@ impl Execution {
         });
         Self {
             event_count: result.map(|result| result.event_count.min(MAX_EVENT_COUNT)),
+            edit_count: result.map_or(0, |result| result.edit_count),
             symptom,
             recording,
         }
     }
+}
+
+/// What a search needs to know of the original plan's execution. A verdict has it.
+#[derive(Clone, Copy, Debug)]
+pub struct OriginalFailure<'a> {
+    pub violation: &'a Violation,
+    pub event_count: u64,
+    pub edit_count: u32,
 }
 
 /// The progress of one search. A search that resumes from it has the outcome of an uninterrupted one.
@@ -86,6 +96,19 @@ impl ShrinkState {
     pub fn from_original_result(plan: &Plan, result: &ExecutionResult) -> Self {
         Self {
             executions: vec![(hash_plan(plan), Execution::new(Some(result), None))],
+        }
+    }
+
+    /// Like [`Self::from_original_result`]. No text of the violation may be truncated.
+    pub fn from_original_failure(plan: &Plan, failure: OriginalFailure<'_>) -> Self {
+        let execution = Execution {
+            event_count: Some(failure.event_count.min(MAX_EVENT_COUNT)),
+            edit_count: failure.edit_count,
+            symptom: Some(failure.violation.into()),
+            recording: None,
+        };
+        Self {
+            executions: vec![(hash_plan(plan), execution)],
         }
     }
 

@@ -31,7 +31,7 @@ pub use self::dispatcher::{DispatchOptions, Dispatcher, OwnedQueue, map_concurre
 pub use self::event::{EventSink, TaskEnd, TaskEvent, TaskPurpose};
 pub use self::execution::run_task;
 pub use self::queue::{PendingTask, RetryOutcome, TaskCounts, TaskQueue, start_executor};
-pub use self::shrink::failure::{resume_shrink, shrink_plan};
+pub use self::shrink::failure::{ProgressObserver, resume_shrink, shrink_plan};
 pub use self::shrink::hang::shrink_hang;
 pub use self::shrink::result::ShrinkResult;
 pub use self::shrink::state_file::ShrinkStateFile;

@@ -114,6 +114,7 @@ impl Team {
             seeds: SeedRange { first, count },
             execution_count: random.choose(&[1, 2, 2]),
             max_shrink_count: random.choose(&[None, None, Some(2)]),
+            shrink_timeout_millis: None,
             environment: create_environment(),
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion::CURRENT,

@@ -67,6 +67,7 @@ async fn wait_for_verdicts(team: &Team, name: &str, campaign: FleetCampaign) -> 
         },
         execution_count: 2,
         max_shrink_count: (!campaign.shrinks_failures).then_some(0),
+        shrink_timeout_millis: None,
         ..team.draw_spec(name, build.expect("the client retries forever"))
     };
     submit_and_wait(team, &spec).await

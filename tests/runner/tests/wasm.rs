@@ -13,7 +13,7 @@ use syncsim_executor::{Build, Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::{Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 
 use crate::fixture::*;
 
@@ -249,7 +249,7 @@ fn order_dependent_failure_is_shrunk_and_recognized() {
         .find(|&source| execute_source(&mut executor, source).outcome != Outcome::Pass)
         .unwrap();
     let queue = start_wasm_executor("action=fail_by_hash_order").into();
-    let outcome = syncsim_task::shrink_plan(&queue, source, limits, ShrinkOptions::default());
+    let outcome = syncsim_task::shrink_plan(&queue, source, limits, ShrinkDepth::Fine);
     let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
         panic!("expected a shrunk failure: {outcome:?}");
     };

@@ -10,7 +10,7 @@ use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
 use syncsim_runner::{Attempt, ExecutionLimits};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::{InlineBackend, SharedExecutor, shrink_plan};
 
 static REFERENCE_BUILD: LazyLock<Build> = LazyLock::new(|| exit_on_error(Build::open_reference()));
@@ -51,13 +51,7 @@ impl Runner {
         let limits = ExecutionLimits::default();
         self.measure_cpu_time(|runner| {
             let queue = InlineBackend::new(runner.0.clone(), 0).into();
-            exit_on_error(shrink_plan(
-                &queue,
-                source,
-                limits,
-                ShrinkOptions::default(),
-            ))
-            .ok()
+            exit_on_error(shrink_plan(&queue, source, limits, ShrinkDepth::Fine)).ok()
         })
     }
 

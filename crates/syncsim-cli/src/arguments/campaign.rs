@@ -42,6 +42,9 @@ pub struct SpecArguments {
     /// Shrink at most this many failures [default: all]
     #[arg(long, value_name = "COUNT")]
     pub max_shrink_count: Option<u64>,
+    /// End each shrink after this time, with its smallest plan so far [default: no limit]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub shrink_timeout: Option<Duration>,
     /// A label for `campaign list` [default: the names of the engine and the scenario]
     #[arg(long)]
     pub name: Option<String>,

@@ -86,6 +86,9 @@ pub struct ShrinkArguments {
     /// The failure file to write [default: FAILURE_FILE itself]
     #[arg(long, value_name = "FILE", required_unless_present = "path")]
     pub output: Option<PathBuf>,
+    /// End the search after this time, and write its smallest plan so far
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub shrink_timeout: Option<Duration>,
     /// Print the failure file instead of an explanation
     #[arg(long)]
     pub json: bool,

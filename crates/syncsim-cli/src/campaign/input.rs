@@ -66,6 +66,9 @@ impl CampaignInput {
             seeds,
             execution_count: arguments.execution_count,
             max_shrink_count: arguments.max_shrink_count,
+            shrink_timeout_millis: arguments
+                .shrink_timeout
+                .map(|timeout| timeout.as_millis() as u64),
             environment: (&description).into(),
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
             protocol_version: ProtocolVersion::CURRENT,

@@ -1,17 +1,19 @@
 //! `syncsim shrink`.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{ExecutionResult, Outcome};
-use syncsim_executor::Build;
+use syncsim_executor::{Build, PlanSource};
 use syncsim_gate::is_shrunk_against_baseline;
 use syncsim_report::text::{escape_json, escape_lines, format_quantity};
 use syncsim_runner::FailedAttempt;
-use syncsim_runner::failure::{Failure, FailureSignature, ShrunkFailure, Symptom, is_same_failure};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
+use syncsim_runner::failure::{
+    Failure, FailureSignature, ShrinkStatus, ShrunkFailure, Symptom, is_same_failure,
+};
+use syncsim_shrink::{ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
 use crate::campaign::Watchdog;
@@ -19,11 +21,10 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::rewrite_kinds;
 use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path};
 use crate::replay::{
-    Replay, ReplaySubject, ShrinkProgress, SubjectLoader, find_saved_build, format_replay,
+    Pause, Replay, ReplaySubject, ShrinkProgress, SubjectLoader, find_saved_build, format_replay,
+    open_state_file,
 };
 use crate::terminal::{print_diagnostic, print_line};
-
-const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
 
 pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let _watchdog = Watchdog::start(
@@ -56,11 +57,20 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
                 .to_owned(),
         ));
     }
+    select_unfinished_search(&mut subject, &path)?;
     subject.select_failing_variant()?;
     let (outcome, result) = find_failing_plan(&mut subject)?;
+    let mut output = FailureOutput {
+        path,
+        whole_plan_result: None,
+    };
     let shrunk = match (&outcome, &result) {
         (Outcome::Fail(_), Some(result)) => {
-            shrink_failure(&subject, result, &path, arguments.jobs.get_count())?
+            output.whole_plan_result = match subject.get_shrunk_failure() {
+                None => Some((outcome.clone(), result.trace_hash)),
+                Some(_) => find_whole_plan_result(&mut subject)?,
+            };
+            shrink_failure(&subject, result, &output, arguments)?
         }
         (Outcome::HarnessError(error), None) if !has_result_on_build(&subject) => {
             print_diagnostic(escape_lines(
@@ -82,37 +92,15 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
             )));
         }
     };
-    let whole_plan_result = match subject.get_shrunk_failure() {
-        None => result.map(|result| (outcome, result.trace_hash)),
-        Some(_) if result.is_some() => find_whole_plan_result(&mut subject)?,
-        Some(_) => None,
-    };
-    let (violation, trace_hash) = match whole_plan_result {
-        Some((Outcome::Fail(violation), trace_hash)) => (*violation, trace_hash),
-        _ => (shrunk.violation.clone(), TraceHash::default()),
-    };
-    let problem_members = list_problem_members(&subject, &shrunk)?;
+    let steps = format_quantity(shrunk.plan.steps.len() as u64, "step");
+    let executions = format_quantity(shrunk.execution_count.into(), "execution");
+    let failure = output.save_failure(&subject, shrunk)?;
+    let path = output.path;
     print_diagnostic(format_args!(
-        "Shrunk to {} in {}; saved in {}\n",
-        format_quantity(shrunk.plan.steps.len() as u64, "step"),
-        format_quantity(shrunk.execution_count.into(), "execution"),
+        "Shrunk to {steps} in {executions}; saved in {}\n",
         path.display()
     ));
-    let failure = Failure {
-        seed: subject.seed,
-        build: subject.engine.build.get_digest(),
-        engine_options: Some(subject.engine.build.get_options().clone()),
-        scenario: subject.scenario.clone(),
-        violation,
-        trace_hash,
-        shrunk_failure: Some(shrunk),
-        problem_members,
-    };
-    save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();
-    let mut file = AtomicFile::create_with_parents(&path)?;
-    file.write_bytes(text.as_bytes())?;
-    file.commit()?;
     let subject = subject.replace_failure(path, failure);
     let replay = Replay::execute(&subject, true)?;
     print_line(if arguments.json {
@@ -127,6 +115,57 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     } else {
         ExitStatus::HarnessError
     })
+}
+
+/// The failure file that the command writes, once or several times.
+struct FailureOutput {
+    path: PathBuf,
+    /// What the seed's whole plan gives, for the top level of the file.
+    whole_plan_result: Option<(Outcome, TraceHash)>,
+}
+
+impl FailureOutput {
+    fn save_failure(&self, subject: &ReplaySubject, shrunk: ShrunkFailure) -> CliResult<Failure> {
+        let (violation, trace_hash) = match &self.whole_plan_result {
+            Some((Outcome::Fail(violation), trace_hash)) => ((**violation).clone(), *trace_hash),
+            _ => (shrunk.violation.clone(), TraceHash::default()),
+        };
+        let failure = Failure {
+            seed: subject.seed,
+            build: subject.engine.build.get_digest(),
+            engine_options: Some(subject.engine.build.get_options().clone()),
+            scenario: subject.scenario.clone(),
+            violation,
+            trace_hash,
+            problem_members: list_problem_members(subject, &shrunk)?,
+            shrunk_failure: Some(shrunk),
+        };
+        save_build(&self.path, &subject.engine.build)?;
+        let mut file = AtomicFile::create_with_parents(&self.path)?;
+        file.write_bytes(failure.to_json().as_bytes())?;
+        file.commit()?;
+        Ok(failure)
+    }
+}
+
+/// Selects the seed's whole plan if the file has an intermediate plan of a search that started from
+/// it, so that this search continues.
+fn select_unfinished_search(subject: &mut ReplaySubject, path: &Path) -> CliResult<()> {
+    let shrunk = subject.get_shrunk_failure();
+    let is_partial = shrunk.is_some_and(|shrunk| shrunk.status == ShrinkStatus::Partial);
+    if is_partial && subject.is_saved_build() == Some(true) && is_input_file(subject, path) {
+        let source = PlanSource::Seed(&subject.scenario, subject.seed);
+        let plan = subject.engine.resolve_plan(source)?;
+        let has_state = open_state_file(path, subject, &plan).load_state().is_some();
+        subject.select_original(has_state);
+    }
+    Ok(())
+}
+
+fn is_input_file(subject: &ReplaySubject, path: &Path) -> bool {
+    let input = subject.saved_failure.as_ref();
+    let input_path = input.and_then(|(path, _)| path.canonicalize().ok());
+    input_path.is_some() && input_path == path.canonicalize().ok()
 }
 
 /// Returns the members of the subject's file if `shrunk` has its symptom. They are symptoms too, and a shorter plan may
@@ -185,40 +224,58 @@ fn find_failing_plan(subject: &mut ReplaySubject) -> CliResult<(Outcome, Option<
     }
 }
 
-/// Returns what the seed's whole plan gives on the subject's build, for the top level of the new file.
+/// Returns what the seed's whole plan gives on the build of `subject`, whose shrunk plan is selected.
 fn find_whole_plan_result(subject: &mut ReplaySubject) -> CliResult<Option<(Outcome, TraceHash)>> {
     subject.select_original(true);
-    if subject.is_saved_build() == Some(true) {
-        return Ok((subject.get_saved_result())
-            .map(|(violation, hash)| (Outcome::Fail(Box::new(violation.clone())), hash)));
-    }
-    let replay = Replay::execute(subject, false)?;
-    Ok((replay.result).map(|result| (replay.outcome, result.trace_hash)))
+    let result = if subject.is_saved_build() == Some(true) {
+        let saved = subject.get_saved_result();
+        saved.map(|(violation, hash)| (Outcome::Fail(Box::new(violation.clone())), hash))
+    } else {
+        let replay = Replay::execute(subject, false)?;
+        replay
+            .result
+            .map(|result| (replay.outcome, result.trace_hash))
+    };
+    subject.select_original(false);
+    Ok(result)
 }
 
 /// Never replaces a plan with a longer one.
 fn shrink_failure(
     subject: &ReplaySubject,
     original_result: &ExecutionResult,
-    path: &Path,
-    job_count: usize,
+    output: &FailureOutput,
+    arguments: &ShrinkArguments,
 ) -> CliResult<ShrunkFailure> {
     let previous =
         (subject.get_shrunk_failure()).filter(|_| subject.is_saved_build() == Some(true));
     let engine = &subject.engine;
     let plan = engine.resolve_plan(subject.get_plan_source())?;
-    let initial_state = ShrinkState::from_original_result(&plan, original_result);
-    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, subject.limits);
-    engine.set_job_count(job_count);
-    let state = progress.load_state().unwrap_or(initial_state);
-    let shrunk = extract_shrunk_failure(engine.resume_shrink(
-        &plan,
-        subject.limits,
-        OPTIONS,
-        state,
-        &mut |state, best_plan| progress.save_progress(state, best_plan),
-    )?)?;
-    progress.remove_state();
+    engine.set_job_count(arguments.jobs.get_count());
+    // A search cannot continue once the file that has its first plan is replaced.
+    let is_resumable =
+        subject.get_shrunk_failure().is_none() || !is_input_file(subject, &output.path);
+    let file = open_state_file(&output.path, subject, &plan);
+    let mut progress = ShrinkProgress::new(file, arguments.shrink_timeout, is_resumable);
+    let mut state = progress
+        .load_state()
+        .unwrap_or_else(|| ShrinkState::from_original_result(&plan, original_result));
+    let (shrunk, is_timed_out) = loop {
+        let observe_progress = &mut |state: &_, plan: &_| progress.observe_progress(state, plan);
+        let result = engine.resume_shrink(&plan, subject.limits, state, observe_progress)?;
+        let shrunk = extract_shrunk_failure(result)?;
+        match progress.take_pause() {
+            Some(Pause::Publication(next_state)) => state = next_state,
+            pause => break (shrunk, pause.is_some()),
+        }
+        output.save_failure(subject, shrunk)?;
+    };
+    if is_timed_out {
+        print_diagnostic("--shrink-timeout has ended the search; the same command continues it");
+    }
+    if !is_timed_out || !is_resumable && shrunk.plan != plan {
+        progress.remove_state();
+    }
     let shorter_previous = previous.filter(|previous| {
         previous.plan.steps.len() < shrunk.plan.steps.len()
             && is_same_failure(&previous.violation, &shrunk.violation)

@@ -37,6 +37,8 @@ pub struct CampaignRecord {
     pub(super) seed_count: u64,
     pub(super) execution_count: u8,
     pub(super) max_shrink_count: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) shrink_timeout_millis: Option<u64>,
     pub environment: Environment,
     pub limits: ExecutionLimits,
     /// The digests of the result files by name, as of the last export.
@@ -70,6 +72,7 @@ impl CampaignRecord {
             seed_count: spec.seeds.count,
             execution_count: spec.execution_count,
             max_shrink_count: spec.max_shrink_count,
+            shrink_timeout_millis: spec.shrink_timeout_millis,
             environment: spec.environment.clone(),
             limits: spec.limits,
             file_digests: BTreeMap::new(),
@@ -123,7 +126,7 @@ impl CampaignRecord {
     }
 
     /// Returns the name and value of everything that makes it a different campaign.
-    fn list_properties(&self) -> [(&'static str, String); 11] {
+    fn list_properties(&self) -> [(&'static str, String); 12] {
         let Environment {
             platform,
             containment_level,
@@ -160,6 +163,11 @@ impl CampaignRecord {
                 "handler timeout",
                 format!("{}ms", self.limits.handler_timeout_millis),
             ),
+            (
+                "shrink timeout",
+                self.shrink_timeout_millis
+                    .map_or("unlimited".to_owned(), |millis| format!("{millis}ms")),
+            ),
         ]
     }
 
@@ -180,9 +188,14 @@ impl CampaignRecord {
 
     pub fn get_default_directory_name(&self) -> String {
         let mut properties = self.list_properties().to_vec();
-        // The names of earlier releases omit the last property.
-        if self.limits.handler_timeout_millis == ExecutionLimits::default().handler_timeout_millis {
+        // The names of earlier releases omit the properties that they did not have.
+        if self.shrink_timeout_millis.is_none() {
             properties.pop();
+            if self.limits.handler_timeout_millis
+                == ExecutionLimits::default().handler_timeout_millis
+            {
+                properties.pop();
+            }
         }
         let identity = format!("{properties:?} {:?}", self.campaign_id);
         Digest::from_content(identity.as_bytes()).to_string()[..12].to_owned()

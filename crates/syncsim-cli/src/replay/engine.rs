@@ -12,8 +12,10 @@ use syncsim_runner::{
     Attempt, ContainmentLevel, Divergence, EngineDescription, ExecutionLimits, FailedAttempt,
 };
 use syncsim_runner::{ExecutionReport, create_error_result};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
-use syncsim_task::{DispatchOptions, Fallback, OwnedQueue, TaskQueue, resume_shrink};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome, ShrinkState};
+use syncsim_task::{
+    DispatchOptions, Fallback, OwnedQueue, ProgressObserver, TaskQueue, resume_shrink,
+};
 use tokio::runtime::Runtime;
 
 use crate::campaign::{FarmConnection, WAITING_RETRY_TIMEOUT};
@@ -160,17 +162,16 @@ impl SubjectEngine {
         &self,
         plan: &Plan,
         limits: ExecutionLimits,
-        options: ShrinkOptions,
         state: ShrinkState,
-        save_progress: &mut dyn FnMut(&ShrinkState, &Plan),
+        observe_progress: ProgressObserver<'_>,
     ) -> ShrinkResult {
         self.check_result(resume_shrink(
             &self.queue,
             plan,
             limits,
-            options,
+            ShrinkDepth::Thorough,
             state,
-            save_progress,
+            observe_progress,
         ))
     }
 

@@ -17,7 +17,7 @@ use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_task::TaskQueue;
 
 pub use self::filter::TraceFilter;
-pub use self::shrink_progress::ShrinkProgress;
+pub use self::shrink_progress::{Pause, ShrinkProgress, open_state_file};
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};
 pub use self::text::{format_divergence, format_finding, format_replay, format_replay_line};
 pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};

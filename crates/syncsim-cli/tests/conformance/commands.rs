@@ -159,6 +159,26 @@ fn interrupted_shrink_leaves_no_temporary_file() {
 }
 
 #[test]
+fn interrupted_shrink_has_written_its_smallest_plan() {
+    let workspace = Workspace::new();
+    write_python_project(
+        &workspace,
+        "if request['type'] == 'apply_edit': import time; time.sleep(1); raise SystemExit(1)",
+    );
+    let mut command = workspace.start_command(
+        "shrink --engine engine --scenario scenario.toml --seed 0 --jobs 1 --output saved/0.json",
+    );
+    wait_until(|| workspace.get_path("saved/0.json").exists().then_some(()));
+    send_signal(command.get_process_id(), Signal::TERM);
+    command.wait_for_exit(Some(4));
+    assert_eq!(
+        workspace.read_json("saved/0.json")["shrunk_failure"]["status"],
+        "partial"
+    );
+    workspace.run_command("replay saved/0.json", 1);
+}
+
+#[test]
 fn exception_with_another_cause_is_a_regression() {
     let workspace = Workspace::new();
     let write_cause = |message: &str| {

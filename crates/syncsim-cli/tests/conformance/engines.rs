@@ -10,7 +10,7 @@ use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
 use syncsim_runner::ExecutionLimits;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, execute_source, find_failure,
@@ -99,12 +99,16 @@ fn lost_edit_shrinks_and_replays(project: &Project) {
     let (seed, violation) = find_failure(&mut executor, &scenario, 20);
     assert_eq!(violation.oracle, Oracle::Durability);
     let source = PlanSource::Seed(&scenario, seed);
-    let options = ShrinkOptions::default();
     let queue = project
         .start_executor(&[("defect", "ack_before_sync")])
         .unwrap()
         .into();
-    let outcome = syncsim_task::shrink_plan(&queue, source, ExecutionLimits::default(), options);
+    let outcome = syncsim_task::shrink_plan(
+        &queue,
+        source,
+        ExecutionLimits::default(),
+        ShrinkDepth::Fine,
+    );
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("{outcome:?}");
     };

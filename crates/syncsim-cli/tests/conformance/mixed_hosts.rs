@@ -6,7 +6,7 @@ use syncsim_executor::{Build, Executor, PlanSource, combine_versions};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
 use syncsim_runner::ExecutionLimits;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 
 use crate::engines::{NATIVE, PYTHON, TYPESCRIPT};
 use crate::project::{
@@ -74,7 +74,7 @@ fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
         &executor.into(),
         source,
         ExecutionLimits::default(),
-        ShrinkOptions::default(),
+        ShrinkDepth::Fine,
     );
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("{outcome:?}");

@@ -342,3 +342,47 @@ fn shrink_saves_a_repeatable_plan_that_replays() {
     assert_eq!(workspace.run_json_command(&by_seed, 0), failure);
     workspace.run_command("replay saved.json", 1);
 }
+
+#[test]
+fn shrink_timeout_gives_a_verified_partial_plan_from_which_the_command_continues() {
+    let workspace = Workspace::new();
+    let run =
+        "run --scenario small.toml --jobs 2 --seed-count 6 --engine-option bug=duplicate_applied";
+    let summary = workspace.run_json_command(
+        &format!("{run} --shrink-timeout 1ms --output-directory cut"),
+        1,
+    );
+    assert_eq!(summary["shrunk_count"], summary["fail_count"]);
+    let name = summary["failure_groups"][0]["failure_file"]
+        .as_str()
+        .unwrap();
+    let read_shrunk_failure = |path: &str| workspace.read_json(path)["shrunk_failure"].clone();
+    assert_eq!(
+        read_shrunk_failure(&format!("cut/{name}"))["status"],
+        "partial"
+    );
+    workspace.run_command(&format!("replay cut/{name}"), 1);
+    let output = workspace.run_command(&format!("{run} --output-directory cut"), 2);
+    assert_contains(&output.stderr, "its shrink timeout is 1ms");
+
+    // Both searches start from the seed's whole plan, and one replaces the file that it has read.
+    workspace.run_command(
+        &format!("{run} --max-shrink-count 0 --output-directory out"),
+        1,
+    );
+    let shrink = format!("shrink out/{name}");
+    workspace.run_command(&format!("{shrink} --output expected.json"), 0);
+    workspace.run_command(&format!("{shrink} --shrink-timeout 1ms"), 0);
+    assert_eq!(
+        read_shrunk_failure(&format!("out/{name}"))["status"],
+        "partial"
+    );
+    assert_contains(
+        &workspace.run_command(&shrink, 0).stderr,
+        "Continuing after",
+    );
+    assert_eq!(
+        read_shrunk_failure(&format!("out/{name}")),
+        read_shrunk_failure("expected.json")
+    );
+}

@@ -11,6 +11,7 @@ use super::{BuildKey, FarmError, TaskIndex};
 use crate::document::Document;
 use crate::encoding::{
     ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
+    since_version_5,
 };
 use crate::id::{CampaignId, Digest, SeedRange};
 use crate::identity::TeamName;
@@ -42,6 +43,9 @@ pub struct CampaignSpec {
     /// The submitter's version. The campaign needs a farm and workers that have at least this one.
     #[serde(default, with = "since_version_2")]
     pub protocol_version: ProtocolVersion,
+    /// After this time under one lease, a shrink ends with its smallest plan so far.
+    #[serde(default, with = "since_version_5")]
+    pub shrink_timeout_millis: Option<u64>,
 }
 
 /// The properties of a host that a build's trace hashes may depend on.
@@ -78,6 +82,7 @@ impl CampaignSpec {
             },
             execution_count: 1,
             max_shrink_count: Some(0),
+            shrink_timeout_millis: None,
             environment: build.environment,
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion(3),

@@ -14,10 +14,10 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::edit_values::change_edit;
 use super::steps::{remove_edit_chunks, remove_step_chunks};
-use super::{MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT};
 use crate::candidate::is_edit;
 use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
+use crate::sizes::{MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT};
 
 /// The most often sufficient size is first (journal/shrinker.md).
 const LARGE_EDIT_BYTES: [u32; 3] = [2_048, 256, 32_768];

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use syncsim_core::plan::Step;
 
-use super::MAX_SMALL_STEP_COUNT;
 use crate::candidate::is_edit;
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_SMALL_STEP_COUNT;
 
 /// The counts that are tried at each later time.
 const MAX_NEW_COUNT: u32 = 3;

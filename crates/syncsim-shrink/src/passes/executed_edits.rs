@@ -3,6 +3,8 @@
 //! An impossible edit, such as a move without a second item, falls back to another kind or item. Its
 //! planned kind would mislead the reader, and split one bug into a group for each planned kind.
 
+use std::collections::BTreeMap;
+
 use syncsim_core::id::StepId;
 use syncsim_core::plan::{Action, Plan, Step, action};
 
@@ -33,6 +35,22 @@ pub(super) fn restate_edits(search: &mut Search<'_, '_>) -> SearchResult {
     Ok(())
 }
 
+/// Restates all edits at once. Returns true if that has changed the best plan.
+///
+/// The item that an edit falls back to depends on all others, so in a large plan almost every
+/// removal would change it. Afterwards the edits of one item can be told from the rest.
+pub(super) fn pin_edit_targets(search: &mut Search<'_, '_>) -> SearchResult<bool> {
+    let edits = search.list_executed_edits()?;
+    search.try_change(|plan| {
+        let edits = BTreeMap::from_iter(edits.iter().map(|edit| (StepId(edit.id.0), edit)));
+        for step in &mut plan.steps {
+            if let Some(edit) = edits.get(&step.id) {
+                restate_step(step, edit);
+            }
+        }
+    })
+}
+
 fn is_misstated(plan: &Plan, edit: &ExecutedEdit) -> bool {
     let intent = (plan.find_step(StepId(edit.id.0))).and_then(|step| step.action.get_edit());
     intent.is_some_and(|intent| intent.kind != edit.kind || intent.target != edit.target)
@@ -40,11 +58,15 @@ fn is_misstated(plan: &Plan, edit: &ExecutedEdit) -> bool {
 
 fn restate_edit(plan: &mut Plan, edit: &ExecutedEdit) {
     if let Some(step) = plan.steps.iter_mut().find(|step| step.id.0 == edit.id.0) {
-        change_edit(step, |intent| {
-            intent.kind = edit.kind.clone();
-            intent.target = edit.target;
-        });
+        restate_step(step, edit);
     }
+}
+
+fn restate_step(step: &mut Step, edit: &ExecutedEdit) {
+    change_edit(step, |intent| {
+        intent.kind = edit.kind.clone();
+        intent.target = edit.target;
+    });
 }
 
 /// The failure may need the read with which the author looked for the planned target. A `read` step

@@ -11,6 +11,7 @@ use syncsim_core::trace::FiredFault;
 use crate::candidate::{is_keyed_fault, remove_steps};
 use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
 
 /// With more fired faults than this, the other passes must shrink the plan first.
 const MAX_FIRED_FAULT_COUNT: usize = 200_000;
@@ -56,6 +57,32 @@ pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult 
     if fired_faults.len() > MAX_FIRED_FAULT_COUNT {
         return Ok(());
     }
+    if search.get_plan().steps.len() > MAX_ACCEPTABLE_STEP_COUNT {
+        return replace_conditions(search, &fired_faults, has_random_latency);
+    }
+    // A failure that needs dozens of the fired faults rests on their timing. Removing them singly
+    // would take thousands of candidates, so a small plan keeps its random conditions instead. That
+    // is tried again only once the other passes have halved the faults.
+    let fault_count = fired_faults.len();
+    if search
+        .rejected_fault_count
+        .is_some_and(|count| fault_count > count / 2)
+    {
+        return Ok(());
+    }
+    let replace =
+        |search: &mut Search<'_, '_>| replace_conditions(search, &fired_faults, has_random_latency);
+    if !search.try_exploration_below(MAX_ACCEPTABLE_STEP_COUNT + 1, replace)? {
+        search.rejected_fault_count = Some(fault_count);
+    }
+    Ok(())
+}
+
+fn replace_conditions(
+    search: &mut Search<'_, '_>,
+    fired_faults: &[FiredFault],
+    has_random_latency: bool,
+) -> SearchResult {
     for includes_latency in [false, has_random_latency] {
         let included = fired_faults
             .iter()

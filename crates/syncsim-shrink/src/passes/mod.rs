@@ -4,6 +4,7 @@
 //! passes cut those in few executions, and the passes that need many executions come last.
 
 mod amplification;
+mod choices;
 mod client_kinds;
 mod client_merging;
 mod clients;
@@ -28,24 +29,20 @@ mod tabs;
 mod time_gaps;
 mod truncation;
 mod weaker_faults;
+mod windows;
 mod witness;
 
 use syncsim_runner::failure::ShrinkStatus;
 
 use self::executed_edits::restate_edits;
-use super::ShrinkOptions;
 use super::candidate::is_edit;
+use super::options::ShrinkOptions;
 use super::reduction::ChunkCounts;
 use super::search::{Search, SearchResult};
-
-/// Passes that try each step, client or gap on its own run only on plans up to this size.
-const MAX_SMALL_STEP_COUNT: usize = 128;
-/// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
-const MAX_READABLE_STEP_COUNT: usize = 12;
-/// Above this size after the coarse stage, amplification precedes the removal of single steps.
-const MAX_UNAMPLIFIED_STEP_COUNT: usize = 24;
-/// Above this size the passes run that may turn the failure into another one of the same kind.
-const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
+use super::sizes::{
+    MAX_ACCEPTABLE_STEP_COUNT, MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT,
+    MAX_UNAMPLIFIED_STEP_COUNT,
+};
 
 /// The shares of the available budget that removal may use before sampling gets its turn.
 const COARSE_BUDGET_PERCENT: u64 = 30;
@@ -61,6 +58,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
 }
 
 fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+    windows::find_failing_window(search)?;
     witness::slice_to_witness(search)?;
     search.run_with_budget(COARSE_BUDGET_PERCENT, reduce_large_plan);
     loop {
@@ -86,10 +84,22 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
     }
 }
 
+/// Tries the slices and windows of a large plan again, with the targets that its edits really have.
+fn slice_pinned_plan(search: &mut Search<'_, '_>) -> SearchResult {
+    if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT
+        && executed_edits::pin_edit_targets(search)?
+    {
+        windows::find_failing_window(search)?;
+        witness::slice_to_witness(search)?;
+    }
+    Ok(())
+}
+
 /// A plan that keeps many steps probably needs their volume. Removing them one by one would only
 /// find the threshold, so something stronger takes their place first.
 fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
     reduce_coarsely(search, ChunkCounts::new(1, 2))?;
+    slice_pinned_plan(search)?;
     let previous_edit_count = search.list_step_ids(is_edit).len();
     reduce_coarsely(search, ChunkCounts::new(4, 4))?;
     let edit_count = search.list_step_ids(is_edit).len();
@@ -123,7 +133,7 @@ fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) 
         simplify_and_remove_steps(search, options)?;
         let step_count = search.get_plan().steps.len();
         single_fault::replace_with_single_fault(search)?;
-        if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
+        if options.is_thorough() || step_count > MAX_READABLE_STEP_COUNT {
             counted_faults::remove_counted_edits(search)?;
             replace_volume(search)?;
             step_pairs::remove_step_pairs(search)?;
@@ -146,7 +156,7 @@ fn simplify_and_remove_steps(search: &mut Search<'_, '_>, options: ShrinkOptions
         let step_count = search.get_plan().steps.len();
         remove_finely(search)?;
         let plan = search.get_plan();
-        if *plan == previous_plan || (!options.is_thorough && plan.steps.len() == step_count) {
+        if *plan == previous_plan || (!options.is_thorough() && plan.steps.len() == step_count) {
             return Ok(());
         }
     }

@@ -9,9 +9,9 @@ use syncsim_core::plan::{Action, MessageFault, NetworkCondition, Plan, Step, act
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_core::trace::FiredFault;
 
-use super::MAX_SMALL_STEP_COUNT;
 use super::explicit_faults::create_fault_step;
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_SMALL_STEP_COUNT;
 
 const MAX_MESSAGE_COUNT: usize = 48;
 /// Longer than a gap between rounded steps, and longer than a typical retry interval.

@@ -9,9 +9,9 @@ use syncsim_core::id::StepId;
 use syncsim_core::plan::{Action, EffectKind, Plan, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::MAX_READABLE_STEP_COUNT;
 use crate::candidate::{is_edit, map_times};
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_READABLE_STEP_COUNT;
 
 /// After the start of the nodes, and before a prompt sync or connection attempt completes.
 const CRASH_TIME: VirtualDuration = VirtualDuration::from_millis(1);

@@ -1,8 +1,8 @@
 //! Removes two steps at once, for steps that cancel each other out.
 
-use super::MAX_ACCEPTABLE_STEP_COUNT;
 use crate::candidate::remove_steps;
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
 
 /// Only steps at most this far apart in the plan are paired.
 const MAX_PAIR_DISTANCE: usize = 12;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Returns one client's edits of `size_bytes` each, a second apart, with IDs from 1.
-fn create_edit_sequence(edit_count: u32, size_bytes: u32) -> Plan {
+pub fn create_edit_sequence(edit_count: u32, size_bytes: u32) -> Plan {
     let mut plan = create_plan_with_faults(1, []);
     let mut template = plan.steps.remove(0);
     let Action::Edit(edit) = &mut template.action else {

@@ -1,6 +1,7 @@
 //! The shrinker's guarantees, on executors that judge a plan by a predicate.
 
 mod client_kinds;
+mod cost;
 mod costly_passes;
 mod prediction;
 mod resumption;
@@ -268,9 +269,15 @@ fn timeout_of_the_shrunk_plan_is_an_error_and_not_nondeterminism() {
 }
 
 #[test]
-fn partial_plan_is_never_larger_than_an_earlier_one() {
+fn small_plan_survives_explicit_faults_that_cannot_be_removed() {
     /// Fails while a random condition remains, or else with all of 1,000 explicit faults.
-    struct ExplicitFaultExecutor;
+    #[derive(Default)]
+    struct ExplicitFaultExecutor {
+        /// That of a plan with explicit faults.
+        event_count: u64,
+        stops_at_explicit_faults: bool,
+        has_seen_explicit_faults: bool,
+    }
     impl CandidateExecutor for ExplicitFaultExecutor {
         type Error = &'static str;
 
@@ -300,18 +307,42 @@ fn partial_plan_is_never_larger_than_an_earlier_one() {
                 .iter()
                 .filter(|step| step.action.get_kind_name() == "message_drop")
                 .count();
-            fail_if(has_step_kind(plan, "random_reordering") || drop_count == 1_000)
+            let mut result =
+                fail_if(has_step_kind(plan, "random_reordering") || drop_count == 1_000)?;
+            if let Some(result) = result.as_mut().filter(|_| drop_count == 1_000) {
+                self.has_seen_explicit_faults = true;
+                result.event_count = self.event_count;
+            }
+            Ok(result)
+        }
+
+        fn should_stop(&mut self) -> bool {
+            self.stops_at_explicit_faults && self.has_seen_explicit_faults
         }
     }
-    let shrunk = expect_shrunk(shrink_plan(
-        &mut ExplicitFaultExecutor,
-        &create_plan(1),
-        ShrinkOptions::default(),
-    ));
-    assert_eq!(
-        (shrunk.status, shrunk.plan.steps.len()),
-        (ShrinkStatus::Partial, 2)
-    );
+    // The search ends by itself, by its budget, and by its caller.
+    for (event_count, stops_at_explicit_faults, expected_status) in [
+        (100, false, ShrinkStatus::Complete),
+        (1 << 30, false, ShrinkStatus::Partial),
+        (100, true, ShrinkStatus::Partial),
+    ] {
+        let mut executor = ExplicitFaultExecutor {
+            event_count,
+            stops_at_explicit_faults,
+            ..Default::default()
+        };
+        let shrunk = expect_shrunk(shrink_plan(
+            &mut executor,
+            &create_plan(1),
+            ShrinkOptions::default(),
+        ));
+        assert!(executor.has_seen_explicit_faults);
+        assert_eq!(
+            (shrunk.status, shrunk.plan.steps.len()),
+            (expected_status, 2)
+        );
+        assert!(shrunk.execution_count < 200, "{}", shrunk.execution_count);
+    }
 }
 
 fn count_edits(plan: &Plan) -> usize {

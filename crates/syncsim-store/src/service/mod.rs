@@ -265,7 +265,8 @@ impl RequestContext<'_> {
             try_join_all(unsaved_leases.into_iter().map(save_lease)).await?;
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
-        leadership.lock_shrink_states().attach_states(&mut response);
+        let new_shrinks = leadership.lock_shrink_states().attach_states(&mut response);
+        shrink_states::attach_failures(&self.node.state, new_shrinks, &mut response).await;
         timeline.record_response(worker_id, sequence, &response);
         Ok(Response::Exchange(response))
     }

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, LeaseId};
 use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
 use syncsim_farm::message::{ExchangeResponse, Lease, Payload, Task, WorkerState};
 use syncsim_farm::record::RecordBatch;
+
+use crate::state::State;
 
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 /// What a state costs besides its payload.
@@ -48,13 +50,16 @@ impl ShrinkStates {
         }
     }
 
-    /// Adds the state of each shrink task of `response`, as far as they fit.
-    pub(super) fn attach_states(&self, response: &mut ExchangeResponse) {
-        for lease in response.leases.clone() {
-            if let Some((_, state)) = find_task_key(&lease).and_then(|key| self.states.get(&key)) {
-                response.add_task_input(lease.id, state);
-            }
-        }
+    /// Adds the state of each shrink of `response`, as far as they fit. Returns the shrinks without one.
+    pub(super) fn attach_states(&self, response: &mut ExchangeResponse) -> Vec<(LeaseId, TaskKey)> {
+        let leases = response.leases.iter();
+        let shrinks = leases.filter_map(|lease| Some((lease.id, find_task_key(lease)?)));
+        let mut shrinks = Vec::from_iter(shrinks);
+        shrinks.retain(|(lease, key)| {
+            let state = self.states.get(key);
+            !state.is_some_and(|(_, state)| response.add_task_input(*lease, state))
+        });
+        shrinks
     }
 
     fn insert_state(&mut self, key: TaskKey, state: Payload) {
@@ -74,6 +79,32 @@ impl ShrinkStates {
         if let Some((update, state)) = self.states.remove(&key) {
             self.keys_by_update.remove(&update);
             self.total_bytes -= ENTRY_BYTES + state.count_bytes();
+        }
+    }
+}
+
+/// Gives each of `shrinks` the result that its verdict rests on, so that the worker does not execute
+/// the whole plan again. A worker of version 4 takes that input for a damaged state, and ignores it.
+pub(super) async fn attach_failures(
+    state: &State,
+    shrinks: Vec<(LeaseId, TaskKey)>,
+    response: &mut ExchangeResponse,
+) {
+    if shrinks.is_empty() {
+        return;
+    }
+    let encode_failures = state.read(move |rows| {
+        let mut inputs = Vec::new();
+        for (lease, (campaign, seed)) in shrinks {
+            let failure = rows.find_failure(campaign, seed)?;
+            inputs.extend(failure.and_then(|it| Some((lease, Payload::encode(&it).ok()?))));
+        }
+        Ok(inputs)
+    });
+    // A shrink without its input only takes longer.
+    if let Ok((_, inputs)) = encode_failures.await {
+        for (lease, input) in inputs {
+            response.add_task_input(lease, &input);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::de::DeserializeOwned;
 use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::TeamName;
@@ -13,6 +14,8 @@ use syncsim_farm::message::{
     CampaignPage, CampaignSpec, CampaignStatus, EvidenceMachines, FailureEntry, FailurePage, Page,
     TeamQueue, VerdictEntry, VerdictPage,
 };
+use syncsim_farm::record::ResultRecord;
+use syncsim_farm::verdict::Verdict;
 
 use super::block::{BlockState, get_block_seeds};
 use super::build::Build;
@@ -158,6 +161,28 @@ impl Rows {
         }
         page.next = (count < remaining_count).then(|| Seed(last.0 + 1));
         Ok(page)
+    }
+
+    /// Returns the seed's result if its verdict is `fail`, without its details and checkpoints.
+    pub fn find_failure(
+        &self,
+        campaign: CampaignId,
+        seed: Seed,
+    ) -> Result<Option<ResultRecord>, StoreError> {
+        let key = key::encode_seed_data(campaign, CampaignData::SeedDetails, seed);
+        let detail: Option<SeedDetail> = self.get(&key)?;
+        let detail = detail.filter(|detail| matches!(detail.verdict, Some(Verdict::Fail(_))));
+        let mut failure = detail.and_then(|detail| detail.results.into_iter().next());
+        if let Some(ResultRecord {
+            outcome: Outcome::Fail(violation),
+            checkpoints,
+            ..
+        }) = &mut failure
+        {
+            violation.details.clear();
+            *checkpoints = Default::default();
+        }
+        Ok(failure)
     }
 
     pub fn list_failures(

@@ -8,8 +8,10 @@ use syncsim_farm::message::{
     BuildKey, BuildState, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldBuild, HeldLease,
     Payload, Request, Response, TaskRequest, WorkerState,
 };
+use syncsim_farm::record::ResultRecord;
 
 use crate::farm::{TestFarm, wait_until};
+use crate::verdicts::create_failure;
 
 /// Returns a worker on `machine` that has started the build of `spec`.
 pub fn create_worker(machine: &str, spec: &CampaignSpec, job_count: u32) -> WorkerState {
@@ -95,6 +97,28 @@ async fn the_largest_specifications_and_task_inputs_all_reach_a_worker() {
         send_task_request(&farm, create_task_request(&spec, Vec::new())).await;
     }
     assert_eq!(worker.leases.len(), 5);
+}
+
+#[tokio::test]
+async fn a_shrink_without_a_saved_state_gets_the_result_behind_its_verdict() {
+    let mut farm = TestFarm::create(1);
+    farm.configs[0].scheduler.lease_timeout *= 100;
+    farm.start_node(1);
+    let spec = farm.create_spec(0, 1).await;
+    let status = farm.client.submit_campaign("key", &spec).await.unwrap();
+    let failures = [1, 2].map(|execution_id| create_failure(0, execution_id));
+    let expected = (failures[0].outcome.clone(), failures[0].event_count);
+    farm.save_records(status.overview.id, |batch| batch.results.extend(failures))
+        .await;
+    let mut worker = create_worker("machine", &spec, 1);
+    let mut inputs = Vec::new();
+    wait_until(async || {
+        inputs = take_leases(&farm, &mut worker).await.task_inputs;
+        !worker.leases.is_empty()
+    })
+    .await;
+    let record: ResultRecord = inputs[0].1.decode().unwrap();
+    assert_eq!((record.outcome, record.event_count), expected);
 }
 
 /// Gives the only seed to a new worker in each of five runs of the farm, whose nodes then stop.

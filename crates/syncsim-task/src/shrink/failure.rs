@@ -1,32 +1,39 @@
 //! A shrink whose candidates are tasks. Neither the backend nor its job count changes the outcome.
 
+use std::ops::ControlFlow;
+
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::Stage;
 use syncsim_executor::PlanSource;
-use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::RetryScope;
-use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkState};
+use syncsim_runner::{ContainmentLevel, ExecutionLimits};
+use syncsim_shrink::{
+    CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
+};
 
 use super::result::{ShrinkError, ShrinkResult, convert_result};
 use crate::candidates::CandidateRunner;
 use crate::event::TaskPurpose;
 use crate::queue::{RetryOutcome, TaskQueue};
 
-/// Called before each candidate, with the state from which a search continues and the best plan.
-type SaveProgress<'a> = &'a mut dyn FnMut(&ShrinkState, &Plan);
+/// Called before each candidate, with the state from which a search continues and the smallest plan
+/// so far. After `Break` that plan is verified, and is the outcome with the status `partial`.
+pub type ProgressObserver<'a> = &'a mut dyn FnMut(&ShrinkState, &Plan) -> ControlFlow<()>;
 
 /// Shrinks the plan of `source`, which must fail an oracle.
 pub fn shrink_plan(
     queue: &TaskQueue,
     source: PlanSource<'_>,
     limits: ExecutionLimits,
-    options: ShrinkOptions,
+    depth: ShrinkDepth,
 ) -> ShrinkResult {
     let plan = queue.resolve_plan(source)?;
     let state = ShrinkState::default();
-    resume_shrink(queue, &plan, limits, options, state, &mut |_, _| {})
+    resume_shrink(queue, &plan, limits, depth, state, &mut |_, _| {
+        ControlFlow::Continue(())
+    })
 }
 
 /// Like [`shrink_plan`], without repeating the executions that `state` has.
@@ -34,15 +41,24 @@ pub fn resume_shrink(
     queue: &TaskQueue,
     plan: &Plan,
     limits: ExecutionLimits,
-    options: ShrinkOptions,
+    depth: ShrinkDepth,
     state: ShrinkState,
-    save_progress: SaveProgress<'_>,
+    observe_progress: ProgressObserver<'_>,
 ) -> ShrinkResult {
     let queue = queue.with_purpose(TaskPurpose::Shrink);
+    let description = queue.describe_engine()?;
+    // Only an engine that runs in processes of its own has this level.
+    let host = if description.containment_level == ContainmentLevel::Sdk {
+        EngineHost::Processes
+    } else {
+        EngineHost::Linked
+    };
+    let options = ShrinkOptions { depth, host };
     let mut candidates = Candidates {
-        contract: queue.describe_engine()?.contract,
+        contract: description.contract,
         runner: CandidateRunner::new(&queue, limits),
-        save_progress,
+        observe_progress,
+        should_stop: false,
     };
     let result = syncsim_shrink::resume_shrink(&mut candidates, plan, options, state);
     convert_result(result)
@@ -51,7 +67,8 @@ pub fn resume_shrink(
 struct Candidates<'a> {
     contract: Contract,
     runner: CandidateRunner,
-    save_progress: SaveProgress<'a>,
+    observe_progress: ProgressObserver<'a>,
+    should_stop: bool,
 }
 
 impl CandidateExecutor for Candidates<'_> {
@@ -111,7 +128,11 @@ impl CandidateExecutor for Candidates<'_> {
     }
 
     fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) -> Result<(), ShrinkError> {
-        (self.save_progress)(state, best_plan);
+        self.should_stop = (self.observe_progress)(state, best_plan).is_break();
         Ok(())
+    }
+
+    fn should_stop(&mut self) -> bool {
+        self.should_stop
     }
 }

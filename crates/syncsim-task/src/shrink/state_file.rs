@@ -39,9 +39,9 @@ impl ShrinkStateFile {
         Ok(())
     }
 
-    pub fn remove_state(self) {
+    pub fn remove_state(&self) {
         // A short search has saved none.
-        _ = std::fs::remove_file(self.path);
+        _ = std::fs::remove_file(&self.path);
     }
 }
 

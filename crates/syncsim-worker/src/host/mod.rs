@@ -14,7 +14,7 @@ mod native_backend;
 mod peer_probe;
 mod protection;
 mod queue_task;
-mod shrink_task;
+mod shrink_job;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -49,7 +49,7 @@ use self::memory::MemoryMeter;
 use self::metrics::WorkerMetrics;
 use self::native_backend::NativeBackend;
 pub use self::protection::protect_farm_files;
-use self::shrink_task::ShrinkHost;
+use self::shrink_job::ShrinkHost;
 use self::slot::Slot;
 use crate::logic::{DrainTrigger, WorkerOptions, run_worker_logic};
 

@@ -11,14 +11,14 @@ use syncsim_farm::message::{BuildKey, Environment, Task};
 use syncsim_farm::record::{ShrinkResult, TaskKind};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::ShrinkOutcome;
 use syncsim_task::{PlanTask, SharedExecutor, shrink_hang};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;
 use super::known_hangs::{BuildHangs, KnownHangs};
 use super::queue_task::{encode_output, run_queue_task};
-use super::shrink_task::ShrinkHost;
+use super::shrink_job::ShrinkHost;
 use super::usage::UsageMeter;
 use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
@@ -340,9 +340,7 @@ fn call_executor(
                 .execute_seed(&mut executor.lock_executor(), job, source)
                 .map(TaskOutcome::Attempt);
         }
-        Task::Shrink { .. } => {
-            shrink_host.run_shrink(executor, job, source, ShrinkOptions::default())?
-        }
+        Task::Shrink { .. } => shrink_host.run_shrink(executor, job, source)?,
         Task::Batch => {
             let message = "the lease of a queue's task has no input";
             return Err(ExecutorError::Host(message.to_owned()));

@@ -221,6 +221,7 @@ impl Leader {
             },
             execution_count: 2,
             max_shrink_count: None,
+            shrink_timeout_millis: None,
             environment: environment.clone(),
             limits: ExecutionLimits {
                 cpu_timeout_millis: 1000,

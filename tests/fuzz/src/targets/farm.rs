@@ -317,6 +317,7 @@ fn create_spec() -> CampaignSpec {
         seeds: SeedRange::from_seed(failure.seed),
         execution_count: 2,
         max_shrink_count: None,
+        shrink_timeout_millis: None,
         environment: Environment::from(&description),
         limits: Default::default(),
         protocol_version: ProtocolVersion::CURRENT,

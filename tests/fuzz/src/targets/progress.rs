@@ -11,14 +11,20 @@ use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_gate::Conclusion;
 use syncsim_reference::ReferenceEngine;
-use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkState, resume_shrink};
+use syncsim_shrink::{
+    CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
+    resume_shrink,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::samples;
 
 const CHECKSUM_BYTES: usize = 8;
 const MAX_SEED_INPUT_BYTES: usize = 4 << 10;
-const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
+const OPTIONS: ShrinkOptions = ShrinkOptions {
+    depth: ShrinkDepth::Thorough,
+    host: EngineHost::Linked,
+};
 
 static FAILING_PLAN: LazyLock<Plan> = LazyLock::new(|| {
     let fails = |plan: &Plan| matches!(execute_with_bug(plan).outcome, Outcome::Fail(_));

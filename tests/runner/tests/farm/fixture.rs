@@ -87,6 +87,7 @@ impl TestFarm {
             },
             execution_count: 2,
             max_shrink_count: None,
+            shrink_timeout_millis: None,
             environment: (&description).into(),
             limits: Default::default(),
             protocol_version: ProtocolVersion::CURRENT,

@@ -11,7 +11,7 @@ use syncsim_runner::ContainmentLevel;
 use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_runner::failure::Symptom;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::shrink_plan;
 
 use crate::fixture::*;
@@ -273,7 +273,7 @@ fn crash_is_shrunk() {
         &executor.into(),
         get_source(1),
         ExecutionLimits::default(),
-        ShrinkOptions::default(),
+        ShrinkDepth::Fine,
     );
     let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
         panic!("expected a shrunk failure: {outcome:?}");

@@ -5,7 +5,7 @@ use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::repeat_attempts;
 use syncsim_runner::watchdog::HandlerLimit;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::{shrink_hang, shrink_plan};
 
 use crate::fixture::*;
@@ -67,7 +67,7 @@ fn slow_handler_passes_in_an_attempt_with_a_longer_timeout() {
 fn hang_is_never_shrunk_as_a_failure_nor_a_pass_as_a_hang() {
     let limits = create_hang_limits();
     let queue = start_executor("action=spin", Full).into();
-    let outcome = shrink_plan(&queue, get_source(1), limits, ShrinkOptions::default());
+    let outcome = shrink_plan(&queue, get_source(1), limits, ShrinkDepth::Fine);
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
     let outcome = shrink_hang(&mut start_executor("", Full), get_source(1), limits);
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");

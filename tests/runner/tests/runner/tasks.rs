@@ -11,7 +11,7 @@ use syncsim_runner::AttemptFailureCause::{self, CpuTimeout, HandlerTimeout, Kill
 use syncsim_runner::ContainmentLevel::Full;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
 use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::{
     CandidateRunner, InlineBackend, JobCounts, OutputReceiver, PlanTask, QueueBackend, RoundOutput,
     SharedExecutor, TaskEnd, TaskEvent, TaskOperation, TaskOutput, TaskPurpose, TaskQueue,
@@ -123,7 +123,7 @@ fn find_failure() -> Failure {
 /// Returns `None` if a failed attempt has ended the shrink.
 fn shrink_seed(queue: &TaskQueue, seed: Seed) -> Option<ShrunkFailure> {
     let limits = ExecutionLimits::default();
-    match shrink_plan(queue, get_source(seed.0), limits, ShrinkOptions::default()).unwrap() {
+    match shrink_plan(queue, get_source(seed.0), limits, ShrinkDepth::Fine).unwrap() {
         Ok(ShrinkOutcome::Shrunk(shrunk)) => Some(*shrunk),
         Ok(outcome) => panic!("{outcome:?}"),
         Err(_) => None,

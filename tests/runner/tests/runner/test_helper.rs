@@ -12,7 +12,7 @@ use syncsim_core::result::Oracle;
 use syncsim_runner::ContainmentLevel::Full;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::Failure;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::shrink_plan;
 
 use crate::fixture::*;
@@ -58,7 +58,7 @@ fn saved_failure_passes_only_after_the_fix() {
         &start_executor("action=panic", Full).into(),
         get_source(1),
         ExecutionLimits::default(),
-        ShrinkOptions::default(),
+        ShrinkDepth::Fine,
     ) else {
         panic!("expected a shrunk failure");
     };

@@ -4,12 +4,14 @@
 //! lost by almost every removal, and by almost every amplification too. But a sample is cheap, so
 //! thousands can be tried until the coincidence recurs in one.
 
-mod choices;
 mod near_miss;
 mod selection;
 mod stress;
 
-use self::choices::Choices;
+pub(super) use self::near_miss::try_near_miss;
+pub(super) use self::selection::is_permanent;
+pub(super) use self::stress::add_amplifications;
+use super::choices::Choices;
 use crate::search::{Search, SearchResult};
 
 /// The samples have up to this many sizes, each half of the previous one. Smaller samples fail too
@@ -48,7 +50,7 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
             (plan.steps.len() < step_count).then_some(plan)
         };
         let previous_work = search.get_remaining_work();
-        if search.try_plan(create_sample)? || near_miss::try_witness_edits(search, create_sample)? {
+        if search.try_plan(create_sample)? || try_near_miss(search, create_sample)? {
             break;
         }
         let sample_work = previous_work - search.get_remaining_work();

@@ -7,8 +7,8 @@ use syncsim_core::id::{ClientId, StepId};
 use syncsim_core::plan::{Action, Plan, Step, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::choices::Choices;
 use crate::candidate::{is_edit, map_gaps, retain_clients};
+use crate::passes::choices::Choices;
 use crate::passes::client_merging::transfer_steps;
 use crate::passes::clients::list_other_clients;
 use crate::passes::witness::list_witness_clients;
@@ -73,7 +73,7 @@ pub(super) fn select_steps(
 }
 
 /// Returns true for a step that sets a condition for the rest of the plan.
-pub(super) fn is_permanent(step: &Step) -> bool {
+pub(crate) fn is_permanent(step: &Step) -> bool {
     matches!(
         step.action,
         Action::Network(action::Network { duration: None, .. })

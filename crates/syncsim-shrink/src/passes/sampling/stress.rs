@@ -13,10 +13,10 @@ use syncsim_core::plan::{Action, NetworkCondition, Plan, Step, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::choices::Choices;
 use super::selection::is_permanent;
 use crate::candidate::{is_edit, is_keyed_fault};
 use crate::passes::amplification::{create_backend_restart, enable_fault_point, get_absence};
+use crate::passes::choices::Choices;
 use crate::passes::edit_values::change_edit;
 use crate::search::Search;
 
@@ -50,6 +50,36 @@ struct Sample<'s, 'a, 'e> {
 }
 
 pub(super) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+    // Each kind of stress can also prevent the failure, so none is in every sample.
+    let kinds: [(u32, ApplyStress); 7] = [
+        (100, enable_fault_points),
+        (50, lengthen_syncs),
+        (50, add_network_conditions),
+        (50, enlarge_edits),
+        (50, repeat_faults),
+        (50, restart_backend),
+        (75, repeat_witness_edit),
+    ];
+    apply_stresses(search, plan, choices, &kinds);
+}
+
+/// Adds only what the pass `amplification` would add to the whole plan.
+pub(crate) fn add_amplifications(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+    let kinds: [(u32, ApplyStress); 3] = [
+        (100, enable_fault_points),
+        (50, enlarge_edits),
+        (50, restart_backend),
+    ];
+    apply_stresses(search, plan, choices, &kinds);
+}
+
+/// Applies each of `kinds` with its percentage.
+fn apply_stresses(
+    search: &Search<'_, '_>,
+    plan: &mut Plan,
+    choices: &mut Choices,
+    kinds: &[(u32, ApplyStress)],
+) {
     let faults = plan
         .steps
         .iter()
@@ -68,17 +98,7 @@ pub(super) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut
         fault_times,
         next_step_id: search.get_next_step_id(),
     };
-    // Each kind of stress can also prevent the failure, so none is in every sample.
-    let kinds: [(u32, ApplyStress); 7] = [
-        (100, enable_fault_points),
-        (50, lengthen_syncs),
-        (50, add_network_conditions),
-        (50, enlarge_edits),
-        (50, repeat_faults),
-        (50, restart_backend),
-        (75, repeat_witness_edit),
-    ];
-    for (percent, apply_stress) in kinds {
+    for &(percent, apply_stress) in kinds {
         if sample.choices.draw_bool(percent) {
             apply_stress(&mut sample);
         }
@@ -242,16 +262,23 @@ fn repeat_faults(sample: &mut Sample<'_, '_, '_>) {
     }
 }
 
-/// Empties the backend's caches when a client returns.
+/// Empties the backend's caches when a client returns, or has lost its data.
 fn restart_backend(sample: &mut Sample<'_, '_, '_>) {
     if !is_fault_allowed(sample.search.contract, FaultKind::BackendCrash) {
         return;
     }
-    let absences: Vec<_> = sample.plan.steps.iter().filter_map(get_absence).collect();
-    for _ in 0..absences.len().min(MAX_RESTART_COUNT) {
-        let (_, end) = sample.choices.draw_element(&absences);
+    let steps = sample.plan.steps.iter();
+    let ends = Vec::from_iter(steps.filter_map(find_fault_end));
+    for _ in 0..ends.len().min(MAX_RESTART_COUNT) {
+        let end = sample.choices.draw_element(&ends);
         sample.insert_step(end.min(sample.plan.barrier), create_backend_restart());
     }
+}
+
+/// A fault without a duration, such as an eviction, ends when it begins.
+fn find_fault_end(step: &Step) -> Option<VirtualTime> {
+    let is_fault = !is_edit(step) && !is_permanent(step);
+    is_fault.then(|| get_absence(step).map_or(step.at, |(_, end)| end))
 }
 
 /// Wherever a race recurs in the sample, an edit of the right kind and author is then near it.

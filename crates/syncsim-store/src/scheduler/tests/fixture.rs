@@ -75,6 +75,7 @@ impl Fixture {
             seeds,
             execution_count: 2,
             max_shrink_count: None,
+            shrink_timeout_millis: None,
             environment: Environment {
                 platform: "test".to_owned(),
                 containment_level: ContainmentLevel::Full,

@@ -2,13 +2,18 @@
 //!
 //! The leader gets the state for another worker, and a file keeps it for the next start of this one.
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use syncsim_core::plan::Plan;
+use syncsim_core::result::Outcome;
 use syncsim_executor::PlanSource;
 use syncsim_farm::message::Payload;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
+use syncsim_farm::record::ResultRecord;
+use syncsim_runner::failure::TRUNCATION_MARKER;
+use syncsim_shrink::{OriginalFailure, ShrinkDepth, ShrinkOutcome, ShrinkState};
 use syncsim_task::{
     InlineBackend, SharedExecutor, ShrinkResult, ShrinkStateFile, TaskQueue, resume_shrink,
 };
@@ -70,9 +75,10 @@ impl ShrinkHost {
         executor: &SharedExecutor,
         job: &Job,
         source: PlanSource<'_>,
-        options: ShrinkOptions,
     ) -> ShrinkResult {
         let _guard = CountGuard::new(&self.running_shrink_count);
+        let started_at = Instant::now();
+        let timeout = job.spec.shrink_timeout_millis.map(Duration::from_millis);
         let backend = InlineBackend::new(executor.clone(), self.count_spare_jobs());
         let queue = TaskQueue::from(backend.clone());
         let plan = queue.resolve_plan(source)?;
@@ -85,28 +91,32 @@ impl ShrinkHost {
         let leader_state = job
             .input
             .as_ref()
-            .and_then(|input| ShrinkState::from_bytes(&input.0));
+            .and_then(|input| decode_state(input, &plan));
         let state = leader_state
             .into_iter()
             .chain(file.load_state())
             .max_by_key(ShrinkState::get_execution_count)
             .unwrap_or_default();
         let mut saved_at = Instant::now();
-        let mut save_progress = |state: &ShrinkState, _: &_| {
+        let mut observe_progress = |state: &ShrinkState, _: &Plan| {
             backend.set_spare_job_count(self.count_spare_jobs());
             if saved_at.elapsed() >= SAVE_INTERVAL {
                 save_state(state, &file, job);
                 saved_at = Instant::now();
             }
+            if timeout.is_some_and(|timeout| started_at.elapsed() >= timeout) {
+                return ControlFlow::Break(());
+            }
+            ControlFlow::Continue(())
         };
         let outcome = resume_or_restart_search(state, |state| {
             resume_shrink(
                 &queue,
                 &plan,
                 job.limits,
-                options,
+                ShrinkDepth::Fine,
                 state,
-                &mut save_progress,
+                &mut observe_progress,
             )
         })?;
         if outcome.is_ok() {
@@ -121,6 +131,28 @@ impl ShrinkHost {
         let shrink_count = self.running_shrink_count.load(Ordering::Relaxed);
         self.core_count.saturating_sub(job_count) / shrink_count
     }
+}
+
+/// `input` is the state of an interrupted search, or else the result behind the seed's verdict.
+fn decode_state(input: &Payload, plan: &Plan) -> Option<ShrinkState> {
+    if let Some(state) = ShrinkState::from_bytes(&input.0) {
+        return Some(state);
+    }
+    let record: ResultRecord = input.decode().ok()?;
+    let Outcome::Fail(violation) = &record.outcome else {
+        return None;
+    };
+    // Candidates are compared with the whole kind, and the end of the message selects the stage.
+    let is_truncated = |text: &str| text.ends_with(TRUNCATION_MARKER);
+    if is_truncated(&violation.kind) || is_truncated(&violation.message) {
+        return None;
+    }
+    let failure = OriginalFailure {
+        violation,
+        event_count: record.event_count,
+        edit_count: record.edit_count,
+    };
+    Some(ShrinkState::from_original_failure(plan, failure))
 }
 
 fn save_state(state: &ShrinkState, file: &ShrinkStateFile, job: &Job) {
@@ -148,13 +180,14 @@ fn resume_or_restart_search(
 #[cfg(test)]
 mod tests {
     use syncsim_core::id::{Seed, TraceHash};
-    use syncsim_core::plan::{PLAN_VERSION, Plan, SettlementPlan};
-    use syncsim_core::result::{ExecutionResult, Outcome};
+    use syncsim_core::plan::{PLAN_VERSION, SettlementPlan};
+    use syncsim_core::result::{ExecutionResult, Oracle, Violation};
+    use syncsim_farm::id::ExecutionId;
 
     use super::*;
 
-    fn create_state() -> ShrinkState {
-        let plan = Plan {
+    fn create_plan() -> Plan {
+        Plan {
             version: PLAN_VERSION,
             seed: Seed(0),
             clients: Vec::new(),
@@ -166,16 +199,52 @@ mod tests {
             },
             event_limit: 1,
             topology: None,
-        };
-        let result = ExecutionResult {
-            outcome: Outcome::Pass,
+        }
+    }
+
+    fn create_result(outcome: Outcome) -> ExecutionResult {
+        ExecutionResult {
+            outcome,
             trace_hash: TraceHash(0),
             client_count: 0,
-            edit_count: 0,
-            event_count: 0,
+            edit_count: 2,
+            event_count: 3,
             coverage: Default::default(),
-        };
-        ShrinkState::from_original_result(&plan, &result)
+        }
+    }
+
+    fn create_state() -> ShrinkState {
+        ShrinkState::from_original_result(&create_plan(), &create_result(Outcome::Pass))
+    }
+
+    #[test]
+    fn verdict_replaces_the_first_execution_unless_it_is_truncated() {
+        let plan = create_plan();
+        let truncated = format!("text{TRUNCATION_MARKER}");
+        for (kind, message, is_used) in [
+            ("kind", "text", true),
+            (&truncated, "text", false),
+            ("kind", &truncated, false),
+        ] {
+            let result = create_result(Outcome::Fail(Violation::new(Oracle::Model, kind, message)));
+            let record = ResultRecord {
+                seed: plan.seed,
+                execution_id: ExecutionId(1),
+                outcome: result.outcome.clone(),
+                trace_hash: result.trace_hash,
+                client_count: result.client_count,
+                edit_count: result.edit_count,
+                event_count: result.event_count,
+                checkpoints: Default::default(),
+            };
+            let expected = is_used.then(|| ShrinkState::from_original_result(&plan, &result));
+            assert_eq!(
+                decode_state(&Payload::encode(&record).unwrap(), &plan),
+                expected
+            );
+        }
+        let input = Payload(create_state().to_bytes().into());
+        assert_eq!(decode_state(&input, &plan), Some(create_state()));
     }
 
     #[test]

@@ -1,0 +1,36 @@
+//! What a caller chooses about a search. The outcome is a function of it.
+
+/// How far a search goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ShrinkDepth {
+    /// It stops at the first plan of at most 36 steps, with the status `partial`. Such a plan is too
+    /// coarse for groups and problems, so this suits only a failure that is known already. A `Fine`
+    /// search continues from its state. journal/window-shrinking.md has what it saves.
+    Coarse,
+    #[default]
+    Fine,
+    /// It always runs the costly passes, and has three times the budget.
+    Thorough,
+}
+
+/// What each execution starts, which decides its fixed cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EngineHost {
+    /// A fork or a wasm instance, which takes about a millisecond.
+    #[default]
+    Linked,
+    /// A runtime or a program, and an instance of the engine in it for each client.
+    Processes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShrinkOptions {
+    pub depth: ShrinkDepth,
+    pub host: EngineHost,
+}
+
+impl ShrinkOptions {
+    pub(crate) fn is_thorough(self) -> bool {
+        self.depth == ShrinkDepth::Thorough
+    }
+}

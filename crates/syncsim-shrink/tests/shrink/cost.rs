@@ -1,0 +1,134 @@
+//! What keeps a search cheap: windows, early ends and the budget.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::id::{EditId, StepId};
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{Oracle, Outcome};
+use syncsim_runner::failure::ShrinkStatus;
+use syncsim_shrink::{
+    CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
+    resume_shrink, shrink_plan,
+};
+
+use crate::costly_passes::create_edit_sequence;
+use crate::{
+    Judgment, PredicateExecutor, count_edits, create_result, expect_shrunk, fail_if, has_steps,
+    run_shrinker,
+};
+
+const WITNESS_ID: u32 = 1_000;
+
+/// Fails with the witness edit and two edits shortly before it.
+fn judge_near_witness(plan: &Plan) -> Judgment {
+    let is_failure = has_steps(plan, &[WITNESS_ID - 9, WITNESS_ID - 4, WITNESS_ID]);
+    let mut result = create_result(is_failure.then_some((Oracle::Model, "kind")));
+    if let Outcome::Fail(violation) = &mut result.outcome {
+        violation.witness.edit = Some(EditId(WITNESS_ID));
+    }
+    Ok(Some(result))
+}
+
+#[test]
+fn cause_near_the_witness_or_the_last_executed_edit_needs_no_large_candidate() {
+    let judge_crash = |plan: &Plan| {
+        let mut result = judge_near_witness(plan)?.unwrap();
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            violation.witness.edit = None;
+        }
+        let executed_steps = plan.steps.iter().filter(|it| it.id <= StepId(WITNESS_ID));
+        result.edit_count = executed_steps.count() as u32;
+        Ok(Some(result))
+    };
+    for judge_plan in [judge_near_witness, judge_crash] {
+        let mut step_counts = Vec::new();
+        let shrunk = expect_shrunk(run_shrinker(&create_edit_sequence(2_000, 1), |plan| {
+            step_counts.push(plan.steps.len());
+            judge_plan(plan)
+        }));
+        assert_eq!(shrunk.plan.steps.len(), 3);
+        assert_eq!(step_counts[1..].iter().max(), Some(&36));
+    }
+}
+
+#[test]
+fn window_that_fails_another_probe_is_tried_with_other_seeds() {
+    let original = create_edit_sequence(2_000, 1);
+    let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
+        let mut result = judge_near_witness(plan)?.unwrap();
+        if let Outcome::Fail(violation) = &mut result.outcome
+            && plan.steps.len() < 1_000
+            && plan.seed == original.seed
+        {
+            violation.kind = "other kind".to_owned();
+        }
+        Ok(Some(result))
+    }));
+    assert_eq!(shrunk.plan.steps.len(), 3);
+    assert_eq!(shrunk.violation.kind, "kind");
+}
+
+#[derive(Default)]
+struct CountingExecutor {
+    execution_count: u32,
+    state: ShrinkState,
+}
+
+impl CandidateExecutor for CountingExecutor {
+    type Error = &'static str;
+
+    fn get_contract(&self) -> Contract {
+        Contract::default()
+    }
+
+    fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Recording>) -> Judgment {
+        self.execution_count += 1;
+        fail_if(count_edits(plan) >= 20)
+    }
+
+    fn save_progress(&mut self, state: &ShrinkState, _: &Plan) -> Result<(), Self::Error> {
+        self.state = state.clone();
+        Ok(())
+    }
+}
+
+#[test]
+fn coarse_search_stops_at_36_steps_and_a_fine_one_continues_it() {
+    let plan = create_edit_sequence(2_000, 1);
+    let run_search = |depth, state| {
+        let options = ShrinkOptions {
+            depth,
+            ..ShrinkOptions::default()
+        };
+        let mut executor = CountingExecutor::default();
+        let shrunk = expect_shrunk(resume_shrink(&mut executor, &plan, options, state));
+        (shrunk, executor)
+    };
+    let (fine, fine_executor) = run_search(ShrinkDepth::Fine, ShrinkState::default());
+    let (coarse, coarse_executor) = run_search(ShrinkDepth::Coarse, ShrinkState::default());
+    assert_eq!((fine.plan.steps.len(), coarse.plan.steps.len()), (20, 36));
+    assert_eq!(coarse.status, ShrinkStatus::Partial);
+    // The original plan, one window and the two executions that verify it.
+    assert_eq!(coarse_executor.execution_count, 4);
+    let (continued, executor) = run_search(ShrinkDepth::Fine, coarse_executor.state);
+    assert_eq!(continued, fine);
+    assert!(executor.execution_count < fine_executor.execution_count);
+}
+
+#[test]
+fn budget_allows_fewer_candidates_where_each_starts_processes() {
+    let plan = create_edit_sequence(100, 1);
+    let [linked_count, process_count] = [EngineHost::Linked, EngineHost::Processes].map(|host| {
+        let ids = Vec::from_iter(1..=100);
+        let judge_plan = |plan: &Plan| fail_if(has_steps(plan, &ids));
+        let options = ShrinkOptions {
+            host,
+            ..ShrinkOptions::default()
+        };
+        let executor = &mut PredicateExecutor(Contract::default(), judge_plan);
+        expect_shrunk(shrink_plan(executor, &plan, options)).execution_count
+    });
+    assert!(
+        process_count * 2 < linked_count,
+        "{process_count} and {linked_count}"
+    );
+}
