@@ -17,6 +17,6 @@ the command ends, or after a kill by the next command, as an extracted build is.
 | Deleting the keys when the command ends | A CI job's timeout kills the command, and then uploads the directory. |
 | `memfd_create` | It needs Linux. |
 
-**Cost.** A resumption generates three more keys and certificates. `farm status` on a stopped run's directory now names the missing certificate instead of waiting for a leader.
+**Cost.** A resumption generates three more keys and certificates.
 
 **Test.** `local_keys.rs` of the end-to-end tests. It replaces `ci_page.rs`, which required that the keys exist and that the workflows exclude them.

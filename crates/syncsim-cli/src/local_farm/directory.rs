@@ -136,6 +136,21 @@ pub fn check_free_disk_space(directory: &Path) -> CliResult<()> {
     )))
 }
 
+/// Returns an error if `directory` has the farm of a `run` that has ended and deleted its keys.
+pub fn check_run_is_active(directory: &Path) -> CliResult<()> {
+    if !has_marker(directory)? {
+        return Ok(());
+    }
+    let config_path = FarmDirectory::new(directory).get_client_config_path(&TeamName::default());
+    if is_existing(&ClientConfig::load(&config_path)?.farm.private_key_file)? {
+        return Ok(());
+    }
+    Err(CliError::Incomplete(format!(
+        "the local farm in {} is not running; repeat its `syncsim run` to resume the campaign",
+        directory.display()
+    )))
+}
+
 fn has_marker(directory: &Path) -> CliResult<bool> {
     Ok(directory.is_dir()
         && (is_existing(&directory.join(INITIALIZED_FILE_NAME))?

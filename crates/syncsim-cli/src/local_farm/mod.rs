@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use syncsim_farm::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
 
-pub use self::directory::{check_free_disk_space, check_no_foreign_farm, delete_local_farm};
+pub use self::directory::{
+    check_free_disk_space, check_no_foreign_farm, check_run_is_active, delete_local_farm,
+};
 pub use self::node::{LocalNode, list_worker_nodes};
 pub use self::process::{
     NodeProcess, ProcessIdFile, count_cores, exit_with_parent, list_node_processes,

@@ -47,6 +47,8 @@ fn killed_run_leaves_no_key_and_resumes_from_another_path() {
 
     let stderr = resume_campaign(&workspace, "restored");
     assert_contains(&stderr, "with a saved verdict");
+    let status = workspace.run_command("farm status restored", 4);
+    assert_contains(&status.stderr, "is not running");
     // This includes the `TMPDIR` of the second command.
     let key_files = list_key_files(&workspace.get_path(""));
     assert!(key_files.is_empty(), "{key_files:?}");

@@ -23,7 +23,7 @@ use self::queues::{add_other_teams, list_expiries};
 use self::workers::{WorkerReport, format_worker, list_workers};
 use crate::campaign::{FarmConnection, renew_local_farm};
 use crate::error::{CliResult, ExitStatus};
-use crate::local_farm::{NodeProcess, list_node_processes};
+use crate::local_farm::{NodeProcess, check_run_is_active, list_node_processes};
 use crate::output::FARM_DIRECTORY_NAME;
 use crate::terminal::{print_result, quote_path};
 
@@ -134,6 +134,7 @@ pub async fn print_farm_status(
     } else {
         path
     };
+    check_run_is_active(path)?;
     let farm = FarmDirectory::new(path);
     renew_local_farm(&farm)?;
     let first_config_path = farm
