@@ -42,7 +42,7 @@ virtual hours, so a mapped file with more than 256 records is now written back a
 | Replacing `read_item` by one `read_notebook` in the host | It is slower for each driver that has an index, and hides defects of `read_item`. |
 | Forking by copying private pages into an idle process | Estimated at 28% of PostgreSQL's `quick`. `mincore` misses swapped pages, so it needs `pagemap`. Not built. |
 | One address space for position-independent guests | `fork` would copy all guests. Not built. |
-| Huge pages for the shared heap | Shared memory has them only if the machine's administrator enables them. |
+| Huge pages for the shared heap | Shared memory has them only if the machine's administrator enables them. That was wrong; see [the later entry](process-host-huge-pages.md). |
 
 With the guests at two thirds of `release`, even a free simulator would give 1.5 times. The rest is the engine's own code, so the template now
 has an index and implements `read_item`. That is a change of the engine, and is reported separately.

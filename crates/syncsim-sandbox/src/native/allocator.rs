@@ -91,6 +91,8 @@ impl Arena {
         unsafe { clear_memory(start, stale_bytes.min(byte_count)) };
         #[cfg(target_os = "linux")]
         if offset + byte_count <= POPULATED_BYTES.load(Relaxed) {
+            // SAFETY: the populated part of the heap consists of whole huge pages.
+            unsafe { super::huge_pages::collapse_heap(start.sub(offset), offset + byte_count) };
             // SAFETY: the advice changes no content. Linux before 5.14 refuses it.
             unsafe { libc::madvise(start.cast(), byte_count, libc::MADV_POPULATE_READ) };
         }

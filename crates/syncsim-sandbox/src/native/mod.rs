@@ -5,6 +5,8 @@ mod breakpoints;
 mod child_fork_server;
 mod crash;
 mod debugger;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod interception;
 #[cfg(target_os = "linux")]
 #[path = "linux/mod.rs"]

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::native::huge_pages::{self, HUGE_PAGE_BYTES};
 use crate::native::shared::get_shared_state;
 use crate::native::{allocator, check_status, interception, map_memory};
 
@@ -19,9 +20,45 @@ static REUSED_HEAP: AtomicPtr<u8> = AtomicPtr::new(std::ptr::null_mut());
 
 /// Call it in the fork server, so that the shared heaps of all its tasks begin with the same pages.
 pub fn reserve_reused_heap() -> io::Result<()> {
-    let flags = libc::MAP_SHARED | libc::MAP_NORESERVE;
-    REUSED_HEAP.store(map_memory(0, REUSED_HEAP_BYTES, flags)?, Relaxed);
-    Ok(())
+    REUSED_HEAP.store(map_shared_heap(REUSED_HEAP_BYTES)?, Relaxed);
+    huge_pages::reserve_counter()
+}
+
+/// Maps shared memory at the start of a huge page, without which none could back it.
+fn map_shared_heap(byte_count: usize) -> io::Result<*mut u8> {
+    let flags = libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    let map_range = |address: *mut u8, byte_count, protection, sharing| {
+        // SAFETY: the only fixed address is within the reservation, which nothing else uses.
+        let start = unsafe {
+            libc::mmap(
+                address.cast(),
+                byte_count,
+                protection,
+                flags | sharing,
+                -1,
+                0,
+            )
+        };
+        if start == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(start.cast::<u8>())
+    };
+    let reserved_bytes = byte_count + HUGE_PAGE_BYTES;
+    let reservation = map_range(
+        std::ptr::null_mut(),
+        reserved_bytes,
+        libc::PROT_NONE,
+        libc::MAP_PRIVATE,
+    )?;
+    let start = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+    let protection = libc::PROT_READ | libc::PROT_WRITE;
+    map_range(
+        start,
+        byte_count,
+        protection,
+        libc::MAP_SHARED | libc::MAP_FIXED,
+    )
 }
 
 /// Runs `body` so that the runner's statics, its stack and all that it allocates are shared with the
@@ -40,7 +77,7 @@ pub fn run_in_shared_memory<T>(limit_bytes: u64, body: impl FnOnce() -> T) -> io
             share_range(range)?;
         }
         let heap_bytes = limit_bytes.min(allocator::MAX_HEAP_BYTES) as usize;
-        let heap = map_memory(0, heap_bytes.max(REUSED_HEAP_BYTES), flags)?;
+        let heap = map_shared_heap(heap_bytes.max(REUSED_HEAP_BYTES))?;
         let reused_heap = REUSED_HEAP.swap(std::ptr::null_mut(), Relaxed);
         if !reused_heap.is_null() {
             move_mapping(reused_heap, heap, REUSED_HEAP_BYTES)?;
