@@ -115,6 +115,7 @@ impl Team {
             execution_count: random.choose(&[1, 2, 2]),
             max_shrink_count: random.choose(&[None, None, Some(2)]),
             shrink_timeout_millis: None,
+            priority: 0,
             environment: create_environment(),
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion::CURRENT,

@@ -33,6 +33,7 @@ pub async fn create_spec(
         execution_count: 2,
         max_shrink_count: None,
         shrink_timeout_millis: None,
+        priority: 0,
         environment: Environment {
             platform: "synthetic".into(),
             containment_level: ContainmentLevel::Full,

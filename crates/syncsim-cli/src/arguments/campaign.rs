@@ -45,6 +45,14 @@ pub struct SpecArguments {
     /// End each shrink after this time, with its smallest plan so far [default: no limit]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub shrink_timeout: Option<Duration>,
+    /// On a farm, the team's campaigns with a higher number get job slots first
+    #[arg(
+        long,
+        value_name = "NUMBER",
+        default_value_t = 0,
+        allow_negative_numbers = true
+    )]
+    pub priority: i32,
     /// A label for `campaign list` [default: the names of the engine and the scenario]
     #[arg(long)]
     pub name: Option<String>,

@@ -69,6 +69,7 @@ impl CampaignInput {
             shrink_timeout_millis: arguments
                 .shrink_timeout
                 .map(|timeout| timeout.as_millis() as u64),
+            priority: arguments.priority,
             environment: (&description).into(),
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
             protocol_version: ProtocolVersion::CURRENT,

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup};
+use syncsim_farm::message::{
+    CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup, SchedulingStatus,
+};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds, join_items,
 };
@@ -68,7 +70,7 @@ impl CampaignWatcher {
         let counts = status.overview.counts;
         let line = format!(
             "{}, {}",
-            self.describe_progress(counts),
+            self.describe_progress(counts, status.scheduling.as_ref()),
             describe_workers(&status)
         );
         self.progress.update_line(
@@ -99,7 +101,11 @@ impl CampaignWatcher {
         self.progress.print_message(message);
     }
 
-    fn describe_progress(&mut self, counts: CampaignCounts) -> String {
+    fn describe_progress(
+        &mut self,
+        counts: CampaignCounts,
+        scheduling: Option<&SchedulingStatus>,
+    ) -> String {
         let verdict_count = counts.seed_count - counts.pending_count;
         let verdict_rate = self.verdict_rate.add_sample(Instant::now(), verdict_count);
         let mut parts = vec![format!(
@@ -128,10 +134,11 @@ impl CampaignWatcher {
             } else {
                 format!("{}/s", format_count(rate as u64))
             });
-            parts.push(format!(
-                "{} left",
-                format_seconds((remaining_count as f64 / rate).ceil())
-            ));
+        }
+        // The leader knows which seeds are long. One of an earlier release makes no estimate.
+        let seconds = scheduling.and_then(|status| status.remaining_seconds);
+        if let Some(seconds) = seconds.or(rate.map(|rate| remaining_count as f64 / rate)) {
+            parts.push(format!("{} left", format_seconds(seconds.ceil())));
         }
         parts.push(format!("{} failed", format_count(counts.fail_count)));
         if let Some(count) = self.judged_count {

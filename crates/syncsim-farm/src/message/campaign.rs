@@ -46,6 +46,9 @@ pub struct CampaignSpec {
     /// After this time under one lease, a shrink ends with its smallest plan so far.
     #[serde(default, with = "since_version_5")]
     pub shrink_timeout_millis: Option<u64>,
+    /// Among the campaigns of its team, a higher one gets job slots first.
+    #[serde(default, with = "since_version_5")]
+    pub priority: i32,
 }
 
 /// The properties of a host that a build's trace hashes may depend on.
@@ -83,6 +86,7 @@ impl CampaignSpec {
             execution_count: 1,
             max_shrink_count: Some(0),
             shrink_timeout_millis: None,
+            priority: 0,
             environment: build.environment,
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion(3),
@@ -141,7 +145,7 @@ impl CampaignSpec {
     }
 
     /// Returns whether both campaigns execute and shrink the same seeds in the same way, whatever
-    /// their names and the versions that wrote them.
+    /// their names, priorities and the versions that wrote them.
     pub fn has_same_work(&self, other: &Self) -> bool {
         let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
         let has_same_scenario = self.scenario == other.scenario
@@ -156,6 +160,7 @@ impl CampaignSpec {
             engine: self.engine.clone(),
             scenario: self.scenario.clone(),
             protocol_version: self.protocol_version,
+            priority: self.priority,
             ..other.clone()
         };
         has_same_scenario && restated == *self
@@ -295,4 +300,7 @@ pub struct SchedulingStatus {
     pub rejection_reason: Option<String>,
     /// From the first offer of the build to a worker until the last worker so far had started it.
     pub build_distribution_seconds: Option<f64>,
+    /// The estimated time until the campaign is complete, if it keeps its job slots.
+    #[serde(default, with = "since_version_5")]
+    pub remaining_seconds: Option<f64>,
 }

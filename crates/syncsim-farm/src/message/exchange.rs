@@ -243,6 +243,9 @@ pub struct Lease {
     /// The highest predicted peak memory of its tasks, or 0 without a prediction.
     #[serde(default, with = "since_version_5")]
     pub memory_bytes: u64,
+    /// Whether an earlier execution has lost its work to a short campaign, so that this one does not.
+    #[serde(default, with = "since_version_5")]
+    pub was_displaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

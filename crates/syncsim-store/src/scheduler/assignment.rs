@@ -35,7 +35,8 @@ impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
     pub(super) fn assign_work(&mut self, id: WorkerId, now: Instant) -> ExchangeResponse {
         let mut response = ExchangeResponse::default();
-        if self.is_leasing_paused {
+        let is_draining = |worker: &Worker| worker.state.drain_millis.is_some();
+        if self.is_leasing_paused || self.fleet.workers.get(&id).is_some_and(is_draining) {
             return response;
         }
         let Some(mut worker) = self.fleet.workers.remove(&id) else {
@@ -79,6 +80,7 @@ impl Scheduler {
                 now,
             );
         }
+        self.displace_executions(&mut worker, &mut response, now);
         self.fleet.workers.insert(id, worker);
         response
     }
@@ -171,6 +173,8 @@ impl Scheduler {
             machine,
             fleet: &fleet,
             build_job_count: self.count_build_jobs(campaign),
+            slowdown: worker.pace.find_slowdown(),
+            hedge_delay: worker.pace.get_hedge_delay(task_duration),
             has_discard: self.fleet.has_discard(requirements),
             other_machine_timeout: has_other_machine
                 .then(|| OTHER_MACHINE_TIMEOUT + task_duration * AWAITED_TASK_COUNT),
@@ -212,6 +216,7 @@ impl Scheduler {
             attempt_count: run.class.attempts.total_count,
             timeout_count: run.class.attempts.cpu_timeout_count,
             is_isolated: run.class.is_isolated(),
+            was_displaced: run.class.was_displaced,
             memory_bytes: 0,
         };
         if !worker.state.known_campaigns.contains(&id) {
@@ -220,7 +225,7 @@ impl Scheduler {
                 .campaigns
                 .push((id, campaign.definition.spec.clone()));
         }
-        let active = ActiveLease::claim(lease.clone(), campaign, machine, run.is_hedge, now);
+        let active = ActiveLease::claim(lease.clone(), campaign, machine, now);
         worker.leases.insert(lease.id, active);
         response.leases.push(lease);
         self.mark_blocked_campaigns(id);

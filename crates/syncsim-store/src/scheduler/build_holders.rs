@@ -85,6 +85,10 @@ impl BuildHolders {
         self.rejecting_machines.contains(&machine)
     }
 
+    pub fn list_workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.holders.keys().copied()
+    }
+
     pub fn list_machines(&self) -> impl Iterator<Item = MachineId> {
         self.machines.keys().copied()
     }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::backlog::{Group, LANES, Lane, TeamBacklog};
 use super::build_holders::SETTLING_TIME;
-use super::ranking::{Rank, Search};
+use super::ranking::{Rank, Search, TeamRank, TeamStanding};
 use super::slot::JobSlot;
 use super::state::Scheduler;
 use super::worker::Worker;
@@ -76,7 +76,8 @@ impl Scheduler {
             if team.heads.get_positions(Lane::Oldest).is_empty() {
                 continue;
             }
-            let team_rank = self.rank_team(name);
+            let standing = self.get_standing(name, search.now);
+            let team_rank = standing.get_expedited_rank();
             let is_too_late = match demand {
                 Demand::Needed { before } => before.is_some_and(|rank| rank.team < team_rank),
                 Demand::Spare => false,
@@ -87,7 +88,7 @@ impl Scheduler {
                     && best.rank.team < team_rank
             });
             if !is_too_late && !is_outranked {
-                let rank = self.select_team_build(search, demand, name, team);
+                let rank = self.select_team_build(search, demand, name, team, standing);
                 best = best.into_iter().chain(rank).min();
             }
         }
@@ -101,10 +102,10 @@ impl Scheduler {
         demand: Demand,
         name: &TeamName,
         team: &TeamBacklog,
+        standing: TeamStanding,
     ) -> Option<OfferRank> {
         let worker = search.worker;
         let backlog = self.campaigns.get_backlog();
-        let standing = self.get_standing(name, search.now);
         let is_retrying = worker
             .list_builds(BuildState::Preparing)
             .any(|key| self.find_rejection_time(worker, key).is_some());
@@ -112,7 +113,11 @@ impl Scheduler {
             (MAX_VISITED_BUILD_COUNT / backlog.teams.len()).max(MIN_VISITED_TEAM_BUILD_COUNT);
         let mut team_rejection_count = 0;
         let mut best = None;
+        let is_too_late = |rank: TeamRank| matches!(demand, Demand::Needed { before: Some(before) } if before.team < rank);
         for lane in LANES {
+            if lane == Lane::Oldest && is_too_late(standing.rank) {
+                continue;
+            }
             // A second window moves with each request, so that builds which this worker cannot
             // take hide no later one forever.
             let window_count = team.heads.get_positions(lane).len().div_ceil(window_size);

@@ -17,8 +17,11 @@ use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::backlog::Summary;
+use super::cost_model::CostWeights;
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
+use super::loss_evidence::LossHistory;
 use super::machine_health::{MachineDirectory, MachineTable};
+use super::pace::CampaignPace;
 use super::plan_sizes::PlanSizes;
 use super::seed_costs::SeedCosts;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
@@ -40,8 +43,6 @@ const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
 
 /// The order of seeds does not matter if this many executions have had at most this mean duration.
 const MAX_UNORDERED_TIMING: (u64, Duration) = (1_000, Duration::from_millis(20));
-/// What a task is presumed to take before one has ended.
-const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(20);
 
 const EXECUTIONS: usize = get_work_policy(TaskKind::Execute).index;
 const SHRINKS: usize = get_work_policy(TaskKind::Shrink).index;
@@ -50,20 +51,26 @@ pub(super) struct Campaign {
     pub definition: CampaignDefinition,
     pub build_key: BuildKey,
     pub timing: Timing,
-    /// The leases of a queue that have ended. Unlike `timing`, it does not set the size of leases.
-    pub queue_timing: Timing,
-    first_leased_at: Option<Instant>,
+    /// For each kind, the ended leases that had no executions of seeds: shrinks, or a queue's tasks.
+    /// Unlike `timing`, they do not set the size of leases.
+    pub lease_timings: [Timing; TASK_KINDS.len()],
+    pub pace: CampaignPace,
+    pub first_leased_at: Option<Instant>,
+    /// Since when it has had unleased tasks, while it has any.
+    pub waiting_since: Instant,
+    /// The shrink tasks that this leader has seen.
+    pub failure_count: u64,
     pub lease_count: u64,
     pub early_lease_count: u64,
     /// Whether a later campaign of its team got a lease while it had none, and it has had none since.
     pub is_blocked: bool,
     pub machines: MachineTable,
     /// The indexes of the seeds that have had neither a lease nor a record.
-    untouched: UntouchedSeeds,
+    pub untouched: UntouchedSeeds,
     /// `None` until the plan sizes have arrived, and once the seeds prove short.
-    costs: Option<SeedCosts>,
+    pub costs: Option<SeedCosts>,
     /// In the order of [`TASK_KINDS`].
-    tables: [TaskTable; TASK_KINDS.len()],
+    pub tables: [TaskTable; TASK_KINDS.len()],
     failure_counts: BTreeMap<(Oracle, String), u64>,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
@@ -84,7 +91,10 @@ impl Campaign {
             }),
             definition,
             timing: Timing::default(),
-            queue_timing: Timing::default(),
+            lease_timings: Default::default(),
+            pace: CampaignPace::default(),
+            waiting_since: now,
+            failure_count: 0,
             first_leased_at: None,
             lease_count: 0,
             early_lease_count: 0,
@@ -124,7 +134,7 @@ impl Campaign {
     }
 
     pub fn get_priority(&self) -> i32 {
-        0
+        self.definition.spec.priority
     }
 
     pub fn create_summary(&self, now: Instant) -> Summary {
@@ -137,8 +147,9 @@ impl Campaign {
         }
     }
 
-    pub fn set_plan_sizes(&mut self, sizes: Arc<PlanSizes>) {
-        self.costs.get_or_insert_with(|| SeedCosts::new(sizes));
+    pub fn set_plan_sizes(&mut self, sizes: Arc<PlanSizes>, learned: Option<CostWeights>) {
+        self.costs
+            .get_or_insert_with(|| SeedCosts::new(sizes, learned, &self.untouched));
     }
 
     pub fn add_lease(&mut self, machine: MachineId, task: Task, now: Instant) {
@@ -210,7 +221,7 @@ impl Campaign {
         }
     }
 
-    fn count_unleased_tasks(&self, kind: TaskKind) -> u64 {
+    pub fn count_unleased_tasks(&self, kind: TaskKind) -> u64 {
         let untouched_count = if kind == TaskKind::Execute {
             self.untouched.count_indexes() * u64::from(self.definition.spec.execution_count)
         } else {
@@ -221,30 +232,6 @@ impl Campaign {
 
     pub fn count_unleased_executions(&self) -> u64 {
         self.count_unleased_tasks(TaskKind::Execute)
-    }
-
-    pub fn is_measured(&self) -> bool {
-        self.timing.execution_count + self.queue_timing.execution_count > 0
-    }
-
-    /// Returns the mean duration of an execution or of a queue's task. Before one has ended, it is
-    /// at least the time for which the first has run.
-    pub fn estimate_task_duration(&self, now: Instant) -> Duration {
-        let elapsed =
-            (self.first_leased_at.filter(|_| self.lease_count > 0)).map(|time| now - time);
-        (self.timing.get_mean().or(self.queue_timing.get_mean()))
-            .unwrap_or(elapsed.unwrap_or_default().max(UNMEASURED_TASK_DURATION))
-    }
-
-    /// Returns the slot time of all tasks that have not ended.
-    pub fn estimate_remaining_work(&self, now: Instant) -> Duration {
-        let policies = TASK_KINDS.map(get_work_policy).into_iter();
-        let later_count: u64 = policies
-            .filter(|policy| policy.index != EXECUTIONS)
-            .map(|policy| self.tables[policy.index].count_tasks() * policy.execution_count)
-            .sum();
-        let task_count = self.count_unleased_executions() + self.lease_count + later_count;
-        (self.estimate_task_duration(now)).saturating_mul(task_count.try_into().unwrap_or(u32::MAX))
     }
 
     /// Returns whether a lease may wait behind another on a worker. A long lease, or one of the
@@ -279,6 +266,7 @@ impl Campaign {
             if progress.missing_result_count < task.missing_count {
                 // A result ends a succession of lost workers.
                 task.class.loss_count = 0;
+                task.losses = LossHistory::default();
             }
             task.missing_count = progress.missing_result_count.max(1);
             task.class.attempts = progress.attempts;
@@ -295,6 +283,7 @@ impl Campaign {
                 .entry((shrink.oracle, shrink.kind))
                 .or_default();
             *failure_count += 1;
+            self.failure_count += 1;
             let mut state = TaskState::new(1);
             state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
             self.tables[SHRINKS].insert_tasks(indexes.clone(), state);
@@ -365,7 +354,8 @@ impl Campaign {
         let job_count = requester.build_job_count;
         // With equal leases, a fleet that starts together would keep reporting in bursts.
         let duration_percent = 100 - (requester.worker.0 >> 32) as u32 % MAX_LEASE_JITTER_PERCENT;
-        let duration = LEASE_DURATION * duration_percent / 100;
+        let duration =
+            (LEASE_DURATION * duration_percent / 100).div_f64(requester.slowdown.unwrap_or(1.0));
         // Leases get smaller towards the end, so that all workers finish together.
         let max_count = (self.timing.count_executions_in(duration))
             .min(
@@ -388,24 +378,18 @@ impl Campaign {
             return None;
         }
         let lowest = self.untouched.get_lowest(max_count)?;
-        let urgent = self.find_urgent_seed(job_count);
+        // The longest seeds are for the machines that end them soonest.
+        let urgent = self
+            .find_urgent_seed(job_count)
+            .filter(|_| requester.slowdown.is_none());
         let indexes = urgent.map_or(lowest, |index| index..index + 1);
         Some(self.create_run(indexes))
     }
 
     pub fn observe_results(&mut self, batch: &RecordBatch) {
         if let Some(costs) = &mut self.costs {
-            costs.observe_results(batch, self.definition.spec.seeds.first);
+            costs.observe_results(batch, self.definition.spec.seeds.first, &self.untouched);
         }
-    }
-
-    /// Returns the expected duration of one execution of each seed at `indexes`.
-    pub fn predict_duration(&self, indexes: Range<u64>) -> Option<Duration> {
-        let seed_count = (indexes.end - indexes.start) as u32;
-        let by_mean = self.timing.get_mean()?.saturating_mul(seed_count);
-        let costs = self.costs.as_ref().filter(|_| seed_count == 1);
-        let by_size = costs.and_then(|costs| costs.predict_duration(indexes.start));
-        Some(by_mean.max(by_size.unwrap_or_default()))
     }
 
     fn find_urgent_seed(&mut self, job_count: u64) -> Option<u64> {
@@ -435,7 +419,6 @@ impl Campaign {
             indexes,
             class: TaskClass::default(),
             is_first: true,
-            is_hedge: false,
         }
     }
 

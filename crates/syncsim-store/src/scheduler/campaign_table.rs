@@ -41,7 +41,6 @@ impl CampaignTable {
         Some(&mut entry.campaign)
     }
 
-    #[cfg(test)]
     pub fn list_campaigns(&self) -> impl Iterator<Item = (CampaignId, &Campaign)> {
         self.entries.keys().map(|id| (*id, &self[id]))
     }
@@ -76,6 +75,9 @@ impl CampaignTable {
             let old = std::mem::replace(&mut entry.summary, new);
             if old == new {
                 continue;
+            }
+            if old.count_unleased_tasks() == 0 {
+                entry.campaign.waiting_since = now;
             }
             self.backlog
                 .replace_summary(id, entry.campaign.get_group(), Some(old), Some(new));

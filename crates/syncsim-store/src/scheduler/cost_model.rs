@@ -12,7 +12,14 @@ const PRIOR_SHARES: [f64; FEATURE_COUNT] = [0.05, 0.15, 0.1, 0.25, 0.45];
 /// The presumed shares count as this many measured executions.
 const PRIOR_EXECUTION_COUNT: f64 = 4.0;
 const FIT_ITERATION_COUNT: usize = 100;
-const MAX_OBSERVATION_COUNT: usize = 2048;
+const MAX_OBSERVATION_COUNT: usize = 4096;
+/// The weights of a campaign with this many observations are the prior of its engine's next one.
+const MIN_LEARNED_OBSERVATION_COUNT: usize = 32;
+/// The part of such a prior that stays with [`PRIOR_SHARES`], because the engine may have changed.
+const DEFAULT_PRIOR_SHARE: f64 = 0.05;
+
+/// The CPU seconds for each unit of each feature.
+pub(super) type CostWeights = [f64; FEATURE_COUNT];
 
 /// The sizes of one plan, or the sums of several. A store node keeps millions of them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,7 +55,9 @@ impl std::iter::Sum for Features {
 pub(super) struct CostModel {
     /// Of one plan of the campaign.
     means: [f64; FEATURE_COUNT],
-    weights: [f64; FEATURE_COUNT],
+    prior_shares: [f64; FEATURE_COUNT],
+    weights: CostWeights,
+    has_learned_prior: bool,
     /// Each has its CPU seconds.
     observations: Vec<(Features, f64)>,
     fitted_count: usize,
@@ -61,19 +70,40 @@ fn multiply_features(weights: &[f64; FEATURE_COUNT], features: Features) -> f64 
 }
 
 impl CostModel {
-    /// `total` is the sum over a sample of the campaign's plans.
-    pub fn new(total: Features) -> Self {
+    /// `total` is the sum over a sample of the campaign's plans. `learned` is from an earlier campaign.
+    pub fn new(total: Features, learned: Option<CostWeights>) -> Self {
         let sums = total.get_values();
         let means = sums.map(|sum| (sum / sums[0]).max(1.0));
+        let mut mean_cost = 1.0;
+        let mut prior_shares = PRIOR_SHARES;
+        if let Some(weights) = learned {
+            let costs: [f64; FEATURE_COUNT] = array::from_fn(|index| weights[index] * means[index]);
+            mean_cost = costs.iter().sum();
+            prior_shares = array::from_fn(|index| {
+                (1.0 - DEFAULT_PRIOR_SHARE) * costs[index] / mean_cost
+                    + DEFAULT_PRIOR_SHARE * PRIOR_SHARES[index]
+            });
+        }
         Self {
             means,
-            weights: array::from_fn(|index| PRIOR_SHARES[index] / means[index]),
+            prior_shares,
+            weights: array::from_fn(|index| mean_cost * prior_shares[index] / means[index]),
+            has_learned_prior: learned.is_some(),
             observations: Vec::new(),
             fitted_count: 0,
         }
     }
 
     /// Returns whether a cost is in seconds. Otherwise it is a multiple of the mean.
+    pub fn has_unit(&self) -> bool {
+        self.has_learned_prior || self.is_fitted()
+    }
+
+    pub fn find_learned_weights(&self) -> Option<CostWeights> {
+        (self.fitted_count >= MIN_LEARNED_OBSERVATION_COUNT).then_some(self.weights)
+    }
+
+    /// Returns whether the campaign's own results have set the weights.
     pub fn is_fitted(&self) -> bool {
         self.fitted_count > 0
     }
@@ -110,12 +140,13 @@ impl CostModel {
             .iter()
             .map(|observation| observation.1)
             .sum();
-        let prior_weights = array::from_fn(|index| PRIOR_SHARES[index] / self.means[index]);
+        let prior_weights = array::from_fn(|index| self.prior_shares[index] / self.means[index]);
         let mean_seconds = total_seconds / multiply_features(&prior_weights, total);
         self.weights = prior_weights;
         for _ in 0..FIT_ITERATION_COUNT {
-            let mut seconds =
-                PRIOR_SHARES.map(|share| share * mean_seconds * PRIOR_EXECUTION_COUNT);
+            let mut seconds = self
+                .prior_shares
+                .map(|share| share * mean_seconds * PRIOR_EXECUTION_COUNT);
             for &(features, cpu_seconds) in &self.observations {
                 let ratio = cpu_seconds / self.predict_cost(features);
                 for (index, sum) in seconds.iter_mut().enumerate() {
@@ -144,7 +175,7 @@ mod tests {
         let get_features = |seed| Features::from(estimate_plan_size(&scenario, Seed(seed)));
         let plans = Vec::from_iter((0..1_000).map(get_features));
         for feature_index in 2..FEATURE_COUNT {
-            let mut model = CostModel::new(plans.iter().copied().sum());
+            let mut model = CostModel::new(plans.iter().copied().sum(), None);
             let mean = model.means[feature_index];
             let compute_seconds =
                 |plan: &Features| 1.0 + 30.0 * plan.get_values()[feature_index] / mean;

@@ -28,8 +28,14 @@ impl Scheduler {
         self.fleet
             .apply_host_discard(state.machine, state.machine_name.as_deref());
         let wait = Duration::from_millis(state.wait_millis.into()).min(self.config.lease_timeout);
+        let has_left = state.has_left();
         let revoked_leases = self.reconcile_worker(state, now);
         self.release_inherited_leases(id, now);
+        if has_left {
+            let leases = self.remove_worker(id);
+            debug_assert!(leases.is_empty());
+            return Some(ExchangeResponse::default());
+        }
         let mut response = self.assign_work(id, now);
         response.revoked_leases.extend(revoked_leases);
         if !response.is_empty() || wait.is_zero() {

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use syncsim_farm::config::SchedulerConfig;
 use syncsim_farm::id::{CampaignId, WorkerId};
@@ -104,11 +105,7 @@ impl SchedulerHandle {
 
     /// Until a campaign has its plan sizes, its seeds start in order.
     pub fn set_plan_sizes(&self, campaign: CampaignId, sizes: Arc<PlanSizes>) {
-        self.queue_call(move |shell, _| {
-            shell
-                .scheduler
-                .update_campaign(campaign, |campaign| campaign.set_plan_sizes(sizes));
-        });
+        self.queue_call(move |shell, _| shell.scheduler.set_plan_sizes(campaign, sizes));
     }
 
     /// Keeps the worker `id` from counting as silent while it waits for a commit.
@@ -212,7 +209,18 @@ impl SchedulerHandle {
         &self,
         campaign: CampaignId,
     ) -> Result<Option<SchedulingStatus>, FarmError> {
-        self.run_call(move |scheduler, _| scheduler.get_scheduling_status(campaign))
+        self.run_call(move |scheduler, now| {
+            let mut status = scheduler.get_scheduling_status(campaign)?;
+            let time_left = scheduler.estimate_time_left(campaign, now);
+            status.remaining_seconds = time_left.map(|time| time.as_secs_f64());
+            Some(status)
+        })
+        .await
+    }
+
+    /// Returns the job slot time that all unfinished work needs.
+    pub async fn estimate_total_work(&self) -> Result<Duration, FarmError> {
+        self.run_call(|scheduler, now| scheduler.estimate_total_work(now))
             .await
     }
 

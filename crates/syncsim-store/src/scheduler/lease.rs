@@ -8,12 +8,9 @@ use syncsim_farm::message::{Lease, Task, Timing};
 use tokio::time::Instant;
 
 use super::campaign::Campaign;
+use super::loss_evidence::{Loss, LossHistory, TaskRange};
 use super::task_table::{Exclusion, TaskState};
-
-/// A lease is a straggler after this many times its expected duration, plus [`HEDGE_DELAY`].
-const HEDGE_FACTOR: u32 = 2;
-/// Longer than the time that a healthy worker keeps a finished result to itself.
-const HEDGE_DELAY: Duration = Duration::from_millis(1500);
+use super::work_kind::get_work_policy;
 
 pub(super) struct ActiveLease {
     pub lease: Lease,
@@ -25,6 +22,10 @@ pub(super) struct ActiveLease {
     machine: MachineId,
     /// The tasks' loss count when the lease was granted.
     pub loss_count: u8,
+    /// The longest history of its tasks at that time.
+    losses: LossHistory,
+    /// The most hedges that one of its tasks had had at that time.
+    pub hedge_count: u8,
     /// When the lease was granted or last narrowed.
     progressed_at: Instant,
     hedging: Hedging,
@@ -33,7 +34,6 @@ pub(super) struct ActiveLease {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hedging {
     Allowed,
-    /// The lease is itself a hedge. Hedging it would copy a long execution to the whole fleet.
     Forbidden,
     /// The lease keeps running, but has given up its claim, so that its tasks are leased again.
     Hedged,
@@ -41,15 +41,11 @@ enum Hedging {
 
 impl ActiveLease {
     /// Claims the lease's tasks, and queues a second execution of those that need one.
-    pub fn claim(
-        lease: Lease,
-        campaign: &mut Campaign,
-        machine: MachineId,
-        is_hedge: bool,
-        now: Instant,
-    ) -> Self {
+    pub fn claim(lease: Lease, campaign: &mut Campaign, machine: MachineId, now: Instant) -> Self {
         let indexes = campaign.get_indexes(lease.seeds);
         let mut loss_count = 0;
+        let mut losses = LossHistory::default();
+        let mut hedge_count = 0;
         campaign.add_lease(machine, lease.task, now);
         let table = campaign.get_table(lease.task.get_kind());
         table.update_tasks(
@@ -61,12 +57,21 @@ impl ActiveLease {
                 task.has_first_execution |= lease.task == Task::Execute { is_first: true };
                 task.has_second_execution |= lease.task == Task::Execute { is_first: false };
                 loss_count = loss_count.max(task.class.loss_count);
+                hedge_count = hedge_count.max(task.hedge_count);
+                if task.losses.total_count > losses.total_count {
+                    losses = task.losses;
+                }
+                // A new leader learns this from the lease.
+                task.class.was_displaced |= lease.was_displaced;
             },
         );
-        let hedging = if is_hedge {
-            Hedging::Forbidden
-        } else {
+        let may_hedge = matches!(lease.task, Task::Execute { .. })
+            && !lease.is_isolated
+            && lease.attempt_count == 0;
+        let hedging = if may_hedge {
             Hedging::Allowed
+        } else {
+            Hedging::Forbidden
         };
         Self {
             lease,
@@ -75,9 +80,16 @@ impl ActiveLease {
             indexes,
             machine,
             loss_count,
+            losses,
+            hedge_count,
             progressed_at: now,
             hedging,
         }
+    }
+
+    /// Returns the tasks without a reported record.
+    pub fn get_tasks(&self) -> TaskRange {
+        (self.lease.campaign, self.indexes.clone())
     }
 
     /// Returns whether any of the lease's tasks is still pending.
@@ -114,8 +126,10 @@ impl ActiveLease {
     }
 
     pub fn release(self, campaign: &mut Campaign, now: Instant) {
-        if self.lease.task == Task::Batch {
-            campaign.queue_timing.add(Timing {
+        // Workers report the times of executions themselves. Any other lease has one task.
+        if !matches!(self.lease.task, Task::Execute { .. }) && !self.is_needed(campaign) {
+            let index = get_work_policy(self.lease.task.get_kind()).index;
+            campaign.lease_timings[index].add(Timing {
                 execution_count: 1,
                 wall_micros: self.get_age(now).as_micros() as u64,
             });
@@ -124,34 +138,47 @@ impl ActiveLease {
         self.end_tasks(self.indexes.clone(), campaign, now);
     }
 
-    /// Releases the lease of a worker that stopped responding. Its tasks may be the cause.
-    pub fn expire(self, campaign: &mut Campaign, now: Instant) {
-        campaign.remove_lease(self.machine, self.lease.task);
-        campaign.machines.record_failure(self.machine);
-        // Two leases of one task that are lost in the same outage raise its count only once.
-        let loss_count = self.loss_count.saturating_add(1);
-        self.release_tasks(self.indexes.clone(), campaign, None, now, |task| {
-            task.class.loss_count = task.class.loss_count.max(loss_count);
-        });
+    /// Releases a lease whose slot a short campaign has taken.
+    pub fn displace(self, campaign: &mut Campaign, now: Instant) {
+        let table = campaign.get_table(self.lease.task.get_kind());
+        table.mark_displaced(self.indexes.clone());
+        self.release(campaign, now);
     }
 
-    /// Returns whether the lease is a straggler that may be hedged.
-    pub fn is_late(&self, campaign: &Campaign, now: Instant) -> bool {
-        let is_eligible = self.hedging == Hedging::Allowed
-            && matches!(self.lease.task, Task::Execute { .. })
-            && !self.lease.is_isolated
-            && self.lease.attempt_count == 0
-            && campaign.count_unleased_executions() == 0;
-        let predict_duration = || campaign.predict_duration(self.indexes.clone());
-        let Some(duration) = is_eligible.then(predict_duration).flatten() else {
-            return false;
-        };
-        self.get_age(now).saturating_sub(HEDGE_DELAY) > duration.saturating_mul(HEDGE_FACTOR)
+    /// Releases the lease of a worker that stopped responding. Returns whether that is a failed attempt.
+    pub fn expire(&self, campaign: &mut Campaign, loss: Loss, now: Instant) -> bool {
+        campaign.remove_lease(self.machine, self.lease.task);
+        // Machines that return from an outage are as healthy as before.
+        if !loss.is_explained() {
+            campaign.machines.record_failure(self.machine);
+        }
+        // Two leases of one task that are lost in the same outage start from the same counts, so
+        // they raise them only once.
+        let mut losses = self.losses;
+        let judgment = losses.add_loss(loss, self.lease.is_isolated && self.is_started);
+        let loss_count = self
+            .loss_count
+            .saturating_add(judgment.is_suspicious.into());
+        self.release_tasks(self.indexes.clone(), campaign, None, now, |task| {
+            task.class.loss_count = task.class.loss_count.max(loss_count);
+            task.losses = losses;
+        });
+        judgment.is_attempt
+    }
+
+    pub fn may_hedge(&self) -> bool {
+        self.hedging == Hedging::Allowed
+    }
+
+    pub fn is_hedged(&self) -> bool {
+        self.hedging == Hedging::Hedged
     }
 
     /// Queues the tasks for workers other than `holder`.
     pub fn hedge(&mut self, holder: WorkerId, campaign: &mut Campaign, now: Instant) {
-        self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |_| {});
+        self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |task| {
+            task.hedge_count = task.hedge_count.saturating_add(1);
+        });
         self.hedging = Hedging::Hedged;
     }
 

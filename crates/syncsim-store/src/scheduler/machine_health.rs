@@ -18,7 +18,7 @@ const INITIAL_SCORE: u8 = 2;
 /// The score after a failure that follows a result.
 const FAILURE_SCORE: u8 = 4;
 /// The score after a failure without an earlier result. A machine without any report also asks for
-/// reruns with it, so that new machines leave them to one that is already being tested.
+/// a task's last attempt with it, so that new machines leave that to one that is already being tested.
 const UNTESTED_SCORE: u8 = 5;
 /// Each further failure adds 1, up to this score. If every seed fails, all machines soon tie.
 const MAX_SCORE: u8 = 8;
@@ -67,7 +67,7 @@ impl MachineTable {
         }
     }
 
-    fn is_tested(&self, machine: MachineId) -> bool {
+    pub fn is_tested(&self, machine: MachineId) -> bool {
         self.scores.contains_key(&machine)
     }
 

@@ -9,25 +9,33 @@
 //! | `campaign`, `task_table`, `lease`, `work_kind` | Which tasks are left, and who has them |
 //! | `campaign_table`, `backlog`, `ranking` | Which campaign gets a job slot |
 //! | `fleet`, `worker`, `reconciliation`, `machine_health` | What the workers hold and may run |
-//! | `assignment`, `preemption`, `shared_slots` | Leases for each kind of job slot |
+//! | `assignment`, `preemption`, `shared_slots`, `displacement` | Leases for each kind of job slot |
 //! | `build_offers`, `build_holders` | Which workers prepare a build |
+//! | `expiry`, `loss_evidence`, `saved_leases` | What a lost worker means for its tasks |
 //! | `plan_sizes`, `cost_model`, `seed_costs` | Which seeds are long |
+//! | `campaign_estimates`, `pace`, `hedging`, `time_left` | When tasks will end |
 
 mod assignment;
 mod backlog;
 mod build_holders;
 mod build_offers;
 mod campaign;
+mod campaign_estimates;
 mod campaign_fleet;
 mod campaign_table;
 mod confinement;
 mod cost_model;
+mod displacement;
 mod event;
 mod exchange;
+mod expiry;
 mod fleet;
 mod handle;
+mod hedging;
 mod lease;
+mod loss_evidence;
 mod machine_health;
+mod pace;
 mod plan_sizes;
 mod preemption;
 mod ranking;
@@ -41,6 +49,7 @@ mod status;
 mod task_table;
 #[cfg(test)]
 mod tests;
+mod time_left;
 mod timeouts;
 mod untouched_seeds;
 mod work_kind;

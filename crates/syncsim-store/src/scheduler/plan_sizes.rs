@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
+use serde::Deserialize;
 use syncsim_core::id::Seed;
+use syncsim_farm::limits::MAX_NAME_BYTES;
 use syncsim_farm::message::CampaignSpec;
 use syncsim_generator::estimate_plan_size;
 use syncsim_generator::scenario::Scenario;
@@ -18,7 +20,15 @@ const MAX_HEAD_COUNT: u64 = 1 << 11;
 const MAX_UNSCALED_TIER_COUNT: usize = 8;
 const MAX_UNSCALED_SCENARIO_BYTES: usize = 32 << 10;
 
+/// The part of an `EngineDescription` that every version has.
+#[derive(Default, Deserialize)]
+struct EngineName {
+    engine_name: String,
+}
+
 pub struct PlanSizes {
+    /// Campaigns of one team with the same name start from each other's costs.
+    pub(super) engine_name: String,
     head: Vec<Features>,
     tail: Vec<Features>,
     tail_start: u64,
@@ -43,7 +53,10 @@ impl PlanSizes {
                 .collect()
         };
         let tail = estimate_range(tail_start..spec.seeds.count);
+        let EngineName { mut engine_name } = spec.engine.parse().unwrap_or_default();
+        engine_name.truncate(engine_name.floor_char_boundary(MAX_NAME_BYTES));
         Some(Self {
+            engine_name,
             head: estimate_range(0..tail_start.min(MAX_HEAD_COUNT / divisor)),
             tail_total: tail.iter().copied().sum(),
             tail,

@@ -9,7 +9,11 @@
 //! *expedited*: they go to its task queues, and to campaigns with a small part of the oldest one's
 //! work and no lower priority (journal/shared-slots.md). A campaign that gets no lease although it
 //! ranks first is *blocked*, and does not count as the oldest.
+//!
+//! For an expedited lease, a team counts as holding twice its expedited ones. So they get their half
+//! at once, and the oldest campaign gives it back as its leases end (journal/pull-request-latency.md).
 
+use std::cmp::Ordering;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -21,6 +25,7 @@ use tokio::time::Instant;
 
 use super::backlog::{Group, LANES, Lane, Lanes, Position, convert_work_to_key};
 use super::campaign::Campaign;
+use super::shared_slots::Claimant;
 use super::slot::{JobSlot, SHORT_WORK_FACTOR};
 use super::state::Scheduler;
 use super::work_kind::get_work_policy;
@@ -64,6 +69,23 @@ pub(super) struct TeamStanding {
 }
 
 impl TeamStanding {
+    /// Returns the oldest campaign, if it holds more than half of the team's leases.
+    fn find_expediting_campaign(&self) -> Option<OldestCampaign> {
+        self.oldest
+            .filter(|oldest| self.rank.lease_count - oldest.lease_count < oldest.lease_count)
+    }
+
+    /// Returns the team's rank for an expedited lease, which no other of its ranks precedes.
+    pub fn get_expedited_rank(&self) -> TeamRank {
+        let lease_count = self.rank.lease_count;
+        let oldest = self.find_expediting_campaign();
+        TeamRank {
+            lease_count: oldest
+                .map_or(lease_count, |oldest| 2 * (lease_count - oldest.lease_count)),
+            ..self.rank
+        }
+    }
+
     /// Returns the positions of `lane` that may get a lease, from `start`.
     pub fn list_positions<'a>(
         &self,
@@ -71,10 +93,7 @@ impl TeamStanding {
         lane: Lane,
         start: Bound<Position>,
     ) -> impl Iterator<Item = Position> + use<'a> {
-        let oldest = self
-            .oldest
-            .filter(|oldest| self.rank.lease_count - oldest.lease_count < oldest.lease_count);
-        let max_key = match (lane, oldest) {
+        let max_key = match (lane, self.find_expediting_campaign()) {
             (Lane::Oldest, _) | (Lane::Queues, Some(_)) => i64::MAX,
             (Lane::Shortest, Some(oldest)) => {
                 convert_work_to_key(oldest.remaining_work / SHORT_WORK_FACTOR)
@@ -122,12 +141,6 @@ impl Scheduler {
             if group.unleased_task_count == 0 {
                 continue;
             }
-            let team_rank = self.rank_team(name);
-            if best.is_some_and(|best| best.team < team_rank)
-                || previous.is_some_and(|previous| team_rank < previous.team)
-            {
-                continue;
-            }
             let standing = self.get_standing(name, search.now);
             let rank = self.rank_group(search, standing, group, previous);
             best = best.into_iter().chain(rank).min();
@@ -143,21 +156,28 @@ impl Scheduler {
         group: &Group,
         previous: Option<Rank>,
     ) -> Option<Rank> {
-        let previous = previous.filter(|previous| previous.team == standing.rank);
         let rank_lane = |lane| {
             let is_regular = lane == Lane::Oldest;
-            let mut start = match previous {
-                Some(previous) if previous.is_regular == is_regular => {
-                    Bound::Excluded(previous.position)
-                }
-                Some(previous) if previous.is_regular => return None,
-                _ => Bound::Unbounded,
+            let team = if is_regular {
+                standing.rank
+            } else {
+                standing.get_expedited_rank()
             };
+            let mut start = Bound::Unbounded;
+            if let Some(previous) = previous {
+                match (team, is_regular).cmp(&(previous.team, previous.is_regular)) {
+                    Ordering::Less => return None,
+                    Ordering::Equal => start = Bound::Excluded(previous.position),
+                    Ordering::Greater => {}
+                }
+            }
             let mut max_count = MAX_SKIPPED_CAMPAIGN_COUNT;
-            // Of the campaigns that are not expedited, only the oldest may share a slot.
+            // Of the campaigns that are not expedited, only the oldest may share or take a busy slot.
             let sharing_position = standing
                 .oldest
-                .filter(|_| is_regular && search.slot == JobSlot::Shared)
+                .filter(|_| {
+                    is_regular && matches!(search.slot, JobSlot::Shared | JobSlot::Displaced(_))
+                })
                 .map(|oldest| oldest.position);
             if let Some(position) = sharing_position {
                 if matches!(start, Bound::Excluded(previous) if previous >= position) {
@@ -172,7 +192,7 @@ impl Scheduler {
                 .filter(|&position| sharing_position.is_none_or(|oldest| oldest == position))
                 .find(|&position| self.may_fill_slot(search, standing, position, is_regular))?;
             Some(Rank {
-                team: standing.rank,
+                team,
                 is_regular,
                 position,
             })
@@ -196,9 +216,19 @@ impl Scheduler {
         {
             return false;
         }
+        let team_rank = if is_regular {
+            standing.rank
+        } else {
+            standing.get_expedited_rank()
+        };
+        let claimant = Claimant {
+            campaign,
+            team_lease_count: team_rank.lease_count,
+        };
         match slot {
             JobSlot::Idle | JobSlot::Prefetch => true,
-            JobSlot::Shared => self.may_share_slot(worker, campaign, now),
+            JobSlot::Shared => self.may_share_slot(worker, claimant, now),
+            JobSlot::Displaced(lease) => self.may_displace(&worker.leases[&lease], claimant, now),
             JobSlot::Preempted(preempted) => {
                 !get_work_policy(position.kind).is_preemptible
                     && !id.is_queue()
@@ -247,7 +277,7 @@ impl Scheduler {
         })
     }
 
-    pub(super) fn rank_team(&self, name: &TeamName) -> TeamRank {
+    fn rank_team(&self, name: &TeamName) -> TeamRank {
         let usage = &self.team_usages[name];
         TeamRank {
             lease_count: self.count_leases(name),

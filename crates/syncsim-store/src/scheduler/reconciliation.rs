@@ -1,9 +1,10 @@
 //! Brings the scheduler's view of a worker in line with the worker's latest request.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use syncsim_farm::id::{LeaseId, WorkerId};
-use syncsim_farm::message::{BuildState, HeldBuild, HeldLease, WorkerState};
+use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::message::{BuildState, HeldBuild, HeldLease, Task, Timing, WorkerState};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
@@ -23,20 +24,28 @@ impl Scheduler {
         if state.builds != worker.state.builds {
             self.update_builds(&state, &worker.state.builds, now);
         }
-        for (id, timing) in std::mem::take(&mut state.timings) {
-            self.update_campaign(id, |campaign| campaign.timing.add(timing));
-        }
-
         let held_leases: BTreeMap<LeaseId, HeldLease> = std::mem::take(&mut state.leases)
             .into_iter()
             .map(|held| (held.lease.id, held))
             .collect();
+        for (id, timing) in std::mem::take(&mut state.timings) {
+            self.record_timing(&mut worker, id, timing, &held_leases);
+        }
         let mut previous_leases = std::mem::take(&mut worker.leases);
         let mut revoked_leases = Vec::new();
         for (id, held) in held_leases {
-            match self.renew_lease(&state, held, previous_leases.remove(&id), now) {
-                Some(lease) => drop(worker.leases.insert(id, lease)),
-                None => revoked_leases.push(id),
+            let known = previous_leases.remove(&id);
+            let hedged_times = known
+                .as_ref()
+                .and_then(|active| self.find_hedged_times(active, now));
+            if let Some(lease) = self.renew_lease(&state, held, known, now) {
+                worker.leases.insert(id, lease);
+                continue;
+            }
+            revoked_leases.push(id);
+            // A machine that always loses to its hedges would otherwise never show its pace.
+            if let Some((age, expected)) = hedged_times {
+                worker.pace.add_lower_bound(age, expected);
             }
         }
         // These have ended, were returned, or were granted in a reply that never arrived.
@@ -50,6 +59,48 @@ impl Scheduler {
         worker.last_contact_at = now;
         self.fleet.insert_worker(worker);
         revoked_leases
+    }
+
+    /// Adds the `timing` of the seeds of `campaign_id` that have left the worker's leases.
+    fn record_timing(
+        &mut self,
+        worker: &mut Worker,
+        campaign_id: CampaignId,
+        timing: Timing,
+        held_leases: &BTreeMap<LeaseId, HeldLease>,
+    ) {
+        let Some(campaign) = self.campaigns.get_mut(&campaign_id) else {
+            return;
+        };
+        let is_execution = |active: &&ActiveLease| {
+            active.lease.campaign == campaign_id
+                && matches!(active.lease.task, Task::Execute { .. })
+        };
+        let get_ended_indexes = |active: &ActiveLease| {
+            let (_, indexes) = active.get_tasks();
+            let held = held_leases.get(&active.lease.id);
+            let end = held.map_or(indexes.end, |held| {
+                campaign.get_indexes(held.lease.seeds).start
+            });
+            indexes.start..end.clamp(indexes.start, indexes.end)
+        };
+        let leases = worker.leases.values().filter(is_execution);
+        let ranges = Vec::from_iter(leases.map(get_ended_indexes));
+        if let Some(expected) = campaign.add_timing(timing, &ranges) {
+            let actual = Duration::from_micros(timing.wall_micros);
+            worker.pace.add_sample(actual, expected);
+        }
+    }
+
+    /// Returns the age and the expected duration of a lease that has been hedged.
+    fn find_hedged_times(
+        &self,
+        active: &ActiveLease,
+        now: Instant,
+    ) -> Option<(Duration, Duration)> {
+        let (id, indexes) = active.is_hedged().then(|| active.get_tasks())?;
+        let expected = self.campaigns.get(&id)?.predict_duration(indexes)?;
+        Some((active.get_age(now), expected))
     }
 
     /// Renews a known lease, or adopts one that expired or that an earlier leader granted.
@@ -70,7 +121,7 @@ impl Scheduler {
             if held.lease.task.get_kind() == TaskKind::Execute {
                 campaign.resume_seeds(indexes.clone());
             }
-            ActiveLease::claim(held.lease, campaign, worker.machine, false, now)
+            ActiveLease::claim(held.lease, campaign, worker.machine, now)
         });
         lease.is_started = held.is_started;
         lease.release_reported_tasks(indexes, campaign, now);

@@ -11,9 +11,9 @@ use syncsim_farm::record::RecordBatch;
 use tokio::time::Instant;
 
 use super::event::SavedLease;
+use super::expiry::create_lost_attempt;
 use super::state::Scheduler;
 use super::task_table::{Exclusion, TaskState};
-use super::timeouts::create_lost_attempt;
 
 /// No execution of an inherited lease's seeds is granted until its loss is counted or ruled out.
 const INHERITED_CLAIM_COUNT: u32 = 2;

@@ -13,7 +13,8 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_farm::record::RecordBatch;
 
-use super::cost_model::{CostModel, Features};
+use super::cost_model::{CostModel, CostWeights, Features};
+use super::pace::convert_seconds;
 use super::plan_sizes::PlanSizes;
 use super::untouched_seeds::UntouchedSeeds;
 
@@ -26,34 +27,55 @@ const MIN_REORDERED_SECONDS: f64 = 1.0;
 pub(super) struct SeedCosts {
     sizes: Arc<PlanSizes>,
     model: CostModel,
-    /// `None` until a seed is needed, and after the model has changed.
-    order: Option<SeedOrder>,
-}
-
-struct SeedOrder {
     /// The bits of each cost, which order like the costs, with the seed's index. A heap is built in
-    /// linear time. It may have seeds that are no longer untouched.
-    heap: BinaryHeap<(u32, Reverse<u32>)>,
+    /// linear time. It may have seeds that are no longer untouched. It is `None` until a seed is
+    /// needed, and after the model has changed.
+    order: Option<BinaryHeap<(u32, Reverse<u32>)>>,
     /// The cost of the untouched seeds among the campaign's last ones.
     untouched_cost: f64,
 }
 
 impl SeedCosts {
-    pub fn new(sizes: Arc<PlanSizes>) -> Self {
-        Self {
-            model: CostModel::new(sizes.get_tail_total()),
+    pub fn new(
+        sizes: Arc<PlanSizes>,
+        learned: Option<CostWeights>,
+        untouched: &UntouchedSeeds,
+    ) -> Self {
+        let mut costs = Self {
+            model: CostModel::new(sizes.get_tail_total(), learned),
             sizes,
             order: None,
-        }
+            untouched_cost: 0.0,
+        };
+        costs.reset_order(untouched);
+        costs
     }
 
-    /// Returns `None` before the first measurement, and for a seed without a size.
-    pub fn predict_duration(&self, index: u64) -> Option<Duration> {
-        let seconds = self.predict_cost(index).filter(|_| self.model.is_fitted());
-        Duration::try_from_secs_f64(seconds?).ok()
+    /// Returns the engine's name and its weights, if enough results support them.
+    pub fn find_learned_weights(&self) -> Option<(&str, CostWeights)> {
+        Some((&self.sizes.engine_name, self.model.find_learned_weights()?))
     }
 
-    pub fn observe_results(&mut self, batch: &RecordBatch, first_seed: Seed) {
+    /// Returns `None` before the first measurement, and if a seed has no size.
+    pub fn predict_duration(&self, indexes: Range<u64>) -> Option<Duration> {
+        let seconds: Option<f64> = indexes.map(|index| self.predict_cost(index)).sum();
+        seconds
+            .filter(|_| self.model.is_fitted())
+            .map(convert_seconds)
+    }
+
+    /// Returns the CPU time of one execution of each untouched seed, if the engine has shown any.
+    pub fn predict_untouched_duration(&self, untouched: &UntouchedSeeds) -> Option<Duration> {
+        let seconds = self.predict_untouched_cost(untouched);
+        self.model.has_unit().then(|| convert_seconds(seconds))
+    }
+
+    pub fn observe_results(
+        &mut self,
+        batch: &RecordBatch,
+        first_seed: Seed,
+        untouched: &UntouchedSeeds,
+    ) {
         if batch.results.is_empty() || batch.cpu_micros == 0 || !self.model.needs_observations() {
             return;
         }
@@ -64,18 +86,15 @@ impl SeedCosts {
             .sum();
         let cpu_seconds = batch.cpu_micros as f64 / 1e6;
         if features.is_some_and(|features| self.model.add_observation(features, cpu_seconds)) {
-            self.order = None;
+            self.reset_order(untouched);
         }
     }
 
     /// Must be told of each range that leaves the untouched seeds.
     pub fn remove_seeds(&mut self, indexes: &Range<u64>) {
-        if let Some(mut order) = self.order.take() {
-            let indexes = indexes.start.max(self.sizes.get_tail_indexes().start)..indexes.end;
-            let costs = indexes.filter_map(|index| self.predict_cost(index));
-            order.untouched_cost -= costs.sum::<f64>();
-            self.order = Some(order);
-        }
+        let indexes = indexes.start.max(self.sizes.get_tail_indexes().start)..indexes.end;
+        let costs = indexes.filter_map(|index| self.predict_cost(index));
+        self.untouched_cost -= costs.sum::<f64>();
     }
 
     /// Returns the longest untouched seed if it must start now. `concurrent_count` seeds run at once.
@@ -89,17 +108,13 @@ impl SeedCosts {
         }
         let order = self.order.as_mut()?;
         let index = loop {
-            let &(_, Reverse(index)) = order.heap.peek()?;
+            let &(_, Reverse(index)) = order.peek()?;
             if untouched.contains(index.into()) {
                 break u64::from(index);
             }
-            order.heap.pop();
+            order.pop();
         };
-        let tail = self.sizes.get_tail_indexes();
-        let mean_cost =
-            self.model.predict_cost(self.sizes.get_tail_total()) / (tail.end - tail.start) as f64;
-        let earlier_count = untouched.count_indexes_below(tail.start);
-        let remaining_cost = order.untouched_cost + earlier_count as f64 * mean_cost;
+        let remaining_cost = self.predict_untouched_cost(untouched);
         let cost = self.predict_cost(index)?;
         let is_long = !self.model.is_fitted() || cost >= MIN_REORDERED_SECONDS;
         (is_long && cost * DURATION_MARGIN >= remaining_cost / concurrent_count).then_some(index)
@@ -109,17 +124,26 @@ impl SeedCosts {
         Some(self.model.predict_cost(self.sizes.get_features(index)?))
     }
 
-    fn order_seeds(&self, untouched: &UntouchedSeeds) -> SeedOrder {
-        let mut untouched_cost = 0.0;
-        let create_entry = |index| {
-            let cost = self.predict_cost(index)?;
-            untouched_cost += cost;
-            Some(((cost as f32).to_bits(), Reverse(index as u32)))
-        };
+    fn predict_untouched_cost(&self, untouched: &UntouchedSeeds) -> f64 {
+        let tail = self.sizes.get_tail_indexes();
+        let tail_cost = self.model.predict_cost(self.sizes.get_tail_total());
+        let mean_cost = tail_cost / (tail.end - tail.start) as f64;
+        self.untouched_cost + untouched.count_indexes_below(tail.start) as f64 * mean_cost
+    }
+
+    fn list_costs(&self, untouched: &UntouchedSeeds) -> impl Iterator<Item = (u64, f64)> {
         let indexes = untouched.list_indexes(self.sizes.get_tail_indexes());
-        SeedOrder {
-            heap: indexes.filter_map(create_entry).collect(),
-            untouched_cost,
-        }
+        indexes.filter_map(|index| Some((index, self.predict_cost(index)?)))
+    }
+
+    fn reset_order(&mut self, untouched: &UntouchedSeeds) {
+        self.order = None;
+        self.untouched_cost = self.list_costs(untouched).map(|(_, cost)| cost).sum();
+    }
+
+    fn order_seeds(&self, untouched: &UntouchedSeeds) -> BinaryHeap<(u32, Reverse<u32>)> {
+        self.list_costs(untouched)
+            .map(|(index, cost)| ((cost as f32).to_bits(), Reverse(index as u32)))
+            .collect()
     }
 }

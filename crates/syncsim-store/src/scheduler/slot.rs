@@ -1,6 +1,6 @@
 //! The kinds of job slots.
 
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, LeaseId};
 
 /// Work is short compared with this many times as much.
 pub(super) const SHORT_WORK_FACTOR: u32 = 4;
@@ -15,4 +15,6 @@ pub(super) enum JobSlot {
     Preempted(CampaignId),
     /// The lease runs beside a long task of another campaign.
     Shared,
+    /// The lease replaces this long execution, because the worker lacks the memory for both.
+    Displaced(LeaseId),
 }

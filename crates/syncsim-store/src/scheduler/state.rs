@@ -1,6 +1,7 @@
 //! The scheduler as a pure state machine: the caller supplies the time and delivers the replies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_farm::config::SchedulerConfig;
@@ -15,14 +16,23 @@ use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
 use super::campaign_fleet::CampaignFleet;
 use super::campaign_table::CampaignTable;
+use super::cost_model::CostWeights;
 use super::event::{CampaignDefinition, SavedLease, SchedulerEvent};
 use super::fleet::{Fleet, Requirements};
 use super::lease::ActiveLease;
+use super::loss_evidence::FleetLosses;
+use super::plan_sizes::PlanSizes;
+
+/// Beyond this many engines, one is forgotten for each new one.
+const MAX_ENGINE_COUNT: usize = 4096;
 
 pub(super) struct Scheduler {
     pub config: SchedulerConfig,
     pub campaigns: CampaignTable,
     pub fleet: Fleet,
+    pub losses: FleetLosses,
+    /// The costs that the latest ended campaign of each team and engine name has shown.
+    engine_weights: BTreeMap<(TeamName, String), CostWeights>,
     /// For the teams that have a campaign.
     pub team_usages: BTreeMap<TeamName, TeamUsage>,
     /// The saved leases whose workers this leader has yet to hear from, and since when.
@@ -61,6 +71,8 @@ impl Scheduler {
             config,
             campaigns: CampaignTable::default(),
             fleet: Fleet::default(),
+            losses: FleetLosses::default(),
+            engine_weights: BTreeMap::new(),
             team_usages: BTreeMap::new(),
             inherited_leases: BTreeMap::new(),
             pending_commit_counts: BTreeMap::new(),
@@ -149,6 +161,13 @@ impl Scheduler {
         batch
             .attempts
             .retain(|attempt| campaign.observe_attempt(attempt, batch.machine, &fleet, now));
+    }
+
+    pub fn set_plan_sizes(&mut self, id: CampaignId, sizes: Arc<PlanSizes>) {
+        if let Some(campaign) = self.campaigns.get_mut(&id) {
+            let engine = (campaign.definition.team.clone(), sizes.engine_name.clone());
+            campaign.set_plan_sizes(sizes, self.engine_weights.get(&engine).copied());
+        }
     }
 
     pub fn get_requirements(&self, id: CampaignId, campaign: &Campaign) -> Requirements {
@@ -252,6 +271,17 @@ impl Scheduler {
             self.fleet.rejections.remove(key);
         }
         let name = &campaign.definition.team;
+        if let Some((engine_name, weights)) = campaign
+            .costs
+            .as_ref()
+            .and_then(|costs| costs.find_learned_weights())
+        {
+            if self.engine_weights.len() >= MAX_ENGINE_COUNT {
+                self.engine_weights.pop_first();
+            }
+            self.engine_weights
+                .insert((name.clone(), engine_name.to_owned()), weights);
+        }
         if let Some(usage) = self.team_usages.get_mut(name) {
             usage.campaigns.remove(&id);
             if usage.campaigns.is_empty() {

@@ -14,14 +14,15 @@ use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::event::AttemptCounts;
+use super::loss_evidence::LossHistory;
 use super::machine_health::{MachineDirectory, MachineTable};
 
 /// How long a task waits for a machine other than the one that last had it.
 const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// After this many lost workers a task gets a lease of its own, so that it separates from the
+/// After this many suspicious losses of workers a task gets a lease of its own, so that it separates from the
 /// tasks that were lost with it.
 const SEPARATION_LOSS_COUNT: u8 = 2;
-/// After this many it runs alone on its worker, and a further loss counts as a failed attempt.
+/// After this many it runs alone on its worker, and a further loss can be a failed attempt.
 const ISOLATION_LOSS_COUNT: u8 = 3;
 
 /// What all tasks of one lease have in common.
@@ -33,6 +34,8 @@ pub(super) struct TaskClass {
     pub is_urgent: bool,
     /// Whether a shrink task is that of a hang.
     pub is_hang: bool,
+    /// Whether an execution of the task has lost its work to a short campaign.
+    pub was_displaced: bool,
 }
 
 impl TaskClass {
@@ -56,6 +59,8 @@ pub(super) struct TaskState {
     pub missing_count: u8,
     pub claim_count: u32,
     pub class: TaskClass,
+    pub losses: LossHistory,
+    pub hedge_count: u8,
     /// Whether a saved result has reported the coverage.
     pub has_coverage: bool,
     /// Whether an execution that reports coverage has had a lease.
@@ -76,6 +81,8 @@ impl TaskState {
             missing_count,
             claim_count: 0,
             class: TaskClass::default(),
+            losses: LossHistory::default(),
+            hedge_count: 0,
             has_coverage: false,
             has_first_execution: false,
             has_second_execution: false,
@@ -169,6 +176,10 @@ pub(super) struct Requester<'a> {
     pub fleet: &'a dyn MachineDirectory,
     /// The job slots of the workers that have the campaign's build or are preparing it.
     pub build_job_count: u64,
+    /// How many times as long as the others the worker takes, if it is slow.
+    pub slowdown: Option<f64>,
+    /// For how long the worker leaves a hedge to others.
+    pub hedge_delay: Duration,
     /// Whether a discard applies to the campaign.
     pub has_discard: bool,
     /// For how long second executions wait while no other machine starts one. It is `None` if no
@@ -178,7 +189,8 @@ pub(super) struct Requester<'a> {
 }
 
 impl Requester<'_> {
-    fn may_take(&self, entry: &QueueEntry, class: TaskClass) -> bool {
+    fn may_take(&self, entry: &QueueEntry, task: &TaskState) -> bool {
+        let class = task.class;
         // After a discard, a seed waits for a second machine however long that is busy. A task that
         // has failed does not, because that machine may in turn wait for a healthier one.
         let may_wait = (self.has_discard && !class.is_rerun())
@@ -186,7 +198,12 @@ impl Requester<'_> {
         let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
             && may_wait
             && self.fleet.has_other_usable_holder(self.machine);
-        !prefers_other_machine && entry.exclusion.hedged_worker != Some(self.worker)
+        // Any result or release queues a hedged task again, in an entry without the exclusion.
+        let prefers_fast_worker =
+            task.hedge_count > 0 && self.now < entry.queued_at + self.hedge_delay;
+        !prefers_other_machine
+            && !prefers_fast_worker
+            && entry.exclusion.hedged_worker != Some(self.worker)
     }
 
     /// A faulty machine fails faster than the others finish their leases. So a rerun waits for a
@@ -204,6 +221,10 @@ impl Requester<'_> {
         let may_be_last = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
             || class.attempts.cpu_timeout_count > 0
             || class.attempts.memory_limit_count > 0;
+        // After the loss of a whole fleet all machines are new, and only reruns can test them.
+        if !may_be_last && !machines.is_tested(self.machine) {
+            return true;
+        }
         let may_wait = may_be_last || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
         let is_awaited = |machine| may_wait && self.fleet.is_usable_holder(machine);
         let uncounted_cause = failures.and_then(|failures| failures.uncounted_cause);
@@ -225,7 +246,6 @@ pub(super) struct TaskRun {
     pub indexes: Range<u64>,
     pub class: TaskClass,
     pub is_first: bool,
-    pub is_hedge: bool,
 }
 
 #[derive(Debug, Default)]
@@ -276,6 +296,12 @@ impl TaskTable {
     pub fn remove_tasks(&mut self, indexes: Range<u64>) {
         for (index, _) in self.tasks.extract_if(indexes, |_, _| true) {
             self.failures.remove(&index);
+        }
+    }
+
+    pub fn mark_displaced(&mut self, indexes: Range<u64>) {
+        for (_, task) in self.tasks.range_mut(indexes) {
+            task.class.was_displaced = true;
         }
     }
 
@@ -414,7 +440,7 @@ impl TaskTable {
                 && requester
                     .other_machine_timeout
                     .is_some_and(&mut is_deferred))
-                || !requester.may_take(entry, first.class)
+                || !requester.may_take(entry, first)
                 || (is_rerun_queue && !requester.may_rerun(entry, first.class, failures, machines))
             {
                 position += 1;
@@ -440,7 +466,6 @@ impl TaskTable {
                 indexes: start..end,
                 class: first.class,
                 is_first: first.needs_coverage(),
-                is_hedge: entry.exclusion.hedged_worker.is_some(),
             };
             if other_machine.is_some() && !is_repetition {
                 self.deferred_since = None;

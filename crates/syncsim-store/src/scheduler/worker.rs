@@ -7,12 +7,15 @@ use syncsim_farm::message::{BuildKey, BuildState, Lease, WorkerState};
 use tokio::time::Instant;
 
 use super::lease::ActiveLease;
+use super::pace::WorkerPace;
 use super::work_kind::get_work_policy;
 
 pub(super) struct Worker {
     /// The latest request, without its leases, and with the builds offered since.
     pub state: WorkerState,
     pub leases: BTreeMap<LeaseId, ActiveLease>,
+    pub pace: WorkerPace,
+    pub joined_at: Instant,
     pub last_contact_at: Instant,
     pub last_offer_at: Option<Instant>,
     /// When its latest lease of a task queue ended.
@@ -34,6 +37,8 @@ impl Worker {
         Self {
             state: WorkerState::default(),
             leases: BTreeMap::new(),
+            pace: WorkerPace::default(),
+            joined_at: now,
             last_contact_at: now,
             last_offer_at: None,
             last_queue_lease_at: None,

@@ -127,9 +127,17 @@ impl Node {
             // The term has just ended.
             return Ok(());
         };
+        let Ok(work) = leadership.scheduler.estimate_total_work().await else {
+            return Ok(());
+        };
         register_gauges(
             registry,
             [
+                (
+                    "remaining_cpu_seconds",
+                    "The estimated job slot time of all unfinished campaigns and task queues",
+                    work.as_secs_f64().ceil() as u64,
+                ),
                 ("workers", "Connected workers", fleet.worker_count),
                 (
                     "jobs",

@@ -56,6 +56,7 @@ fn create_request(worker: u64, seconds: i64, tasks: &[(CampaignId, TaskEvent)]) 
             attempt_count: 0,
             timeout_count: 0,
             is_isolated: false,
+            was_displaced: false,
             memory_bytes: 0,
         },
         is_started: true,

@@ -217,6 +217,7 @@ mod tests {
             attempt_count: 0,
             timeout_count: 0,
             is_isolated: false,
+            was_displaced: false,
             memory_bytes: 0,
         };
         recorder.start_task(0, &lease, now);

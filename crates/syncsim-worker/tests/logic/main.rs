@@ -222,6 +222,7 @@ impl Leader {
             execution_count: 2,
             max_shrink_count: None,
             shrink_timeout_millis: None,
+            priority: 0,
             environment: environment.clone(),
             limits: ExecutionLimits {
                 cpu_timeout_millis: 1000,
@@ -302,6 +303,7 @@ fn create_lease(id: u64, first: u64, count: u64) -> Lease {
         attempt_count: 0,
         timeout_count: 0,
         is_isolated: false,
+        was_displaced: false,
         memory_bytes: 0,
     }
 }

@@ -318,6 +318,7 @@ fn create_spec() -> CampaignSpec {
         execution_count: 2,
         max_shrink_count: None,
         shrink_timeout_millis: None,
+        priority: 0,
         environment: Environment::from(&description),
         limits: Default::default(),
         protocol_version: ProtocolVersion::CURRENT,

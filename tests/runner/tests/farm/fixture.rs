@@ -88,6 +88,7 @@ impl TestFarm {
             execution_count: 2,
             max_shrink_count: None,
             shrink_timeout_millis: None,
+            priority: 0,
             environment: (&description).into(),
             limits: Default::default(),
             protocol_version: ProtocolVersion::CURRENT,

@@ -76,6 +76,7 @@ impl Fixture {
             execution_count: 2,
             max_shrink_count: None,
             shrink_timeout_millis: None,
+            priority: 0,
             environment: Environment {
                 platform: "test".to_owned(),
                 containment_level: ContainmentLevel::Full,
@@ -255,6 +256,11 @@ impl Fixture {
             execution_ids.or_default().insert(attempt.execution_id);
             self.publish_seed(campaign, attempt.seed);
         }
+    }
+
+    pub fn decide_seed(&mut self, campaign: CampaignId, seed: Seed) {
+        let seeds = SeedRange::from_seed(seed);
+        self.apply_event(SchedulerEvent::SeedsDecided { campaign, seeds });
     }
 
     /// Lets each worker take leases and then finish them.

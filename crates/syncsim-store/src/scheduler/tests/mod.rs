@@ -1,9 +1,12 @@
 mod confinement;
 mod faults;
 pub(super) mod fixture;
+mod losses;
 mod machines;
 mod policy;
+mod priority;
 mod rejections;
 mod scale;
 mod sharing;
 mod shrinking;
+mod tail;

@@ -1,0 +1,127 @@
+//! How long a campaign's tasks are expected to take.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use syncsim_farm::message::Timing;
+use syncsim_farm::record::TaskKind;
+use tokio::time::Instant;
+
+use super::campaign::Campaign;
+use super::pace::convert_seconds;
+use super::seed_costs::SeedCosts;
+use super::work_kind::{TASK_KINDS, get_work_policy};
+
+/// What a task is presumed to take before one has ended.
+const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(20);
+
+fn multiply_duration(duration: Duration, count: u64) -> Duration {
+    convert_seconds(duration.as_secs_f64() * count as f64)
+}
+
+impl Campaign {
+    /// Returns the mean duration of an execution or of a queue's task.
+    fn get_mean_duration(&self) -> Option<Duration> {
+        let queue_timing = self.lease_timings[get_work_policy(TaskKind::Execute).index];
+        self.timing.get_mean().or(queue_timing.get_mean())
+    }
+
+    pub fn is_measured(&self) -> bool {
+        self.get_mean_duration().is_some()
+    }
+
+    /// Returns the mean duration of an execution or of a queue's task. Before one has ended, it is
+    /// at least the time for which the first has run.
+    pub fn estimate_task_duration(&self, now: Instant) -> Duration {
+        let first_leased_at = self.first_leased_at.filter(|_| self.lease_count > 0);
+        let elapsed = first_leased_at.map_or(Duration::ZERO, |time| now - time);
+        self.get_mean_duration()
+            .unwrap_or(elapsed.max(UNMEASURED_TASK_DURATION))
+    }
+
+    pub fn estimate_mean_duration(&self, kind: TaskKind) -> Duration {
+        let policy = get_work_policy(kind);
+        let execution_time = self.get_mean_duration().unwrap_or(UNMEASURED_TASK_DURATION);
+        let measured = self.lease_timings[policy.index].get_mean();
+        measured.unwrap_or(multiply_duration(execution_time, policy.execution_count))
+    }
+
+    /// Returns the slot time of all tasks that have not ended, from their number alone. Ranks use it,
+    /// because it changes smoothly and needs no model.
+    pub fn estimate_remaining_work(&self, now: Instant) -> Duration {
+        let later_kinds = TASK_KINDS
+            .into_iter()
+            .filter(|&kind| kind != TaskKind::Execute);
+        let later_count: u64 = later_kinds
+            .map(get_work_policy)
+            .map(|policy| self.tables[policy.index].count_tasks() * policy.execution_count)
+            .sum();
+        let task_count = self.count_unleased_executions() + self.lease_count + later_count;
+        multiply_duration(self.estimate_task_duration(now), task_count)
+    }
+
+    /// Returns the slot time of the executions without a lease, from their plans' sizes if possible.
+    pub fn estimate_unleased_work(&self) -> Duration {
+        let mean = self.estimate_mean_duration(TaskKind::Execute);
+        let unleased_count = self.count_unleased_executions();
+        let predict = |costs: &SeedCosts| costs.predict_untouched_duration(&self.untouched);
+        let Some(untouched_time) = self.costs.as_ref().and_then(predict) else {
+            return multiply_duration(mean, unleased_count);
+        };
+        let execution_count = u64::from(self.definition.spec.execution_count);
+        let queued_count = unleased_count - self.untouched.count_indexes() * execution_count;
+        multiply_duration(self.pace.scale_duration(untouched_time), execution_count)
+            + multiply_duration(mean, queued_count)
+    }
+
+    /// Returns the slot time of the shrinks without a lease, with those of the failures that the
+    /// pending seeds will add if they fail as often as the others.
+    pub fn estimate_unleased_triage(&self) -> Duration {
+        let spec = &self.definition.spec;
+        let executions = &self.tables[get_work_policy(TaskKind::Execute).index];
+        let pending_count = self.untouched.count_indexes() + executions.count_tasks();
+        let decided_count = spec.seeds.count.saturating_sub(pending_count);
+        let failure_count = self.failure_count;
+        let expected_count = (failure_count * pending_count).checked_div(decided_count);
+        let allowed_count = spec.max_shrink_count.unwrap_or(u64::MAX);
+        let future_count = expected_count
+            .unwrap_or(0)
+            .min(allowed_count.saturating_sub(failure_count));
+        let shrink_count = self.count_unleased_tasks(TaskKind::Shrink) + future_count;
+        multiply_duration(self.estimate_mean_duration(TaskKind::Shrink), shrink_count)
+    }
+
+    /// Returns the expected wall time of one execution of each seed at `indexes`.
+    pub fn predict_duration(&self, indexes: Range<u64>) -> Option<Duration> {
+        let mean = self.timing.get_mean()?;
+        let seed_count = indexes.end - indexes.start;
+        Some(match self.predict_cpu_time(indexes) {
+            Some(cpu_time) => self.pace.scale_duration(cpu_time),
+            None => multiply_duration(mean, seed_count),
+        })
+    }
+
+    /// Adds the executions that a worker has ended, which are those of the seeds at `ranges`. Returns
+    /// the time that was expected of them.
+    pub fn add_timing(&mut self, timing: Timing, ranges: &[Range<u64>]) -> Option<Duration> {
+        // The ranges also have the seeds that the worker has returned or never received.
+        let seed_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+        let ranges = (seed_count == timing.execution_count).then_some(ranges);
+        let sum_durations = |predict: fn(&Self, Range<u64>) -> Option<Duration>| {
+            let durations = ranges?.iter().map(|range| predict(self, range.clone()));
+            durations.sum::<Option<Duration>>()
+        };
+        let expected = sum_durations(Self::predict_duration);
+        if let Some(cpu_time) = sum_durations(Self::predict_cpu_time) {
+            self.pace
+                .add_sample(Duration::from_micros(timing.wall_micros), cpu_time);
+        }
+        self.timing.add(timing);
+        // The first worker to report sets the pace.
+        expected.or(ranges.and(Some(Duration::from_micros(timing.wall_micros))))
+    }
+
+    fn predict_cpu_time(&self, indexes: Range<u64>) -> Option<Duration> {
+        self.costs.as_ref()?.predict_duration(indexes)
+    }
+}
