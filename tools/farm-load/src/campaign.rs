@@ -1,15 +1,19 @@
 //! Synthetic campaigns: their specification, and the check of their verdicts.
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::limits::MAX_WAIT;
 use syncsim_farm::message::{CampaignCounts, CampaignSpec, Environment, VerdictEntry};
 use syncsim_farm::verdict::Verdict;
 use syncsim_runner::ContainmentLevel;
 use xxhash_rust::xxh3::xxh3_128;
+
+use crate::cost::{Cost, RELEASE_SCENARIO};
 
 pub fn compute_trace_hash(seed: Seed) -> TraceHash {
     TraceHash(xxh3_128(&seed.0.to_le_bytes()))
@@ -40,6 +44,20 @@ pub async fn create_spec(
         },
         limits: Default::default(),
         protocol_version: ProtocolVersion::CURRENT,
+    })
+}
+
+/// Like [`create_spec`], with a scenario whose plan sizes the store estimates.
+pub async fn create_release_spec(
+    client: &FarmClient,
+    build_name: &str,
+    seed_count: u64,
+    cost: Cost,
+) -> Result<CampaignSpec, ClientError> {
+    Ok(CampaignSpec {
+        name: cost.to_string(),
+        scenario: Document::from_value(&*RELEASE_SCENARIO),
+        ..create_spec(client, build_name, seed_count).await?
     })
 }
 
@@ -96,15 +114,41 @@ pub async fn check_campaign(client: &FarmClient, campaign: CampaignId) -> Result
     Ok(counts)
 }
 
+/// Waits until the campaign has ended, and checks that every seed has passed.
+pub async fn wait_for_all_seeds(client: &FarmClient, campaign: CampaignId) -> Result<()> {
+    while !client
+        .wait_for_campaign(campaign, MAX_WAIT)
+        .await?
+        .overview
+        .state
+        .has_ended()
+    {}
+    let counts = check_campaign(client, campaign).await?;
+    ensure!(
+        counts.pending_count == 0,
+        "campaign {campaign} has pending seeds"
+    );
+    Ok(())
+}
+
 /// Checks all campaigns of the client's team, and that they have every confirmed result.
 pub async fn check_team(client: &FarmClient, confirmed_count: u64) -> Result<()> {
-    let mut saved_count = 0;
-    let mut verdict_count = 0;
-    for campaign in client.list_campaigns().await? {
-        let counts = check_campaign(client, campaign.id).await?;
-        saved_count += counts.result_count;
-        verdict_count += counts.pass_count;
-    }
+    check_teams(std::slice::from_ref(client), confirmed_count).await
+}
+
+pub async fn check_teams(clients: &[FarmClient], confirmed_count: u64) -> Result<()> {
+    let check_campaigns = async |client: &FarmClient| {
+        let mut counts = Vec::new();
+        for campaign in client.list_campaigns().await? {
+            counts.push(check_campaign(client, campaign.id).await?);
+        }
+        anyhow::Ok(counts)
+    };
+    let counts = try_join_all(clients.iter().map(check_campaigns))
+        .await?
+        .concat();
+    let saved_count: u64 = counts.iter().map(|counts| counts.result_count).sum();
+    let verdict_count: u64 = counts.iter().map(|counts| counts.pass_count).sum();
     ensure!(
         saved_count >= confirmed_count,
         "{confirmed_count} results were confirmed, but {saved_count} are saved"

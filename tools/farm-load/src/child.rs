@@ -62,9 +62,9 @@ impl Drop for ChildProcess {
 }
 
 /// Calls `handle_command` for each line of standard input, and returns when the parent has ended.
-pub async fn read_parent_commands(mut handle_command: impl FnMut()) {
+pub async fn read_parent_commands(mut handle_command: impl FnMut(&str)) {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
-    while let Ok(Some(_)) = lines.next_line().await {
-        handle_command();
+    while let Ok(Some(line)) = lines.next_line().await {
+        handle_command(&line);
     }
 }

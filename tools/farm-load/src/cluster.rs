@@ -82,6 +82,12 @@ impl Cluster {
         load_client(self.directory.add_team(&name.parse()?)?)
     }
 
+    pub fn add_teams(&self, count: usize) -> Result<Vec<FarmClient>> {
+        (0..count)
+            .map(|index| self.add_team(&format!("team-{index}")))
+            .collect()
+    }
+
     pub fn start_node(&mut self, id: StoreId) -> Result<()> {
         let config_path = self.directory.get_store_config_path(id);
         self.nodes[id as usize - 1] = Some(ChildProcess::start(["store".into(), config_path])?);

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use crate::child::ChildProcess;
 use crate::cluster::Cluster;
 use crate::statistics::describe_durations;
+use crate::synthetic_backend::MachineProfile;
 
 /// Each worker has an open file for each store node.
 const MAX_PROCESS_WORKER_COUNT: u64 = 2000;
@@ -30,6 +31,13 @@ fn parse_confirmation(line: &str) -> Option<Confirmation> {
     })
 }
 
+fn send_command(processes: &[ChildProcess], command: &str) -> Result<()> {
+    for process in processes {
+        writeln!(process.0.stdin.as_ref().context("no input")?, "{command}")?;
+    }
+    Ok(())
+}
+
 pub struct Fleet {
     processes: Vec<ChildProcess>,
     confirmations: Arc<Mutex<Vec<Confirmation>>>,
@@ -42,41 +50,76 @@ impl Fleet {
         worker_count: u64,
         execution_time: Duration,
     ) -> Result<Self> {
+        let profile = MachineProfile {
+            execution_time,
+            ..MachineProfile::default()
+        };
+        Self::start_machines(cluster, &[(worker_count, profile)]).await
+    }
+
+    /// Like [`Self::start`], with the given number of machines of each profile.
+    pub async fn start_machines(
+        cluster: &Cluster,
+        machines: &[(u64, MachineProfile)],
+    ) -> Result<Self> {
         let mut fleet = Self {
             processes: Vec::new(),
             confirmations: Arc::default(),
         };
-        for started_count in (0..worker_count).step_by(MAX_PROCESS_WORKER_COUNT as usize) {
-            let count = (worker_count - started_count).min(MAX_PROCESS_WORKER_COUNT);
-            let mut process = ChildProcess::start([
-                "workers".into(),
-                cluster.directory.get_worker_config_path().into_os_string(),
-                count.to_string().into(),
-                execution_time.as_micros().to_string().into(),
-            ])?;
-            let output = BufReader::new(process.0.stdout.take().context("no output")?);
-            let confirmations = fleet.confirmations.clone();
-            std::thread::spawn(move || {
-                for line in output.lines().map_while(Result::ok) {
-                    confirmations
-                        .lock()
-                        .unwrap()
-                        .extend(parse_confirmation(&line));
-                }
-            });
-            fleet.processes.push(process);
+        for &(worker_count, profile) in machines {
+            for started_count in (0..worker_count).step_by(MAX_PROCESS_WORKER_COUNT as usize) {
+                let count = (worker_count - started_count).min(MAX_PROCESS_WORKER_COUNT);
+                fleet.start_process(cluster, count, profile)?;
+            }
         }
+        let worker_count = machines.iter().map(|&(count, _)| count).sum();
         while cluster.client.get_farm_status().await?.fleet.worker_count < worker_count {
             sleep(Duration::from_millis(100)).await;
         }
         Ok(fleet)
     }
 
-    pub fn drop_connections(&mut self) -> Result<()> {
-        for process in &mut self.processes {
-            writeln!(process.0.stdin.as_mut().context("no input")?)?;
-        }
+    fn start_process(
+        &mut self,
+        cluster: &Cluster,
+        worker_count: u64,
+        profile: MachineProfile,
+    ) -> Result<()> {
+        let arguments = [
+            "workers".into(),
+            cluster.directory.get_worker_config_path().into_os_string(),
+            worker_count.to_string().into(),
+        ];
+        let options = profile.list_arguments().map(Into::into);
+        let mut process = ChildProcess::start(arguments.into_iter().chain(options))?;
+        let output = BufReader::new(process.0.stdout.take().context("no output")?);
+        let confirmations = self.confirmations.clone();
+        std::thread::spawn(move || {
+            for line in output.lines().map_while(Result::ok) {
+                confirmations
+                    .lock()
+                    .unwrap()
+                    .extend(parse_confirmation(&line));
+            }
+        });
+        self.processes.push(process);
         Ok(())
+    }
+
+    pub fn drop_connections(&self) -> Result<()> {
+        send_command(&self.processes, "reconnect")
+    }
+
+    /// Kills every worker, and starts as many on new machines.
+    pub fn replace_workers(&self) -> Result<()> {
+        send_command(&self.processes, "replace")
+    }
+
+    /// Replaces a random worker of a random process. With a `notice`, it drains first.
+    pub fn preempt_worker(&self, notice: Option<Duration>) -> Result<()> {
+        let index = fastrand::usize(..self.processes.len());
+        let command = format!("preempt {}", notice.unwrap_or_default().as_micros());
+        send_command(&self.processes[index..=index], &command)
     }
 
     /// Kills the workers, and returns the number of confirmed results.

@@ -5,9 +5,12 @@ mod benchmark;
 mod campaign;
 mod child;
 mod cluster;
+mod cost;
 mod fleet;
 mod statistics;
+mod synthetic_backend;
 mod synthetic_worker;
+mod task_queue;
 
 use std::path::PathBuf;
 
@@ -17,7 +20,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use syncsim_farm::config::{ConfigFile, StoreConfig};
 use tracing_subscriber::EnvFilter;
 
-use crate::benchmark::{failover, fairness, reconnect, replacement, retention, throughput};
+use crate::benchmark::{
+    backlog, failover, fairness, fleet_loss, gates, night, pull_requests, reconnect, replacement,
+    retention, throughput,
+};
 
 /// Benchmarks the store with real store processes and synthetic workers.
 #[derive(Parser)]
@@ -40,6 +46,16 @@ enum Command {
     Retention(retention::Arguments),
     /// Small campaigns of many teams beside large ones and a flood
     Fairness(fairness::Arguments),
+    /// Rate, commit latency and elections while many teams start nights or queue campaigns
+    Backlog(backlog::Arguments),
+    /// The same for many task queues whose builds take long to prepare
+    Gates(gates::Arguments),
+    /// One night on preemptible or slow machines, beside its limit
+    Night(night::Arguments),
+    /// The whole fleet is killed and replaced several times
+    FleetLoss(fleet_loss::Arguments),
+    /// The times of pull requests beside a night of each team, also if the leader dies
+    PullRequests(pull_requests::Arguments),
     #[command(hide = true)]
     Store { config: PathBuf },
     #[command(hide = true)]
@@ -87,9 +103,14 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Replacement(arguments) => replacement::run_benchmark(arguments).await,
         Command::Retention(arguments) => retention::run_benchmark(arguments).await,
         Command::Fairness(arguments) => fairness::run_benchmark(arguments).await,
+        Command::Backlog(arguments) => backlog::run_benchmark(arguments).await,
+        Command::Gates(arguments) => gates::run_benchmark(arguments).await,
+        Command::Night(arguments) => night::run_benchmark(arguments).await,
+        Command::FleetLoss(arguments) => fleet_loss::run_benchmark(arguments).await,
+        Command::PullRequests(arguments) => pull_requests::run_benchmark(arguments).await,
         Command::Workers(arguments) => synthetic_worker::run_workers(arguments).await,
         Command::Store { config } => {
-            let parent_exit = child::read_parent_commands(|| {});
+            let parent_exit = child::read_parent_commands(|_| {});
             Ok(syncsim_store::run_store(StoreConfig::load(&config)?, None, parent_exit).await?)
         }
     }

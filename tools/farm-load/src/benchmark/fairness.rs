@@ -2,16 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::limits::{MAX_SEED_COUNT, MAX_WAIT};
+use syncsim_farm::limits::MAX_SEED_COUNT;
 use syncsim_farm::message::FarmError;
 use tokio::time::sleep;
 
-use crate::campaign::{check_campaign, create_spec, submit_spec};
+use crate::campaign::{create_spec, submit_spec, wait_for_all_seeds};
 use crate::cluster::{Cluster, ClusterArguments};
 use crate::fleet::Fleet;
 use crate::statistics::describe_durations;
@@ -86,22 +86,6 @@ async fn run_small_campaign(client: &FarmClient, build_name: &str) -> Result<[Du
     let first_verdict_time = start.elapsed();
     wait_for_all_seeds(client, campaign).await?;
     Ok([acceptance_time, first_verdict_time, start.elapsed()])
-}
-
-async fn wait_for_all_seeds(client: &FarmClient, campaign: CampaignId) -> Result<()> {
-    while !client
-        .wait_for_campaign(campaign, MAX_WAIT)
-        .await?
-        .overview
-        .state
-        .has_ended()
-    {}
-    let counts = check_campaign(client, campaign).await?;
-    ensure!(
-        counts.pending_count == 0,
-        "campaign {campaign} has pending seeds"
-    );
-    Ok(())
 }
 
 async fn flood_queue(client: &FarmClient, campaign_count: usize) -> Result<()> {

@@ -1,7 +1,12 @@
 //! One benchmark in each file.
 
+pub mod backlog;
 pub mod failover;
 pub mod fairness;
+pub mod fleet_loss;
+pub mod gates;
+pub mod night;
+pub mod pull_requests;
 pub mod reconnect;
 pub mod replacement;
 pub mod retention;
@@ -19,6 +24,12 @@ use crate::fleet::Fleet;
 
 /// Leases grow to their full size in this time.
 const WARM_UP_TIME: Duration = Duration::from_secs(3);
+const NIGHT_SEED_COUNT: u64 = 50_000;
+
+async fn print_elections(cluster: &Cluster, first_term: u64) -> Result<()> {
+    println!("elections: {}", cluster.get_term().await? - first_term);
+    Ok(())
+}
 
 /// Starts workers that together offer `result_rate` results a second, with work for `duration`.
 async fn start_load(

@@ -25,7 +25,7 @@ pub struct Arguments {
 pub async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let cluster = Cluster::start(&arguments.cluster).await?;
     let first_term = cluster.get_term().await?;
-    let mut fleet = start_load(
+    let fleet = start_load(
         &cluster,
         arguments.worker_count,
         arguments.result_rate,
