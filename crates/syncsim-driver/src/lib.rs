@@ -43,6 +43,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize, Serializer};
 use syncsim_core::boundary::ClientRequest;
 pub use syncsim_core::contract::AcknowledgementLevel;
+pub use syncsim_core::engine::AppState;
+use syncsim_core::engine::AppStateFields;
 pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult, SyncStatus};
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
@@ -111,6 +113,12 @@ pub trait Driver {
         Ok(())
     }
 
+    /// The app left or returned to the foreground, or was launched in the background. Only a contract
+    /// with `background` gets these.
+    fn handle_app_state_change(&mut self, _state: AppState) -> EngineResult<()> {
+        Ok(())
+    }
+
     /// This client joined or left a notebook. Only a contract with `grant` or `revoke` gets these.
     fn handle_access_change(&mut self, change: AccessChange) -> EngineResult<()> {
         let message = format!("got {change:?}, but does not implement `handle_access_change`");
@@ -134,6 +142,7 @@ enum Message {
         is_online: bool,
     },
     AccessChanged(AccessChange),
+    AppStateChanged(AppStateFields),
     #[serde(untagged)]
     Client(ClientRequest),
     /// A notification of a later release.
@@ -196,6 +205,7 @@ fn handle_message<D: Driver>(
         Message::ConnectivityChanged { is_online } => {
             driver.handle_connectivity_change(is_online)?
         }
+        Message::AppStateChanged(fields) => driver.handle_app_state_change(fields.into())?,
         Message::AccessChanged(change) => driver.handle_access_change(change)?,
         Message::Client(ClientRequest::ApplyEdit {
             notebook,

@@ -39,7 +39,9 @@ impl Engine for ReferenceEngine {
             sometimes_assertions: sometimes::ALL.map(String::from).into(),
             fault_points: fault_point::ALL.map(String::from).into(),
             survived_faults: (FaultKind::KNOWN.iter().copied())
-                .filter(|&kind| kind != FaultKind::DelayedWriteLoss)
+                .filter(|&kind| {
+                    ![FaultKind::DelayedWriteLoss, FaultKind::Background].contains(&kind)
+                })
                 .collect(),
             isolates_notebooks: true,
             services: list_services(),

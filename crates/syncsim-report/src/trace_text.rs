@@ -135,6 +135,11 @@ impl EventText<'_> {
             }
             TraceEvent::UnsyncedWritesDropped => formatter.write_str("unsynced writes dropped"),
             TraceEvent::Exited => formatter.write_str("exited"),
+            TraceEvent::AppStateChanged {
+                is_background: true,
+                remaining_time,
+            } => write!(formatter, "in the background, with {remaining_time} left"),
+            TraceEvent::AppStateChanged { .. } => formatter.write_str("in the foreground"),
             TraceEvent::Evicted => formatter.write_str("storage evicted"),
             TraceEvent::Closed => formatter.write_str("tab closed"),
             TraceEvent::Frozen => formatter.write_str("tab frozen"),

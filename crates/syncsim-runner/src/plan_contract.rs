@@ -108,8 +108,12 @@ fn check_step(step: &Step, contracts: &NodeContracts) -> Result<(), ContractMism
             }
         })
     };
-    let added_kind = step.find_added_fault_kind().filter(|kind| {
-        is_exact || matches!(kind, FaultKind::TornWrite | FaultKind::DelayedWriteLoss)
+    let added_kind = step.find_added_fault_kind().filter(|_| {
+        is_exact
+            || !matches!(
+                step.action,
+                Action::Offline(_) | Action::Revoke(_) | Action::Upgrade(_)
+            )
     });
     let mut kinds = added_kind.into_iter().chain(step.find_fault_kind());
     match kinds.find(|&kind| !is_declared(kind)) {

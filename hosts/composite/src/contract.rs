@@ -18,7 +18,8 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::StaleResponse
         | FaultKind::AlteredResponse
         | FaultKind::Eviction
-        | FaultKind::Tab => true,
+        | FaultKind::Tab
+        | FaultKind::Background => true,
         FaultKind::MessageLoss
         | FaultKind::MessageDuplication
         | FaultKind::MessageReordering

@@ -54,7 +54,8 @@ export type FaultKind =
   | "stale_response"
   | "altered_response"
   | "read_only_member"
-  | "delayed_write_loss";
+  | "delayed_write_loss"
+  | "background";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

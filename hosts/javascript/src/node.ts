@@ -87,10 +87,20 @@ export interface SimulatedNode<OptionName extends string = string> extends Decla
   shouldInjectFault(name: string): boolean;
 }
 
+/** Where the app is in the life cycle of the fault `background`. */
+export interface AppState {
+  readonly isBackground: boolean;
+  /** The time until the app is suspended or killed. It is `Infinity` in the foreground. */
+  readonly remainingMillis: number;
+}
+
 export interface ClientNode<OptionName extends string = string> extends SimulatedNode<OptionName> {
   readonly id: ClientId;
   /** The notebooks that the client must sync at its start, ascending. */
   readonly notebooks: readonly NotebookId[];
+  getAppState(): AppState;
+  /** Called when the app leaves or returns to the foreground, or is launched in the background. */
+  onAppStateChange?: (state: AppState) => void;
   /** Keeps the JSON value `data` for the checks of a `custom` model. It survives crashes. */
   recordEdit(edit: EditId, data: unknown): void;
 }

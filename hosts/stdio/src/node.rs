@@ -10,8 +10,8 @@ use syncsim_core::boundary::ClientRequest;
 use syncsim_core::engine::invariant::JsonValue;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
-    AccessChange, Client, ConnectionId, Context, DeviceEvent, EngineResult, ErrorResponse, Event,
-    Node, SyncId, TimerId,
+    AccessChange, AppStateFields, Client, ConnectionId, Context, DeviceEvent, EngineResult,
+    ErrorResponse, Event, Node, SyncId, TimerId,
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
@@ -351,6 +351,16 @@ impl Node for ChildNode {
                 payload: Bytes(payload.into()),
             }),
             DeviceEvent::LockReleased => Some(Request::LockReleased),
+            DeviceEvent::AppStateChanged(state) => {
+                let AppStateFields {
+                    is_background,
+                    remaining_micros,
+                } = state.into();
+                Some(Request::AppStateChanged {
+                    is_background,
+                    remaining_micros,
+                })
+            }
             _ => None,
         };
         if let Some(request) = request {

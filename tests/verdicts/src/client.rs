@@ -7,12 +7,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{
-    AcknowledgementLevel, Client, ClientConfig, ConnectionId, Context, EditId, EngineResult, Event,
-    ItemId, Node, NodeId, NotebookId,
+    AcknowledgementLevel, Client, ClientConfig, ConnectionId, Context, DeviceEvent, EditId,
+    EngineResult, Event, ItemId, Node, NodeId, NotebookId,
 };
 
 use crate::connections::{StatusConnections, get_reconnect_delay};
 use crate::defect::Defect;
+use crate::lifecycle::Lifecycle;
 use crate::merge::Notes;
 use crate::protocol::{Operation, Request, Response, send_message};
 use crate::receipts::{RECEIPT_TIMER, Receipts};
@@ -58,6 +59,8 @@ pub struct NotesClient {
     /// The edits that were made since this start.
     new_edits: Vec<EditId>,
     status_connections: StatusConnections,
+    lifecycle: Lifecycle,
+    started_at: Duration,
 }
 
 impl NotesClient {
@@ -80,6 +83,8 @@ impl NotesClient {
             replicas,
             connection: ConnectionState::Disconnected,
             receipts: Receipts::default(),
+            lifecycle: Lifecycle::default(),
+            started_at: context.get_monotonic_time(),
             status_connections: StatusConnections::start(context, defect),
         };
         for record in records {
@@ -156,6 +161,7 @@ impl NotesClient {
                     Defect::ReconnectWithoutBackoff | Defect::ShortReconnectDelay
                 ))
             && self.defect != Defect::EveryEditRejected
+            && !self.lifecycle.is_paused()
         {
             context.connect(NodeId::Backend);
             self.connection = ConnectionState::Connecting;
@@ -239,6 +245,29 @@ fn is_title_write(operation: &Operation) -> bool {
 }
 
 impl Node for NotesClient {
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        let DeviceEvent::AppStateChanged(state) = event else {
+            return Err(syncsim::EngineError::new(format!(
+                "got the undeclared {event:?}"
+            )));
+        };
+        let is_connected = matches!(self.connection, ConnectionState::Connected(_));
+        let is_starting = context.get_monotonic_time() == self.started_at;
+        self.lifecycle
+            .change_state(context, state, is_connected, is_starting, self.defect);
+        if let ConnectionState::Connected(connection) = self.connection
+            && self.lifecycle.is_paused()
+        {
+            context.close(connection);
+            self.connection = ConnectionState::Disconnected;
+        }
+        self.connect_to_backend(context);
+        Ok(())
+    }
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if self
             .status_connections
@@ -247,6 +276,10 @@ impl Node for NotesClient {
             return Ok(());
         }
         match event {
+            Event::ConnectionOpened { connection, .. } if self.lifecycle.is_paused() => {
+                context.close(connection);
+                self.connection = ConnectionState::Disconnected;
+            }
             Event::ConnectionOpened { connection, .. } => {
                 self.start_session(context, connection)?
             }
@@ -308,6 +341,9 @@ impl Client<NotebookModel> for NotesClient {
         id: EditId,
         edit: &NoteEdit,
     ) -> EngineResult<()> {
+        if self.lifecycle.is_in_background() {
+            return Err(syncsim::EngineError::new("got an edit in the background"));
+        }
         if matches!(
             self.defect,
             Defect::UnchangedTitleNotAcknowledged | Defect::AbsentNoteDeletionFails

@@ -23,6 +23,9 @@ pub fn add_lenient_kind(mut strict: Contract, defect: Defect) -> Contract {
         }
         Defect::UnconfirmedTitleMarked => checks.extend([Check::InvalidRead]),
         Defect::ReconnectWithoutBackoff => checks.extend([Check::EndlessActivity]),
+        Defect::BackgroundStartNeverSyncs => {
+            _ = strict.survived_faults.remove(&FaultKind::Background)
+        }
         _ => lenient.survived_faults = [FaultKind::Offline].into(),
     }
     let contracts = [strict, lenient];

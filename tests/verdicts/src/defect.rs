@@ -135,6 +135,12 @@ pub enum Defect {
     OutboxExceedsRequestLimit,
     /// The same under a contract without text edits.
     TitlesExceedRequestLimit,
+    /// No defect: the client disconnects when its app leaves the foreground.
+    PausesInBackground,
+    /// Back in the foreground, it connects only if it was connected when it left.
+    ResumesOnlyIfConnected,
+    /// A process that has started in the background does not connect in the foreground either.
+    BackgroundStartNeverSyncs,
     //
     // Hangs.
 }

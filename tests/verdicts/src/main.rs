@@ -8,6 +8,7 @@ mod connections;
 mod defect;
 #[path = "../../../crates/syncsim-cli/templates/rust/src/journal.rs"]
 mod journal;
+mod lifecycle;
 mod merge;
 #[path = "../../../crates/syncsim-cli/templates/rust/src/protocol.rs"]
 mod protocol;
@@ -25,6 +26,7 @@ use crate::backend::NotesBackend;
 use crate::client::NotesClient;
 use crate::client_kinds::{KIND_NAMES, add_lenient_kind};
 use crate::defect::Defect;
+use crate::lifecycle::Lifecycle;
 
 struct NotesEngine {
     defect: Defect,
@@ -58,7 +60,7 @@ impl Engine for NotesEngine {
 
     /// Plans contain only these edit kinds. The defaults claim to survive every fault.
     fn get_contract(&self) -> Contract {
-        let contract = Contract {
+        let mut contract = Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
             // The outbox stores the IDs of edits.
@@ -102,6 +104,11 @@ impl Engine for NotesEngine {
             },
             ..Contract::default()
         };
+        if Lifecycle::is_declared(self.defect) {
+            contract
+                .survived_faults
+                .insert(syncsim::FaultKind::Background);
+        }
         match self.defective_kind_index {
             Some(_) => add_lenient_kind(contract, self.defect),
             None => contract,

@@ -95,3 +95,25 @@ fn defect_between_kinds_shrinks_to_a_plan_with_it_and_the_first_kind() {
         ["browser", "desktop"]
     );
 }
+
+#[test]
+fn every_host_tells_its_client_of_the_background() {
+    let workspace = Workspace::new();
+    let faults = "[devices]\nbackground_count = 20\nbackground_duration = '5s'\nbackground_time_limit = '2s'";
+    workspace.write_file("scenario.toml", format!("{SCENARIO}\n{faults}"));
+    let engine = resolve_path(DIRECTORY);
+    let arguments = format!(
+        "trace --engine {} --scenario scenario.toml --seed 1 --log-only",
+        engine.display()
+    );
+    let trace = workspace.run_command(&arguments, 0).stdout;
+    for (kind, lines) in [
+        ("browser", ["hidden", "visible"]),
+        ("desktop", ["true 2000", "false Infinity"]),
+        ("python", ["True 2000000", "False 0"]),
+    ] {
+        for line in lines {
+            assert_contains(&trace, &format!("[{kind}] log: {line}"));
+        }
+    }
+}

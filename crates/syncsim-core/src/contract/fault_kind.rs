@@ -92,6 +92,8 @@ define_fault_kinds! {
         ReadOnlyMember,
         /// The writes of a failed sync stay readable, as on Linux, but the next power loss destroys them.
         DelayedWriteLoss,
+        /// A client's app is told that it leaves the foreground, and is soon suspended or killed.
+        Background,
     }
 }
 

@@ -1,5 +1,7 @@
 //! The events that a process gets from its own device.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::SyncId;
@@ -29,6 +31,53 @@ pub enum DeviceEvent<'a> {
     LockReleased,
     /// The wall clock has jumped since the process called `Context::watch_wall_clock`.
     WallClockChanged,
+    /// The app has left or returned to the foreground, or has been launched in the background. A process
+    /// that starts in the background gets this event right after its start.
+    AppStateChanged(AppState),
+}
+
+/// Where a client's app is in the life cycle of the fault `background`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppState {
+    /// Its user sees it, and may edit.
+    Foreground,
+    /// It gets no edit and no read.
+    Background {
+        /// The time until it is suspended or killed without a further event, unless it returns earlier.
+        remaining_time: Duration,
+    },
+}
+
+/// An [`AppState`] as the fields of a JSON message.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppStateFields {
+    pub is_background: bool,
+    pub remaining_micros: u64,
+}
+
+impl From<AppState> for AppStateFields {
+    fn from(state: AppState) -> Self {
+        let remaining_time = match state {
+            AppState::Foreground => Duration::ZERO,
+            AppState::Background { remaining_time } => remaining_time,
+        };
+        Self {
+            is_background: state != AppState::Foreground,
+            remaining_micros: remaining_time.as_micros() as u64,
+        }
+    }
+}
+
+impl From<AppStateFields> for AppState {
+    fn from(fields: AppStateFields) -> Self {
+        let remaining_time = Duration::from_micros(fields.remaining_micros);
+        if fields.is_background {
+            Self::Background { remaining_time }
+        } else {
+            Self::Foreground
+        }
+    }
 }
 
 /// What [`Context::get_device_session`](super::Context::get_device_session) returns. A host uses it to

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::access::AccessChange;
-pub use self::device::{DeviceEvent, DeviceSession};
+pub use self::device::{AppState, AppStateFields, DeviceEvent, DeviceSession};
 pub use self::error::{EngineError, EngineResult};
 pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
@@ -132,8 +132,8 @@ pub trait Node {
         Ok(())
     }
 
-    /// Handles an event of the faults `storage_error`, `eviction` and `tab`. By default a failed sync
-    /// is an error, and the other events are ignored.
+    /// Handles an event of the faults `storage_error`, `eviction`, `tab` and `background`. By default a
+    /// failed sync is an error, and the other events are ignored.
     fn handle_device_event(
         &mut self,
         _context: &mut Context<'_>,
@@ -149,7 +149,8 @@ pub trait Node {
             DeviceEvent::StorageEvicted
             | DeviceEvent::Notification { .. }
             | DeviceEvent::LockReleased
-            | DeviceEvent::WallClockChanged => Ok(()),
+            | DeviceEvent::WallClockChanged
+            | DeviceEvent::AppStateChanged(_) => Ok(()),
         }
     }
 

@@ -4,9 +4,10 @@ use std::borrow::Cow;
 
 use super::simulation::{Abort, Simulation};
 use crate::boundary::Context;
-use crate::engine::{DeviceEvent, Engine, SyncId};
+use crate::engine::{AppState, AppStateFields, DeviceEvent, Engine, SyncId};
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
+use crate::time::VirtualDuration;
 use crate::trace::{Handler, TraceEvent};
 use crate::world::network::payloads::PayloadId;
 use crate::world::scheduler::pending::{Cause, DeviceInput};
@@ -34,6 +35,7 @@ impl<E: Engine> Simulation<'_, E> {
             DeviceInput::Notification(payload) => {
                 return self.handle_notification(process, payload, cause);
             }
+            DeviceInput::AppStateChanged => return self.handle_app_state(process, cause),
             DeviceInput::SyncFailed { sync_number } => {
                 enter_handler(u64::from(sync_number) << 2);
                 let error = world.deliver_sync_failure(process, sync_number);
@@ -57,6 +59,30 @@ impl<E: Engine> Simulation<'_, E> {
             }
         };
         self.call_device_handler(process, event)
+    }
+
+    fn handle_app_state(&mut self, process: ProcessIndex, cause: Cause) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let background = world.get_device(process).background.as_deref();
+        let deadline = background.map(|state| state.get_deadline());
+        let state = background.map_or(AppState::Foreground, |state| {
+            state.describe_state(world.now)
+        });
+        // The app may have left and returned while the process could handle no event.
+        if std::mem::replace(&mut self.announced_deadlines[process], deadline) == deadline {
+            return Ok(());
+        }
+        let AppStateFields {
+            is_background,
+            remaining_micros,
+        } = state.into();
+        let label = remaining_micros << 4 | u64::from(is_background) << 3 | 5;
+        world.enter_handler(process, Handler::DeviceEvent, cause, label);
+        world.record_trace(process, || TraceEvent::AppStateChanged {
+            is_background,
+            remaining_time: VirtualDuration(remaining_micros),
+        });
+        self.call_device_handler(process, DeviceEvent::AppStateChanged(state))
     }
 
     fn handle_notification(

@@ -38,6 +38,11 @@ impl<E: Engine> Simulation<'_, E> {
             Input::Device { start_count, input } => {
                 return self.handle_device_input(process, start_count, input, cause);
             }
+            Input::Edit(_) | Input::Read { .. }
+                if world.postpone_user_input(process, input, cause) =>
+            {
+                return Ok(());
+            }
             Input::Edit(step_index) => return self.apply_edit(process, step_index, cause, None),
             Input::Read { message_count } => return self.apply_read(process, message_count),
             Input::Timer(timer) => return self.handle_timer(process, timer, cause),

@@ -91,6 +91,8 @@ pub(crate) struct Simulation<'a, E: Engine> {
     pub(super) next_backlog_check_bytes: u64,
     pub(super) next_idle_check_event_count: u64,
     pub(super) max_causal_depth: u32,
+    /// The end of the background time that each process was last told. `None` stands for the foreground.
+    pub(super) announced_deadlines: IndexedVec<ProcessIndex, Option<VirtualTime>>,
 }
 
 impl<'a, E: Engine> Simulation<'a, E> {
@@ -117,6 +119,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             plan,
             instances: world.processes.map(|_| Instance::Stopped),
             continuations: world.processes.map(|_| None),
+            announced_deadlines: world.processes.map(|_| None),
             checkers: Checkers::new(plan, contracts, world.table.clone(), ViewLog::new(&model)),
             access: AccessState::default(),
             value_renamer: None,
@@ -299,9 +302,13 @@ impl<'a, E: Engine> Simulation<'a, E> {
         let start_count = world.get_device_mut(process).count_start();
         let state = &mut world.processes[process];
         state.start(start_count);
+        self.announced_deadlines[process] = None;
 
         let key = world.seed_key.derive_named("start");
         let key = key.derive(state.get_number()).derive(start_count.into());
+        if world.get_device(process).background.is_some() {
+            world.queue_app_state(process, Cause::from_key(key.derive_named("app state")));
+        }
         world.observe(process, Observation::Started);
         world.enter_handler(
             process,

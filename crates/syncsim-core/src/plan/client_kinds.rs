@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::action::{Background, LaunchInBackground};
 use super::{Action, NetworkCondition, Plan, Step, StorageFailure, UnsyncedWrites};
 use crate::contract::{Contract, FaultKind, NodeContracts};
 use crate::id::{ClientId, NodeId};
@@ -78,6 +79,7 @@ impl Step {
             Action::RepeatResponses(_) => FaultKind::StaleResponse,
             Action::AlterResponses(_) => FaultKind::AlteredResponse,
             Action::ReadOnlyMember(_) => FaultKind::ReadOnlyMember,
+            Action::Background(_) | Action::LaunchInBackground(_) => FaultKind::Background,
         })
     }
 
@@ -91,6 +93,12 @@ impl Step {
                 if error.condition.failure == StorageFailure::SyncWithDelayedLoss =>
             {
                 Some(FaultKind::DelayedWriteLoss)
+            }
+            Action::Background(Background { time, .. })
+            | Action::LaunchInBackground(LaunchInBackground { time, .. })
+                if time.is_killed =>
+            {
+                Some(FaultKind::ClientCrash)
             }
             Action::Offline(offline) if offline.silent => Some(FaultKind::HalfOpenConnection),
             Action::Revoke(revoke) if revoke.duration.is_some() => Some(FaultKind::Grant),
@@ -111,6 +119,8 @@ impl Step {
             Action::StorageError(error) => {
                 error.condition.failure = StorageFailure::SyncWithDataLoss;
             }
+            Action::Background(Background { time, .. })
+            | Action::LaunchInBackground(LaunchInBackground { time, .. }) => time.is_killed = false,
             Action::Offline(offline) => offline.silent = false,
             Action::Revoke(revoke) => revoke.duration = None,
             Action::Upgrade(upgrade) => upgrade.is_postponed = true,

@@ -192,6 +192,11 @@ pub enum TraceEvent<'a> {
     SyncStatusReported {
         status: SyncStatus,
     },
+    /// The process was told where its app is.
+    AppStateChanged {
+        is_background: bool,
+        remaining_time: VirtualDuration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

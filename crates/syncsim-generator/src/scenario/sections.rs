@@ -257,6 +257,10 @@ define_section! {
         /// The number of times that a process of such a client closes, reloads or freezes.
         tab_change_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         tab_freeze_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
+        /// `None` means `suspension_count`.
+        background_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
+        background_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
+        background_time_limit: Period = Distribution::LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(30)) => ZERO..=MAX_DURATION,
     }
 }
 

@@ -1,8 +1,9 @@
-//! The other processes of the device, and evictions of its storage.
+//! The other processes of the device, evictions of its storage, and the life cycle of its app.
 
 use std::ops::Range;
 
 use super::reactor::poll_reactor;
+use crate::AppState;
 use crate::ambient::{apply_effect, with_context};
 use crate::file_system::{FileHandle, LockMode, StorageError, StorageResult};
 
@@ -17,6 +18,15 @@ pub async fn receive_notification() -> Vec<u8> {
     poll_reactor(|reactor, waker| {
         let payload = reactor.notifications.borrow_mut().pop_front();
         reactor.device_waiters.register_unless_ready(payload, waker)
+    })
+    .await
+}
+
+/// Returns the oldest change of the app's state that no task has received.
+pub async fn receive_app_state() -> AppState {
+    poll_reactor(|reactor, waker| {
+        let state = reactor.app_states.borrow_mut().pop_front();
+        reactor.device_waiters.register_unless_ready(state, waker)
     })
     .await
 }

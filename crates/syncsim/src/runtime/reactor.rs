@@ -8,8 +8,8 @@ use std::task::{Poll, Waker};
 use crate::ambient::get_node_local;
 use crate::file_system::StorageError;
 use crate::{
-    AccessChange, CloseReason, ConnectionId, DeviceEvent, EngineError, ErrorResponse, ErrorStatus,
-    Event, NodeId, SyncId, TimerId,
+    AccessChange, AppState, CloseReason, ConnectionId, DeviceEvent, EngineError, ErrorResponse,
+    ErrorStatus, Event, NodeId, SyncId, TimerId,
 };
 
 /// The tasks that wait for one condition.
@@ -56,6 +56,7 @@ pub(super) struct Reactor {
     pub(super) unhandled_error: RefCell<Option<EngineError>>,
     pub(super) sync_waiters: Waiters,
     pub(super) notifications: RefCell<VecDeque<Vec<u8>>>,
+    pub(super) app_states: RefCell<VecDeque<AppState>>,
     pub(super) has_unreported_eviction: Cell<bool>,
     pub(super) device_waiters: Waiters,
     pub(super) connectivity_waiters: Waiters,
@@ -119,6 +120,7 @@ impl Reactor {
                 self.sync_waiters.wake_all();
             }
             DeviceEvent::StorageEvicted => self.has_unreported_eviction.set(true),
+            DeviceEvent::AppStateChanged(state) => self.app_states.borrow_mut().push_back(state),
             DeviceEvent::Notification { payload } => {
                 self.notifications.borrow_mut().push_back(payload.into())
             }

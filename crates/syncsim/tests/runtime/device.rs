@@ -1,8 +1,8 @@
 //! Storage errors, evictions and locks in tasks.
 
-use syncsim::SyncScope;
 use syncsim::file_system::{Access, LockMode, OpenMode};
 use syncsim::runtime::{device, with_context};
+use syncsim::{AppState, SyncScope, VirtualDuration};
 
 use super::*;
 
@@ -48,6 +48,52 @@ fn failed_sync_without_a_result_is_an_engine_error() {
     };
     let violation = run_script(vec![create_sync_error()], start_client, do_nothing).unwrap_err();
     assert_eq!(violation.kind, "unhandled_storage_error");
+}
+
+#[test]
+fn task_follows_the_app_through_a_suspension_a_kill_and_two_launches() {
+    let start_client = async || {
+        record_line("start");
+        spawn(async {
+            loop {
+                record_line(match device::receive_app_state().await {
+                    AppState::Foreground => "foreground".to_owned(),
+                    AppState::Background { remaining_time } => format!("{remaining_time:?}"),
+                });
+            }
+        });
+        Ok(())
+    };
+    let client = ClientId(0);
+    let create_time = |millis, is_killed| action::BackgroundTime {
+        limit: VirtualDuration::from_millis(millis),
+        is_killed,
+    };
+    let create_launch = |time| action::LaunchInBackground { client, time }.into();
+    let background = action::Background {
+        client,
+        duration: VirtualDuration::from_millis(90),
+        time: create_time(10, false),
+    };
+    let steps = vec![
+        (10, background.into()),
+        // The app still runs, so this one has no effect.
+        (15, create_launch(create_time(70, false))),
+        (30, create_launch(create_time(5, true))),
+        (50, create_launch(create_time(7, false))),
+    ];
+    let expected = [
+        (0, "start"),
+        (10, "10ms"),
+        (30, "5ms"),
+        (50, "start"),
+        (50, "7ms"),
+        (100, "foreground"),
+    ];
+    assert_log(
+        run_script(steps, start_client, do_nothing).unwrap(),
+        &expected,
+    );
 }
 
 #[test]

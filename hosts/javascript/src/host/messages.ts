@@ -40,6 +40,7 @@ export type Request =
   | { type: "notification"; payload: Buffer }
   | { type: "lock_released" }
   | { type: "connectivity_changed" }
+  | { type: "app_state_changed"; is_background: boolean; remaining_micros: number }
   | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
   | { type: "report_state" }
   | { type: "check_invariant"; name: string; system: unknown }

@@ -3,7 +3,7 @@
 import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
 import { createDeclaredCalls } from "../generated-calls.js";
-import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
+import type { AppState, BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver } from "./client-driver.js";
@@ -49,6 +49,9 @@ export class RunningNode {
   readonly #versionAge: number;
   #getState: (() => unknown) | undefined;
   #backend: MutableBackendNode | undefined;
+  #client: ClientNode | undefined;
+  /** When the app is suspended or killed. It is `Infinity` in the foreground. */
+  #backgroundDeadlineMicros = Infinity;
 
   constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
     const { node, process: name = "", services } = request;
@@ -111,6 +114,10 @@ export class RunningNode {
         return runtime.startHandler(id, () => {
           fireEvent(runtime.globalEvents, new Event(request.is_online ? "online" : "offline"));
         });
+      case "app_state_changed":
+        return runtime.startHandler(id, () =>
+          this.#changeAppState(request.is_background ? request.remaining_micros : Infinity),
+        );
       case "access_changed":
         return runtime.startHandler(id, () => this.#changeAccess(request));
       case "report_state":
@@ -141,6 +148,21 @@ export class RunningNode {
     members.sort((first, second) => first - second);
     backend.members.set(notebook, this.#realm.importJson(members));
     backend.onAccessChange?.(change);
+  }
+
+  #changeAppState(remainingMicros: number): void {
+    this.#backgroundDeadlineMicros = this.#runtime.monotonicMicros + remainingMicros;
+    const state = this.#getAppState();
+    if (this.#realm.isBrowser) loadPage().setAppHidden(this.#realm, state.isBackground);
+    this.#client?.onAppStateChange?.(state);
+  }
+
+  #getAppState(): AppState {
+    const remainingMicros = this.#backgroundDeadlineMicros - this.#runtime.monotonicMicros;
+    // JSON has no infinity.
+    return Object.assign(this.#realm.importJson({ isBackground: remainingMicros < Infinity }), {
+      remainingMillis: Math.max(remainingMicros, 0) / 1000,
+    });
   }
 
   #read(id: number, request: ReadRequest): Handler {
@@ -176,6 +198,7 @@ export class RunningNode {
       if (this.#isTab) loadProfile().getTab(this.#realm);
       const engine = await this.#realm.loadEngine();
       const node = this.#createClientNode(Number(request.node), request.notebooks);
+      this.#client = node;
       this.#runtime.emitEffect({ type: "report_loading", is_loading: true });
       this.#driver.attachClient(engine.model, await engine.startClient(node));
       this.#runtime.emitEffect({ type: "report_loading", is_loading: false });
@@ -226,6 +249,7 @@ export class RunningNode {
       ...this.#createNode(),
       id,
       notebooks: this.#realm.importJson(notebooks),
+      getAppState: () => this.#getAppState(),
       recordEdit: (edit, data) =>
         runtime.emitEffect({ type: "record_edit", edit, data: copyAsJson("an edit's data", data) }),
     };

@@ -35,6 +35,7 @@ pub enum Notification<'a> {
         is_online: bool,
     },
     AccessChanged(AccessChange),
+    AppStateChanged(syncsim_core::engine::AppStateFields),
 }
 
 #[derive(Serialize)]

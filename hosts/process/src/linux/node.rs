@@ -273,6 +273,9 @@ impl Node for ProcessNode {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
+        if let DeviceEvent::AppStateChanged(state) = event {
+            return self.notify_driver(context, &Notification::AppStateChanged(state.into()));
+        }
         self.handle_change(context, |kernel, _| match event {
             DeviceEvent::SyncFailed { sync, error } => {
                 kernel.invalidate_mapped_files();

@@ -166,6 +166,10 @@ pub enum Request<'a> {
     },
     LockReleased,
     ConnectivityChanged,
+    AppStateChanged {
+        is_background: bool,
+        remaining_micros: u64,
+    },
     Check {
         oracle: Check,
         notebook: NotebookId,

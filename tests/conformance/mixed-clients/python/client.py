@@ -87,6 +87,8 @@ with open(DRIVER_DESCRIPTOR, "rb") as requests:
                 own_changes.append(request)
                 changed.notify()
                 report("result", None)
+            elif request["type"] == "app_state_changed":
+                print(request["is_background"], request["remaining_micros"], flush=True)
             elif request["type"] == "list_items":
                 report("result", list(read_rows(request["notebook"])))
             elif request["type"] == "read_item":

@@ -7,6 +7,7 @@ mod access;
 
 mod acknowledgements;
 
+mod background;
 mod client_kinds;
 mod conflicts;
 

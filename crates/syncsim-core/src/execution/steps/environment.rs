@@ -127,6 +127,20 @@ impl Environment for StepEnvironment<'_> {
         self.world.resume_device(self.get_process());
     }
 
+    fn enter_background(&mut self, time_limit: VirtualDuration, is_killed: bool) -> bool {
+        self.world
+            .enter_background(self.get_process(), time_limit, is_killed, self.cause)
+    }
+
+    fn launch_in_background(&mut self, time_limit: VirtualDuration, is_killed: bool) -> bool {
+        self.world
+            .launch_in_background(self.get_process(), time_limit, is_killed, self.cause)
+    }
+
+    fn leave_background(&mut self) {
+        self.world.leave_background(self.get_process(), self.cause);
+    }
+
     fn begin_downtime(&mut self) {
         self.world
             .change_device_processes(self.get_process(), Process::begin_downtime);

@@ -118,6 +118,7 @@ impl StepRunner<'_> {
             }
             Internal::EndDowntime => self.world.processes[process].end_downtime(),
             Internal::EndFreeze => self.world.resume_frozen_process(process),
+            Internal::EndBackgroundTime => self.world.end_background_time(process, cause),
             Internal::ResumeBackend => self.world.resume_backend(process),
             Internal::Accept(connection) => {
                 self.world.accept_connection(process, connection, cause)
@@ -167,6 +168,8 @@ impl StepRunner<'_> {
         for (mut time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {
                 PendingKind::Internal(Internal::EndDowntime) => time = self.world.now,
+                // Every app has returned to the foreground.
+                PendingKind::Internal(Internal::EndBackgroundTime) => continue,
                 kind if kind.is_timeout() => {}
                 _ => last_arrival = last_arrival.max(time),
             }

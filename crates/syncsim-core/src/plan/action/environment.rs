@@ -46,6 +46,16 @@ pub trait Environment {
     /// Ends one suspension. The processes continue after the last one.
     fn end_suspension(&mut self);
 
+    /// Tells the processes of the device that their app has left the foreground, and suspends or kills
+    /// them after `time_limit`. Returns false if another step had done so.
+    fn enter_background(&mut self, time_limit: VirtualDuration, is_killed: bool) -> bool;
+
+    /// Lets them run for another `time_limit`. Returns false unless their earlier time has expired.
+    fn launch_in_background(&mut self, time_limit: VirtualDuration, is_killed: bool) -> bool;
+
+    /// Ends one period in the background. The app returns to the foreground after the last one.
+    fn leave_background(&mut self);
+
     /// Keeps the processes of the device, which must be stopped, from starting.
     fn begin_downtime(&mut self);
 

@@ -19,6 +19,7 @@ mod values;
 use serde::{Deserialize, Serialize};
 
 pub use self::backend::service_crash::ServiceFailure;
+pub use self::device::background::BackgroundTime;
 pub use self::device::tab::TabChange;
 pub use self::environment::Environment;
 pub use self::kind::{ActionKind, Fields, WeakerFault};
@@ -96,6 +97,8 @@ define_actions! {
     RepeatResponses(RepeatResponses in proxy::stale_response),
     AlterResponses(AlterResponses in proxy::altered_response),
     ReadOnlyMember(ReadOnlyMember in access::read_only_member),
+    Background(Background in device::background),
+    LaunchInBackground(LaunchInBackground in device::background),
 }
 
 impl Action {

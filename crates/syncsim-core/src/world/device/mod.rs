@@ -1,8 +1,10 @@
 //! What the processes of one device share: its disk, its wall clock and its network link.
 
+mod app_state;
 pub(super) mod backend_backups;
 pub(super) mod backend_pause;
 mod backend_restore;
+mod background;
 pub(crate) mod clock;
 pub(crate) mod events;
 mod eviction;
@@ -12,6 +14,7 @@ mod versions;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::app_state::BackgroundState;
 use self::clock::{SuspensionClock, WallClock};
 use super::scheduler::pending::Cause;
 use super::storage::Disk;
@@ -57,6 +60,8 @@ pub(crate) struct Device {
     /// See `DeviceSession::number`.
     pub(super) session_number: u32,
     pub(super) suspension_clock: SuspensionClock,
+    /// `None` while its app is in the foreground.
+    pub(crate) background: Option<Box<BackgroundState>>,
     /// See `Context::get_boot_times`. It is `None` from a power loss until the next start of a process.
     pub(super) boot_times: Option<(Duration, Duration)>,
 }
@@ -80,6 +85,7 @@ impl Device {
             eviction_count: 0,
             session_number: 0,
             suspension_clock: SuspensionClock::default(),
+            background: None,
             boot_times: Some((Duration::ZERO, Duration::ZERO)),
         }
     }

@@ -170,11 +170,15 @@ pub(crate) enum Input {
 /// The queued form of a `DeviceEvent`.
 #[derive(Clone, Copy)]
 pub(crate) enum DeviceInput {
-    SyncFailed { sync_number: u32 },
+    SyncFailed {
+        sync_number: u32,
+    },
     StorageEvicted,
     Notification(PayloadId),
     LockReleased,
     WallClockChanged,
+    /// The state is read at the delivery, which is skipped if the process knows it.
+    AppStateChanged,
 }
 
 /// What happens to a read or an edit that waits.
@@ -193,6 +197,7 @@ pub(crate) enum Internal {
     Step(u32),
     /// The index of a step whose duration ends.
     EndFault(u32),
+    EndBackgroundTime,
     EndDowntime,
     /// Ends a freeze that a read of another process has caused.
     EndFreeze,

@@ -3,6 +3,7 @@
 
 mod access;
 mod backend_restore;
+mod background;
 mod clock;
 mod conditions;
 mod connection_reset;
@@ -63,6 +64,7 @@ register_faults! {
     BackendRestore => backend_restore::BACKEND_RESTORE,
     Offline => offline::OFFLINE,
     Suspension => suspension::SUSPENSION,
+    Background => background::BACKGROUND,
     Wipe => wipe::WIPE,
     Restore => restore::RESTORE,
     Eviction => eviction::EVICTION,

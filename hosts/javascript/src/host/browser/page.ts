@@ -19,17 +19,21 @@ const UNLOAD_DELAY_MILLIS = 1;
 
 class Visibility {
   readonly documentEvents = new PlatformEventTarget();
-  /** It is pending while the page is hidden. */
+  isHidden = false;
+  /** It is pending while another tab hides the page. */
   #showTimer: Timeout | undefined;
 
   constructor(readonly page: RealmServices) {}
 
-  get isHidden(): boolean {
-    return this.#showTimer !== undefined;
+  /** A page of an app in the background stays hidden until that returns. */
+  setAppHidden(isHidden: boolean): void {
+    this.setHidden(isHidden);
+    this.#showTimer?.close();
   }
 
   setHidden(isHidden: boolean): void {
     if (isHidden === this.isHidden) return;
+    this.isHidden = isHidden;
     const { runtime, timers } = this.page;
     this.#showTimer?.close();
     this.#showTimer = isHidden
@@ -68,6 +72,11 @@ export function focusTab(page: RealmServices): void {
     if (other === tab || visibility.isHidden) continue;
     tab.postTask(other, "loss of focus", () => visibility.setHidden(true));
   }
+}
+
+/** Call it when the browser leaves or returns to the foreground. */
+export function setAppHidden(page: RealmServices, isHidden: boolean): void {
+  getVisibility(page).setAppHidden(isHidden);
 }
 
 export function createDocument(page: RealmServices): object {

@@ -8,6 +8,9 @@ export default defineEngine({
   name: "mixed-browser",
   model: "rows",
   options: { defect: "" },
-  contract: { survivedFaults: [...ALL_FAULTS, "tab"] },
-  startClient,
+  contract: { survivedFaults: [...ALL_FAULTS, "tab", "background"] },
+  startClient(node) {
+    document.addEventListener("visibilitychange", () => console.log(document.visibilityState));
+    return startClient(node);
+  },
 });

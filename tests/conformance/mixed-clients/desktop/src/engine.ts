@@ -10,9 +10,10 @@ export default defineEngine({
   options: { defect: "" },
   contract: {
     editKinds: ["insert_row", "update_row"],
-    survivedFaults: ALL_FAULTS.filter((fault) => fault !== "wipe"),
+    survivedFaults: [...ALL_FAULTS.filter((fault) => fault !== "wipe"), "background"],
   },
   startClient(node) {
+    node.onAppStateChange = (state) => console.log(state.isBackground, state.remainingMillis);
     const client = startClient(node);
     return {
       ...client,

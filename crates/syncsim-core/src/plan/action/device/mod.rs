@@ -1,5 +1,6 @@
 //! Faults of a device: its processes, its disk and its clock.
 
+pub(super) mod background;
 pub(super) mod clock_drift;
 pub(super) mod clock_shift;
 pub(super) mod crash;
