@@ -1,6 +1,7 @@
 //! What an engine declares about itself. Plans and oracles stay within the contract.
 
 mod client_kind;
+mod client_share;
 mod deployment;
 mod edit_kind_table;
 mod fault_kind;
@@ -13,8 +14,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::client_kind::{
-    ClientKind, ClientShare, ClientShareError, ClientShareProblem, MAX_CLIENT_KIND_COUNT,
+pub use self::client_kind::ClientKind;
+pub use self::client_share::{
+    ClientShare, ClientShareError, ClientShareProblem, MAX_CLIENT_KIND_COUNT,
     MAX_CLIENT_KIND_NAME_BYTES, MAX_CLIENT_KIND_WEIGHT,
 };
 pub use self::deployment::{
