@@ -52,8 +52,10 @@ The exact task times are subtracted first, and the leader's samples only apporti
 The difference is mostly 6.5 CPU seconds in which 24 workers download and start the build. The timeline has them as waiting for a build, which was 9 to 10% of the short campaign.
 In the last one, 41, 20 and 0 of 1,800 executions had no event, because their workers died with the leader, and the gap said so. The mean cores were 19.26, 19.03 and 19.28, for 19.43, 19.19 and 19.30.
 
-Two things were wrong at first, and only real runs showed them.
+Three things were wrong at first, and only real runs showed them.
 
+- Workers that died with the leader were not counted as lost, since no leader had timed them out, and they pulled the quantiles down (16.1 s for 16.4 s above). A worker that had a running or recent task and
+  never reaches the next leader has now left. For that the leader records a task once when it is 2 s old; shorter ones are covered by the 5 s that a worker sends again.
 - The shares said 3% waiting for a leader where the chart showed none: the workers had run on through the election. The remainder was apportioned once for the whole campaign, so the
   outage explained idle time at its start. It is now apportioned in 256 intervals.
 - The chart had an unexplained hole between the export and the analysis. It was the wait for the sample of line coverage, which now is a phase. It takes 2.8 s after a detached campaign, and the analysis 2.4 s more.

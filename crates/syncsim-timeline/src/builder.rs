@@ -4,7 +4,6 @@
 //! chunks, but not with the tasks.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use syncsim_core::id::Seed;
 
@@ -12,11 +11,12 @@ use crate::chunk::Chunk;
 use crate::costs::{SeedCost, SeedCosts};
 use crate::event::{Event, TaskEvent, TaskStatus};
 use crate::fleet::{Clock, FleetSamples, LeaderKey};
-use crate::phases::{PhaseRecords, WorkerDirectory};
+use crate::phases::PhaseRecords;
 use crate::purpose::Purpose;
 use crate::series::Interval;
 use crate::table::{CpuTime, Timeline, round_figure};
 use crate::usage::{SlotUsage, TaskSeries};
+use crate::workers::WorkerRecords;
 
 /// The limit counts this many executions of a seed, and further ones are repeats.
 const REQUIRED_EXECUTION_COUNT: u32 = 2;
@@ -24,8 +24,6 @@ const REQUIRED_EXECUTION_COUNT: u32 = 2;
 const MIN_DURATION_SECONDS: f64 = 1e-3;
 /// A leader takes its first sample a moment after the submission, which is no gap.
 const MAX_UNCOVERED_SECONDS: f64 = 2.0;
-/// A worker that leaves after a longer time without a task has finished, as with `--exit-when-idle`.
-const MAX_INTERRUPTED_IDLE_SECONDS: f64 = 1.0;
 
 /// What the store has saved durably about the campaign. It shows what the events lack.
 #[derive(Clone, Copy, Debug)]
@@ -39,71 +37,10 @@ pub struct CampaignTotals {
     pub execution_cpu_seconds: f64,
 }
 
-#[derive(Default)]
-struct WorkerRecord {
-    machine: Option<String>,
-    /// The indexes of the tasks that each leader has received.
-    task_indexes: Vec<(LeaderKey, RangeInclusive<u64>)>,
-    /// The end of the last task that the worker has reported, and of the last of any task.
-    last_end_seconds: f64,
-    busy_until_seconds: f64,
-    last_contact_seconds: Option<f64>,
-}
-
-impl WorkerRecord {
-    /// Returns false if the worker has sent this task to another leader too.
-    fn add_task_index(&mut self, leader: LeaderKey, index: u64) -> bool {
-        let is_resent = self
-            .task_indexes
-            .iter()
-            .any(|(other, indexes)| *other != leader && indexes.contains(&index));
-        if is_resent {
-            return false;
-        }
-        match self
-            .task_indexes
-            .iter_mut()
-            .find(|(other, _)| *other == leader)
-        {
-            Some((_, indexes)) => {
-                *indexes = index.min(*indexes.start())..=index.max(*indexes.end())
-            }
-            None => self.task_indexes.push((leader, index..=index)),
-        }
-        true
-    }
-
-    /// A worker that was only paused or cut off has reported tasks since the leader gave it up.
-    fn find_departure_seconds(&self) -> Option<f64> {
-        self.last_contact_seconds
-            .filter(|&seconds| seconds >= self.last_end_seconds)
-    }
-}
-
-impl WorkerDirectory for BTreeMap<u64, WorkerRecord> {
-    fn get_machine(&self, worker: u64) -> String {
-        let machine = self.get(&worker).and_then(|record| record.machine.clone());
-        machine.unwrap_or_else(|| format!("worker {worker:016x}"))
-    }
-
-    fn was_interrupted_before(&self, worker: u64, seconds: f64) -> bool {
-        self.get(&worker).is_some_and(|record| {
-            record
-                .find_departure_seconds()
-                .is_some_and(|departure_seconds| {
-                    departure_seconds
-                        < seconds.min(record.busy_until_seconds + MAX_INTERRUPTED_IDLE_SECONDS)
-                })
-        })
-    }
-}
-
 pub struct TimelineBuilder {
     totals: CampaignTotals,
     fleet: FleetSamples,
-    workers: BTreeMap<u64, WorkerRecord>,
-    /// The tasks whose end no worker has reported, unless a later chunk has that report.
-    unended_tasks: Vec<(u64, Interval, TaskEvent)>,
+    workers: WorkerRecords,
     series: TaskSeries,
     phases: PhaseRecords,
     costs: SeedCosts,
@@ -119,8 +56,7 @@ impl TimelineBuilder {
         Self {
             totals,
             fleet: FleetSamples::default(),
-            workers: BTreeMap::new(),
-            unended_tasks: Vec::new(),
+            workers: WorkerRecords::default(),
             series: TaskSeries::new(totals.duration_seconds),
             phases: PhaseRecords::default(),
             costs: SeedCosts::default(),
@@ -173,17 +109,14 @@ impl TimelineBuilder {
         let core_count = Some(usage.compute_mean_slot_count()).filter(|&count| count > 0.0)?;
         let limit_cpu_seconds = self.estimate_limit_cpu_seconds();
         let until_seconds = self.phases.find_ninety_percent_seconds(&self.workers);
-        let departures = self
-            .workers
-            .values()
-            .filter_map(WorkerRecord::find_departure_seconds);
-        let early_departures = departures.filter(|&seconds| seconds < totals.duration_seconds);
         Some(Timeline {
             limit_seconds: round_figure(limit_cpu_seconds / core_count),
             limit_cpu_seconds: round_figure(limit_cpu_seconds),
             core_count: round_figure(core_count),
-            worker_count: self.workers.len() as u64,
-            lost_worker_count: early_departures.count() as u64,
+            worker_count: self.workers.count_workers(),
+            lost_worker_count: self
+                .workers
+                .count_departures_before(totals.duration_seconds),
             leader_change_count: self.fleet.count_leaders() - 1,
             phases: self.phases.list_times(&self.workers, &self.costs),
             shares: usage.compute_shares(until_seconds.unwrap_or(totals.duration_seconds)),
@@ -201,7 +134,7 @@ impl TimelineBuilder {
     fn add_event(&mut self, leader: LeaderKey, clock: Clock, event: Event) {
         match event {
             Event::WorkerJoined { worker, machine } => {
-                self.workers.entry(worker).or_default().machine = Some(machine);
+                self.workers.set_machine(worker, leader, machine);
             }
             Event::Task {
                 worker,
@@ -209,12 +142,15 @@ impl TimelineBuilder {
                 task,
             } => {
                 let interval = clock.convert_interval(task.start_micros, task.get_end_micros());
-                let record = self.workers.entry(worker).or_default();
                 let Some(index) = index else {
-                    return self.unended_tasks.push((worker, interval, task));
+                    return self
+                        .workers
+                        .add_running_task(worker, leader, interval, task);
                 };
-                if record.add_task_index(leader, index) {
-                    record.last_end_seconds = record.last_end_seconds.max(interval.end);
+                if self
+                    .workers
+                    .add_ended_task(worker, leader, index, task.slot_index, interval.end)
+                {
                     self.add_task(Some(worker), interval, task);
                 }
             }
@@ -225,20 +161,17 @@ impl TimelineBuilder {
                 timeout_micros,
             } => {
                 let interval = clock.convert_interval(last_contact_micros, timeout_micros);
-                let record = self.workers.entry(worker).or_default();
-                let seconds = record.last_contact_seconds.get_or_insert(interval.start);
-                *seconds = seconds.max(interval.start);
+                self.workers.add_departure(worker, leader, interval.start);
                 self.series.add_departure(&interval, slot_count);
             }
         }
     }
 
     fn add_unended_tasks(&mut self) {
-        for (worker, interval, task) in std::mem::take(&mut self.unended_tasks) {
-            // A worker that has returned has reported the task itself.
-            if self.workers[&worker].last_end_seconds <= interval.end {
-                self.add_task(Some(worker), interval, task);
-            }
+        let submitted_at = self.totals.submitted_at_unix_millis;
+        let find_leader_end = |leader| self.fleet.find_replaced_leader_end(leader, submitted_at);
+        for (worker, interval, task) in self.workers.resolve_unended_tasks(find_leader_end) {
+            self.add_task(Some(worker), interval, task);
         }
     }
 
@@ -283,8 +216,7 @@ impl TimelineBuilder {
                 self.add_cpu_time(Purpose::Overhead, task.status, None, remaining_seconds);
         }
         // The client's cores are not the fleet's.
-        if let Some(record) = worker.and_then(|worker| self.workers.get_mut(&worker)) {
-            record.busy_until_seconds = record.busy_until_seconds.max(interval.end);
+        if worker.is_some() {
             self.series.add_task(&interval, &task, wasted_seconds);
         }
         self.phases.add_task(worker, interval, task);

@@ -1,9 +1,15 @@
 //! The timed events. Their postcard encoding is stored data: see [`crate::chunk`] before changing it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 
 use crate::purpose::Purpose;
+
+/// A leader confirms events before other nodes have them. If it is then lost, a worker sends its
+/// successor the tasks that were confirmed within this period before the last reply.
+pub const RESEND_PERIOD: Duration = Duration::from_secs(5);
 
 /// What one job slot did for one purpose, without a pause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +63,7 @@ pub enum TaskStatus {
     Canceled,
     /// Its worker has left, or stopped answering. In the latter case it ends at the last request.
     Lost,
-    /// It had not ended when the events were read.
+    /// It had not ended when the events were read, or when the leader found it to be long.
     Running,
 }
 

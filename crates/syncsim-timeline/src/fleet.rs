@@ -53,6 +53,18 @@ impl FleetSamples {
         BTreeSet::from_iter(self.headers.keys().map(|(term, _)| term)).len() as u64
     }
 
+    /// Returns when `leader` wrote its last chunk, unless it is the campaign's last one.
+    pub fn find_replaced_leader_end(
+        &self,
+        leader: LeaderKey,
+        submitted_at_unix_millis: u64,
+    ) -> Option<f64> {
+        let (&(last_term, _), _) = self.headers.last_key_value()?;
+        let (_, header) = self.headers.get(&leader)?.last_key_value()?;
+        let clock = Clock::from_leader(leader, submitted_at_unix_millis);
+        (leader.0 < last_term).then(|| clock.convert_interval(0, header.time_micros).end)
+    }
+
     /// Counts the chunks that are known to be missing, because a later one of their leader exists.
     pub fn count_missing_chunks(&self) -> u64 {
         let count_missing = |headers: &BTreeMap<u64, ChunkHeader>| {

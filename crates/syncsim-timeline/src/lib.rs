@@ -19,11 +19,12 @@ mod purpose;
 mod series;
 mod table;
 mod usage;
+mod workers;
 
 pub use self::builder::{CampaignTotals, TimelineBuilder};
 pub use self::chunk::{Chunk, ChunkDecoder, ChunkHeader, EventBuffer};
 pub use self::costs::SeedCost;
-pub use self::event::{Event, ExecutionCost, SlotState, TaskEvent, TaskStatus};
+pub use self::event::{Event, ExecutionCost, RESEND_PERIOD, SlotState, TaskEvent, TaskStatus};
 pub use self::purpose::{Phase, Purpose};
 pub use self::table::{
     Chart, ChartSeries, CpuTime, LastTask, PhaseTimes, Shares, SlotUse, TailCause, Timeline,

@@ -9,6 +9,7 @@ use crate::event::{ExecutionCost, TaskEvent, TaskStatus};
 use crate::purpose::Phase;
 use crate::series::Interval;
 use crate::table::{LastTask, PhaseTimes, TailCause, round_figure};
+use crate::workers::WorkerRecords;
 
 const LAST_TASK_COUNT: usize = 5;
 /// A task is long, and a machine slow, from this multiple of the normal time on. Two executions of
@@ -17,14 +18,6 @@ const OUTLIER_FACTOR: f64 = 1.5;
 
 /// A worker's ID, and the index of one of its slots.
 type SlotKey = (u64, u32);
-
-/// What the phases need to know about workers.
-pub(crate) trait WorkerDirectory {
-    fn get_machine(&self, worker: u64) -> String;
-
-    /// Returns whether the worker has left before `seconds`, and before it had run out of tasks.
-    fn was_interrupted_before(&self, worker: u64, seconds: f64) -> bool;
-}
 
 struct PlacedTask {
     worker: u64,
@@ -95,11 +88,11 @@ impl PhaseRecords {
     }
 
     /// Returns when 90% of the slots had ended their last task of any phase.
-    pub fn find_ninety_percent_seconds(&self, workers: &impl WorkerDirectory) -> Option<f64> {
+    pub fn find_ninety_percent_seconds(&self, workers: &WorkerRecords) -> Option<f64> {
         find_quantile(&list_ends(&self.merge_slot_intervals(), workers), 90)
     }
 
-    pub fn list_times(&self, workers: &impl WorkerDirectory, costs: &SeedCosts) -> Vec<PhaseTimes> {
+    pub fn list_times(&self, workers: &WorkerRecords, costs: &SeedCosts) -> Vec<PhaseTimes> {
         let mut starts =
             Vec::from_iter(self.merge_slot_intervals().values().map(|slot| slot.start));
         starts.sort_by(f64::total_cmp);
@@ -183,7 +176,7 @@ fn find_normal_seconds(task: &TaskEvent, costs: &SeedCosts) -> f64 {
 }
 
 /// Returns the ends in ascending order. An interrupted worker would pass for one that finished early.
-fn list_ends(intervals: &BTreeMap<SlotKey, Interval>, workers: &impl WorkerDirectory) -> Vec<f64> {
+fn list_ends(intervals: &BTreeMap<SlotKey, Interval>, workers: &WorkerRecords) -> Vec<f64> {
     let last_seconds = intervals
         .values()
         .map(|interval| interval.end)

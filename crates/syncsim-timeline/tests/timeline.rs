@@ -380,6 +380,35 @@ fn change_of_leader_is_waiting_and_counts_no_task_twice() {
 }
 
 #[test]
+fn worker_that_is_lost_with_the_leader_has_left_unless_it_had_finished() {
+    let announce_task = |worker, task| {
+        let [mut event, _] = lose_worker(worker, task);
+        if let Event::Task { task, .. } = &mut event {
+            task.status = TaskStatus::Running;
+        }
+        event
+    };
+    let mut chunks = list_failover_chunks();
+    chunks[1].events.extend([
+        announce_task(1, create_execution(0, 0, 2)),
+        // Worker 2 is in a long task, 3 has short ones, and 4 has finished long before.
+        announce_task(2, create_execution(12, 1, 2)),
+        report_task(3, create_execution(13, 8, 1)),
+        report_task(4, create_execution(14, 0, 3)),
+    ]);
+    let (timeline, _) = fold_failover(chunks);
+    assert_eq!((timeline.worker_count, timeline.lost_worker_count), (4, 2));
+    assert_eq!(
+        list_cpu_times(&timeline)[0],
+        ("execution", [20.0, 0.0, 9.0])
+    );
+    assert_eq!(
+        get_quantiles(&timeline, Phase::Execution),
+        [3.0, 20.0, 20.0]
+    );
+}
+
+#[test]
 fn missing_events_are_listed_and_the_limit_still_counts_them() {
     let (timeline, lacks_events) =
         fold_failover([2, 4].map(|index| list_failover_chunks().remove(index)));

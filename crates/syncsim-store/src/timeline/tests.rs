@@ -7,7 +7,7 @@ use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, LeaseId, SeedRange, WorkerId};
 use syncsim_farm::message::{ExchangeRequest, HeldLease, Lease, Task, WorkerActivity, WorkerState};
 use syncsim_timeline::{
-    CampaignTotals, ChunkDecoder, Purpose, SlotUse, TaskEvent, TaskStatus, Timeline,
+    CampaignTotals, ChunkDecoder, Event, Purpose, SlotUse, TaskEvent, TaskStatus, Timeline,
     TimelineBuilder,
 };
 use tokio::time::Instant;
@@ -182,6 +182,24 @@ fn silent_worker_loses_its_task_and_a_running_duplicate_is_repeated_work() {
     assert_eq!(
         (timeline.core_count, timeline.shares.computing),
         (1.35, 1.0)
+    );
+}
+
+#[test]
+fn long_task_is_in_the_files_once_before_it_ends() {
+    let mut leader = Leader::new();
+    for seconds in 0..10 {
+        leader.send_request(1, seconds, &[(CAMPAIGN, create_shrink(0, None))]);
+        leader.advance_time(seconds);
+    }
+    let frames = leader.recorder.take_frames().into_iter();
+    let chunks = frames.flat_map(|frame| ChunkDecoder::default().decode_page(&frame.1, true));
+    let events = chunks.flat_map(|chunk| chunk.events);
+    assert_eq!(
+        events
+            .filter(|event| matches!(event, Event::Task { .. }))
+            .count(),
+        1
     );
 }
 

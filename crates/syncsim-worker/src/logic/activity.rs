@@ -1,19 +1,15 @@
 //! Times the worker's jobs for their campaigns' timelines.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{Lease, Task, WorkerActivity};
 use syncsim_runner::Attempt;
-use syncsim_timeline::{ExecutionCost, Phase, TaskEvent, TaskStatus};
+use syncsim_timeline::{ExecutionCost, Phase, RESEND_PERIOD, TaskEvent, TaskStatus};
 use tokio::time::Instant;
 
 use crate::backend::{JobOutput, TaskOutcome};
 
-/// A leader confirms events before other nodes have them. If it is then lost, its successor gets the
-/// tasks that were confirmed within this period before the last reply.
-const RESEND_PERIOD: Duration = Duration::from_secs(5);
 /// Bounds the tasks and executions that are kept, and so a request, to about 2 MB. The oldest are dropped.
 const MAX_WEIGHT: usize = 65_536;
 

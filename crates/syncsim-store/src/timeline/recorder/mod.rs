@@ -100,6 +100,10 @@ impl Recorder {
             .iter()
             .any(|held| held.state == BuildState::Preparing);
         worker.is_committing = !request.batches.is_empty();
+        let previous_request_time = worker
+            .running_tasks
+            .is_some()
+            .then_some(worker.requested_at);
         worker.running_tasks = state.activity.as_ref().map(list_running_tasks);
         worker.requested_at = now;
         let wait = Duration::from_millis(state.wait_millis.into()).min(MAX_WAIT);
@@ -113,6 +117,7 @@ impl Recorder {
         {
             worker.join_campaign(recordings, *campaign, now);
         }
+        worker.record_long_tasks(recordings, previous_request_time);
     }
 
     pub fn record_response(

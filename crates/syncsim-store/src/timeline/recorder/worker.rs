@@ -1,6 +1,7 @@
 //! What the recorder knows about one connected worker.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_timeline::{Event, SlotState, TaskEvent, TaskStatus};
@@ -10,6 +11,8 @@ use super::campaigns::Recordings;
 
 /// The worker's departure is recorded in this many of its latest campaigns.
 const MAX_JOINED_CAMPAIGN_COUNT: usize = 64;
+/// A worker with only shorter tasks has recent ended ones, which show that it was working.
+const LONG_TASK_DURATION: Duration = Duration::from_secs(2);
 
 pub(super) struct WorkerEntry {
     pub id: WorkerId,
@@ -101,28 +104,59 @@ impl WorkerEntry {
         status: TaskStatus,
         end: Instant,
     ) -> Vec<Event> {
-        let create_event = |(_, task): &(CampaignId, TaskEvent)| {
-            let origin_micros = recordings.convert_time(campaign, self.requested_at)?;
-            let start_micros = origin_micros.saturating_add(task.start_micros);
-            let task = TaskEvent {
-                status,
-                start_micros,
-                duration_micros: recordings
-                    .convert_time(campaign, end)?
-                    .abs_diff(start_micros),
-                ..task.clone()
-            };
-            Some(Event::Task {
-                worker: self.id.0,
-                index: None,
-                task,
-            })
-        };
         let tasks = self.running_tasks.iter().flatten();
         tasks
             .filter(|(id, _)| *id == campaign)
-            .filter_map(create_event)
+            .filter_map(|(_, task)| {
+                self.create_unended_event(recordings, campaign, task, status, end)
+            })
             .collect()
+    }
+
+    /// Records each running task once when it has become long, so that it is known to be lost if
+    /// this leader is lost with the worker.
+    pub fn record_long_tasks(
+        &self,
+        recordings: &mut Recordings,
+        previous_request_time: Option<Instant>,
+    ) {
+        let now = self.requested_at;
+        let max_age =
+            previous_request_time.map_or(Duration::MAX, |time| now - time + LONG_TASK_DURATION);
+        for (campaign, task) in self.running_tasks.iter().flatten() {
+            let age = Duration::from_micros(task.start_micros.unsigned_abs());
+            if (LONG_TASK_DURATION..max_age).contains(&age)
+                && let Some(event) =
+                    self.create_unended_event(recordings, *campaign, task, TaskStatus::Running, now)
+            {
+                recordings.add_event(*campaign, &event, now);
+            }
+        }
+    }
+
+    fn create_unended_event(
+        &self,
+        recordings: &Recordings,
+        campaign: CampaignId,
+        task: &TaskEvent,
+        status: TaskStatus,
+        end: Instant,
+    ) -> Option<Event> {
+        let origin_micros = recordings.convert_time(campaign, self.requested_at)?;
+        let start_micros = origin_micros.saturating_add(task.start_micros);
+        let task = TaskEvent {
+            status,
+            start_micros,
+            duration_micros: recordings
+                .convert_time(campaign, end)?
+                .abs_diff(start_micros),
+            ..task.clone()
+        };
+        Some(Event::Task {
+            worker: self.id.0,
+            index: None,
+            task,
+        })
     }
 
     /// Records that the worker has left after its latest request, and that its tasks are lost.
