@@ -48,22 +48,38 @@ async fn assert_responses(farm: &TestFarm, responses: &[(Request, Response)]) {
     }
 }
 
-#[tokio::test]
-async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
-    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version_1");
+/// A new campaign must get an ID above `last_campaign`.
+async fn check_fixture(version: u8, response_count: usize, last_campaign: CampaignId) {
+    let fixture_directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version_{version}"));
     let responses = decompress_file(&fixture_directory.join("responses.json.zst"));
     let mut responses: Vec<(Request, Response)> = serde_json::from_slice(&responses).unwrap();
-    assert_eq!(responses.len(), 24);
+    assert_eq!(responses.len(), response_count);
     let mut farm = restore_farm(&fixture_directory);
     farm.start_node(1);
     assert_responses(&farm, &responses).await;
-    assert!(farm.submit_campaign("new", 0, 1).await > CampaignId(9));
+    assert!(farm.submit_campaign("new", 0, 1).await > last_campaign);
 
     // The directory now has rows and log entries of both versions.
     farm.stop_node(1).await;
     farm.start_node(1);
     responses.retain(|(request, _)| !matches!(request, Request::ListCampaigns { .. }));
     assert_responses(&farm, &responses).await;
+}
+
+#[tokio::test]
+async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
+    check_fixture(1, 24, CampaignId(9)).await;
+}
+
+#[tokio::test]
+async fn version_2_gives_the_responses_of_the_release_that_wrote_it() {
+    check_fixture(2, 13, CampaignId(5_861_303_440)).await;
+}
+
+#[tokio::test]
+async fn version_4_gives_the_responses_of_the_release_that_wrote_it() {
+    check_fixture(4, 13, CampaignId(5_986_045_493)).await;
 }
 
 #[tokio::test]
