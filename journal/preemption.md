@@ -1,0 +1,34 @@
+# Draining a worker
+
+## Problem
+
+A worker exited at once on SIGTERM. The leader could not tell that from a crash: it waited 6 s for the lease, and counted a lost worker against
+the seed. Ten orderly stops during an execution of 20 s gave a correct seed `attempts_exhausted`. Results of the last second were lost too.
+
+## Design
+
+A request has always carried the worker's whole state, and a lease that it no longer lists is released without blame. So returning work needed
+no new message, and works with a leader of protocol version 4. One field, `drain_millis`, lets a newer leader forget the worker at once and excuse its silence.
+
+| Question | Choice | The other option |
+| --- | --- | --- |
+| Leases without a running job | Returned at once | Running them until the timeout keeps seeds from workers that could start them now. |
+| An execution that is killed during the drain | Not reported | systemd's default `KillMode` and a shutdown signal every process. Reporting it would bring the bug back for them; half of the stops in the test do that. |
+| An engine that handles SIGTERM and exits | Nothing special | Dropping every `engine_error` of a drain was considered. The runner above the engine has the default disposition, so it dies of the same signal, and the execution has no result. |
+| No leader answers | Retry until the timeout with unsaved results, and otherwise for an eighth of it, 0.5 to 3 s | One fixed 3 s would delay each `farm down`, which stops the store nodes at the same moment. |
+| SIGINT, or a second signal | Timeout 0 | Somebody is waiting at a terminal. |
+| An outage under `--exit-when-idle` | Restarts the idle time | Otherwise a failover or a wrong address would end a whole fleet with status 0. |
+
+The signal is polled before the jobs' results, in the command and in the worker's loop, because the end of an execution that it has killed arrives within microseconds.
+
+## Unreachable peers
+
+Behind NAT, each ancestor in the chunk tree cost 6 s, one after the other, for every build: 12 to 14 s with 16 workers instead of 1.1 to 5.5 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| Remember unreachable addresses | The ancestors differ for each build, so a fleet of 1,000 rarely repeats one. |
+| Race the store against the TLS handshake | A busy parent's handshake can take longer than any short delay, and then a whole fleet starts on the store nodes. |
+| Probe all ancestors at once with a bare TCP handshake | Chosen. The peer's kernel answers that, so 250 ms bound only the round trip. After a download without an answer the wait is 10 ms, and the probes continue in the background. |
+
+A paused parent still accepts TCP, and costs its 6 s.
