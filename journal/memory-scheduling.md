@@ -16,6 +16,20 @@ Each layer covers what the one before it cannot know.
 | A killed task runs again alone | Worker | Growth between two samples, and killers that the worker does not know of |
 | A task that does not fit alone goes to a larger worker, or waits | Both | Machines that are too small |
 
+## Measurements
+
+The same case, once each, on a machine of 32 cores with a load average of about 100. A script kills a worker's largest process above 8 GiB; no
+cgroup was used. Three jobs at a time would take about 70 s (calculated).
+
+| Layers | Passes of 24 | Counted attempts | Kills | Seconds |
+| --- | --- | --- | --- | --- |
+| None (2cd748d4) | 17 | 56 | 66 | 125 |
+| Only the rerun alone, because the worker does not know the limit | 24 | 0 | 12 | 160 |
+| All, with `--memory 8000` | 24 | 0 | 2 | 105 |
+
+The two kills are in the first four executions of each worker, before any peak is known: the script's limit is only 192 MiB above `--memory`, and four jobs
+allocate 625 MiB at a time. The predictions were tested on synthetic peaks only.
+
 ## Options that lost
 
 | Option | Why |
@@ -27,6 +41,7 @@ Each layer covers what the one before it cannot know.
 | Learn a lower capacity from a kill | One `kill -9` of a small engine would throttle the worker. |
 | Count only inactive page cache as reclaimable, as the shared slots did | A cgroup whose cache is active looks full forever, and its worker would run one job. |
 | Keep large tasks in the ordinary queue, and let small workers skip them | With a third of 50,000 seeds too large for most machines, each request would scan thousands of entries. They have their own table, of which a request sees 256. |
+| Fit peaks with the prior of CPU times | It presumes that 95% of a cost grows with the plan. After 256 equal peaks it still predicted 1.64 times as much for a plan of 152 clients. The prior is now a constant. |
 | Keep a seed pending on its prediction | A prediction that is too high would block a seed that fits. Only a try on the largest worker does that. |
 
 ## Details that matter

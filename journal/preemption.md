@@ -21,6 +21,14 @@ no new message, and works with a leader of protocol version 4. One field, `drain
 
 The signal is polled before the jobs' results, in the command and in the worker's loop, because the end of an execution that it has killed arrives within microseconds.
 
+One seed of 20 s, whose workers each get SIGTERM after 12 s, up to ten times; one run each:
+
+| Program | Workers stopped | Counted attempts | Verdict |
+| --- | --- | --- | --- |
+| 2cd748d4 | 10 | 3 | `attempts_exhausted` |
+| With `--drain-timeout 1s` | 10 | 0 | `pass`, on the eleventh |
+| With the default | 1 | 0 | `pass`, during that drain |
+
 ## Unreachable peers
 
 Behind NAT, each ancestor in the chunk tree cost 6 s, one after the other, for every build: 12 to 14 s with 16 workers instead of 1.1 to 5.5 s.
@@ -31,4 +39,12 @@ Behind NAT, each ancestor in the chunk tree cost 6 s, one after the other, for e
 | Race the store against the TLS handshake | A busy parent's handshake can take longer than any short delay, and then a whole fleet starts on the store nodes. |
 | Probe all ancestors at once with a bare TCP handshake | Chosen. The peer's kernel answers that, so 250 ms bound only the round trip. After a download without an answer the wait is 10 ms, and the probes continue in the background. |
 
-A paused parent still accepts TCP, and costs its 6 s.
+The slowest download of 16 workers on one busy machine, whose advertised addresses drop every handshake; one run each. The second build has only new options, so it is nearly all waiting.
+
+| Program | First build | Second build |
+| --- | --- | --- |
+| 2cd748d4 | 12.4 s | 12.0 s |
+| With probes | 2.2 s | 0.30 s |
+| With probes and reachable peers | 2.3 s | 0.05 s |
+
+The last two rows are from a development build, whose runner is larger. A paused parent still accepts TCP, and costs its 6 s.

@@ -173,6 +173,9 @@ pub fn describe_workers(status: &CampaignStatus) -> String {
             escape_control_characters(&reason)
         );
     }
+    if let Some(tasks) = scheduling.oversized_tasks {
+        text += &format!(" ({tasks})");
+    }
     text
 }
 

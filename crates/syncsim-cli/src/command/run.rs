@@ -405,6 +405,14 @@ async fn wait_for_farm_error(local_farm: &mut Option<&mut LocalFarm>) -> CliErro
 /// No other worker will join a local farm, so waiting for one is pointless.
 fn check_workers_accept_build(status: &CampaignStatus) -> CliResult<()> {
     let scheduling = status.scheduling.clone().unwrap_or_default();
+    if let Some(tasks) = scheduling
+        .oversized_tasks
+        .filter(|tasks| tasks.is_confirmed)
+    {
+        return Err(CliError::Incomplete(format!(
+            "{tasks}; free memory, or use a larger machine"
+        )));
+    }
     let usable_worker_count = scheduling.ready_worker_count + scheduling.preparing_worker_count;
     if scheduling.rejecting_worker_count == 0 || usable_worker_count > 0 {
         return Ok(());

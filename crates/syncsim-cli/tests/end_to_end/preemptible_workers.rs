@@ -237,3 +237,25 @@ fn worker_postpones_jobs_that_exceed_its_memory_until_it_knows_their_peak() {
     let postponed_count = worker.read_log().matches("postponing a job").count();
     assert!((1..=3).contains(&postponed_count), "{}", worker.read_log());
 }
+
+#[test]
+fn seed_that_fits_no_worker_waits_with_a_reason_for_a_larger_one() {
+    let workspace = create_workspace();
+    let _guard = start_store(&workspace);
+    let campaign = submit_campaign(
+        &workspace,
+        "--seed-count 1 --engine-option hold_mib=200 --engine-option sleep_seconds=3",
+    );
+    let _small = start_worker(&workspace, "small", "--jobs 1 --memory 150");
+    let status = format!("campaign status {campaign} --farm farm");
+    let reason = "seed 0 needs more memory than the largest worker has (150 MiB)";
+    wait_until(|| {
+        workspace
+            .run_command(&status, 4)
+            .stdout
+            .contains(reason)
+            .then_some(())
+    });
+    let _large = start_worker(&workspace, "large", "--jobs 1");
+    assert_clean_pass(&workspace, &campaign);
+}

@@ -1,5 +1,7 @@
 //! The specification and status of a campaign.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, HarnessErrorReason};
@@ -303,4 +305,33 @@ pub struct SchedulingStatus {
     /// The estimated time until the campaign is complete, if it keeps its job slots.
     #[serde(default, with = "since_version_5")]
     pub remaining_seconds: Option<f64>,
+    #[serde(default, with = "since_version_5")]
+    pub oversized_tasks: Option<OversizedTasks>,
+}
+
+/// The tasks that stay pending because they have not fitted into the largest worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OversizedTasks {
+    pub task_count: u64,
+    /// `None` in a task queue.
+    pub first_seed: Option<Seed>,
+    pub max_worker_bytes: u64,
+    /// Whether one has not fitted three times, so that another program is hardly the cause.
+    pub is_confirmed: bool,
+}
+
+impl fmt::Display for OversizedTasks {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.task_count, self.first_seed) {
+            (1, Some(seed)) => write!(formatter, "seed {seed} needs")?,
+            (1, None) => write!(formatter, "a task needs")?,
+            (count, Some(seed)) => write!(formatter, "{count} seeds, such as {seed}, need")?,
+            (count, None) => write!(formatter, "{count} tasks need")?,
+        }
+        let mebibytes = self.max_worker_bytes >> 20;
+        write!(
+            formatter,
+            " more memory than the largest worker has ({mebibytes} MiB)"
+        )
+    }
 }

@@ -12,6 +12,7 @@ use super::backlog::Position;
 use super::campaign_fleet::CampaignFleet;
 use super::lease::ActiveLease;
 use super::machine_health::MachineDirectory;
+use super::memory_placement::lacks_free_memory;
 use super::ranking::{MAX_SKIPPED_CAMPAIGN_COUNT, Search};
 use super::slot::JobSlot;
 use super::state::Scheduler;
@@ -98,7 +99,10 @@ impl Scheduler {
             let is_blocked = worker.has_isolated_lease()
                 || (slot != JobSlot::Shared
                     && worker.list_preemptible_leases().count() >= worker.state.job_count as usize);
-            if is_blocked || !self.assign_lease(worker, slot, response, now) {
+            let is_full = slot == JobSlot::Idle
+                && !worker.leases.is_empty()
+                && worker.state.free_memory_bytes == Some(0);
+            if is_blocked || is_full || !self.assign_lease(worker, slot, response, now) {
                 return;
             }
         }
@@ -175,14 +179,20 @@ impl Scheduler {
             build_job_count: self.count_build_jobs(campaign),
             slowdown: worker.pace.find_slowdown(),
             hedge_delay: worker.pace.get_hedge_delay(task_duration),
+            memory_bytes: worker.get_memory_bytes(),
+            is_campaign_idle: campaign.lease_count == 0,
             has_discard: self.fleet.has_discard(requirements),
             other_machine_timeout: has_other_machine
                 .then(|| OTHER_MACHINE_TIMEOUT + task_duration * AWAITED_TASK_COUNT),
             now,
         };
         let allows_early_shrink = matches!(slot, JobSlot::Idle | JobSlot::Prefetch);
-        let campaign = self.campaigns.get_mut(&id)?;
-        campaign.take_run(&requester, position.kind, allows_early_shrink)
+        let build = campaign.build_key.clone();
+        self.campaigns.get_mut(&id)?.take_fitting_run(
+            &requester,
+            |campaign| campaign.take_run(&requester, position.kind, allows_early_shrink),
+            |peak_bytes| lacks_free_memory(&self.fleet, worker, slot, &build, peak_bytes),
+        )
     }
 
     fn grant_lease(
@@ -217,8 +227,11 @@ impl Scheduler {
             timeout_count: run.class.attempts.cpu_timeout_count,
             is_isolated: run.class.is_isolated(),
             was_displaced: run.class.was_displaced,
-            memory_bytes: 0,
+            memory_bytes: campaign.predict_peak_bytes(run.indexes),
         };
+        if let Some(free_bytes) = &mut worker.state.free_memory_bytes {
+            *free_bytes = free_bytes.saturating_sub(lease.memory_bytes);
+        }
         if !worker.state.known_campaigns.contains(&id) {
             worker.state.known_campaigns.push(id);
             response

@@ -21,6 +21,7 @@ use super::cost_model::CostWeights;
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
 use super::loss_evidence::LossHistory;
 use super::machine_health::{MachineDirectory, MachineTable};
+use super::memory_model::MemoryModel;
 use super::pace::CampaignPace;
 use super::plan_sizes::PlanSizes;
 use super::seed_costs::SeedCosts;
@@ -60,6 +61,7 @@ pub(super) struct Campaign {
     pub waiting_since: Instant,
     /// The shrink tasks that this leader has seen.
     pub failure_count: u64,
+    pub memory_model: MemoryModel,
     pub lease_count: u64,
     pub early_lease_count: u64,
     /// Whether a later campaign of its team got a lease while it had none, and it has had none since.
@@ -96,6 +98,7 @@ impl Campaign {
             waiting_since: now,
             failure_count: 0,
             first_leased_at: None,
+            memory_model: MemoryModel::default(),
             lease_count: 0,
             early_lease_count: 0,
             is_blocked: false,

@@ -31,6 +31,15 @@ impl<'a> CampaignFleet<'a> {
         }
     }
 
+    /// Returns `None` if no worker may run the campaign.
+    pub fn find_max_memory_bytes(&self) -> Option<u64> {
+        let workers = self.fleet.workers.values();
+        workers
+            .filter(|worker| self.may_run_campaign(worker))
+            .map(Worker::get_memory_bytes)
+            .max()
+    }
+
     fn may_run_campaign(&self, worker: &Worker) -> bool {
         let has_rejected = |holders: &BuildHolders| holders.has_rejected(worker.state.machine);
         self.fleet
@@ -56,6 +65,15 @@ impl MachineDirectory for CampaignFleet<'_> {
         machines
             .flat_map(BuildHolders::list_machines)
             .any(|other| other != machine && self.is_usable_holder(other))
+    }
+
+    fn has_eligible_memory(&self, min_bytes: u64, predicate: &dyn Fn(MachineId) -> bool) -> bool {
+        let mut workers = self.fleet.workers.values().chain(self.requester);
+        workers.any(|worker| {
+            worker.get_memory_bytes() >= min_bytes
+                && predicate(worker.state.machine)
+                && self.may_run_campaign(worker)
+        })
     }
 
     fn has_eligible_machine(&self, predicate: &dyn Fn(MachineId) -> bool) -> bool {

@@ -2,7 +2,6 @@
 
 use syncsim_farm::message::{CampaignSpec, FarmError};
 
-use super::fleet::{FIRST_RELEASE_PROBLEM, find_confinement_problem};
 use super::state::Scheduler;
 
 const ADVICE: &str = "Use workers with Landlock and seccomp, or submit a wasm build. If the teams \
@@ -14,16 +13,15 @@ pub(super) fn describe_confinement_problem(problem: &str) -> String {
 }
 
 impl Scheduler {
-    /// Refuses `spec` if the farm has workers and none can confine it. It is queued without workers, and
-    /// while one awaits its upgrade.
+    /// Refuses `spec` if the farm has workers and none can confine it. It is queued without workers.
     pub(super) fn check_confinement(&self, spec: &CampaignSpec) -> Result<(), FarmError> {
         if !self.needs_confinement(spec) {
             return Ok(());
         }
         let mut last_problem = None;
         for worker in self.fleet.workers.values() {
-            match find_confinement_problem(worker) {
-                None | Some(FIRST_RELEASE_PROBLEM) => return Ok(()),
+            match &worker.state.confinement_problem {
+                None => return Ok(()),
                 Some(problem) => last_problem = Some(problem),
             }
         }

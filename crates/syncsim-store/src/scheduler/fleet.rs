@@ -10,10 +10,6 @@ use tokio::time::Instant;
 use super::build_holders::BuildHolders;
 use super::worker::{HeldRequest, Worker};
 
-/// Such a worker reports no `confinement_problem`.
-pub(super) const FIRST_RELEASE_PROBLEM: &str =
-    "a worker of the first release confines nothing until it is upgraded";
-
 #[derive(Default)]
 pub(super) struct Fleet {
     /// A worker is absent while it gets leases, but stays in the indexes.
@@ -67,13 +63,6 @@ pub(super) enum Restriction<'a> {
     Unconfined(&'a str),
 }
 
-pub(super) fn find_confinement_problem(worker: &Worker) -> Option<&str> {
-    if worker.state.protocol_version <= ProtocolVersion::FIRST {
-        return Some(FIRST_RELEASE_PROBLEM);
-    }
-    worker.state.confinement_problem.as_deref()
-}
-
 impl Fleet {
     /// A new kind of restriction must also put its workers into `restricted_workers`, or the status
     /// omits it.
@@ -91,7 +80,10 @@ impl Fleet {
         if self.is_discarded(worker.state.machine, requirements) {
             return Some(Restriction::Discarded);
         }
-        find_confinement_problem(worker)
+        worker
+            .state
+            .confinement_problem
+            .as_deref()
             .filter(|_| requirements.needs_confinement)
             .map(Restriction::Unconfined)
     }

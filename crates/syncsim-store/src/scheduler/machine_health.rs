@@ -38,6 +38,8 @@ pub(super) trait MachineDirectory {
 
     /// Returns whether `predicate` accepts a machine that may run the campaign, with or without its build.
     fn has_eligible_machine(&self, predicate: &dyn Fn(MachineId) -> bool) -> bool;
+    /// The same, for the machines whose worker has at least `min_bytes` of memory.
+    fn has_eligible_memory(&self, min_bytes: u64, predicate: &dyn Fn(MachineId) -> bool) -> bool;
 }
 
 /// The machines that have held a lease of one campaign.

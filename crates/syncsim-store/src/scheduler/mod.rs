@@ -13,6 +13,7 @@
 //! | `build_offers`, `build_holders` | Which workers prepare a build |
 //! | `expiry`, `loss_evidence`, `saved_leases` | What a lost worker means for its tasks |
 //! | `plan_sizes`, `cost_model`, `seed_costs` | Which seeds are long |
+//! | `memory_model`, `memory_placement`, `large_tasks` | Which workers have the memory for a task |
 //! | `campaign_estimates`, `pace`, `hedging`, `time_left` | When tasks will end |
 
 mod assignment;
@@ -32,9 +33,12 @@ mod expiry;
 mod fleet;
 mod handle;
 mod hedging;
+mod large_tasks;
 mod lease;
 mod loss_evidence;
 mod machine_health;
+mod memory_model;
+mod memory_placement;
 mod pace;
 mod plan_sizes;
 mod preemption;

@@ -24,6 +24,7 @@ impl Scheduler {
         if state.builds != worker.state.builds {
             self.update_builds(&state, &worker.state.builds, now);
         }
+        self.record_memory_use(&worker, &mut state, now);
         let held_leases: BTreeMap<LeaseId, HeldLease> = std::mem::take(&mut state.leases)
             .into_iter()
             .map(|held| (held.lease.id, held))

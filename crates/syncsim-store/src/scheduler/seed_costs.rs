@@ -51,6 +51,10 @@ impl SeedCosts {
         costs
     }
 
+    pub fn get_sizes(&self) -> &PlanSizes {
+        &self.sizes
+    }
+
     /// Returns the engine's name and its weights, if enough results support them.
     pub fn find_learned_weights(&self) -> Option<(&str, CostWeights)> {
         Some((&self.sizes.engine_name, self.model.find_learned_weights()?))

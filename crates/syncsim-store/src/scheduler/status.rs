@@ -47,6 +47,7 @@ impl Scheduler {
             .map(|holders| holders.get_status(is_eligible))
             .unwrap_or_default();
         status.lease_count = campaign.lease_count;
+        status.oversized_tasks = self.find_oversized_tasks(id);
         if let Some(rejections) = self.fleet.rejections.get(&campaign.build_key) {
             let is_connected = |id: &&_| self.fleet.workers.contains_key(id) && is_eligible(id);
             for &worker in rejections.times.keys().filter(is_connected) {
@@ -72,7 +73,11 @@ impl Scheduler {
             let status = self.get_scheduling_status(id)?;
             let is_blocked = status.rejecting_worker_count >= self.fleet.workers.len() as u64
                 || status.ready_worker_count + status.preparing_worker_count == 0;
-            status.rejection_reason.filter(|_| is_blocked)
+            let memory_reason = || Some(status.oversized_tasks?.to_string());
+            status
+                .rejection_reason
+                .filter(|_| is_blocked)
+                .or_else(memory_reason)
         };
         let mut reasons = self
             .team_usages

@@ -4,6 +4,7 @@
 //! Invariant: every task that needs a lease is covered by a queue entry. Entries may be stale; they
 //! are checked against the tasks when they are taken.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::event::AttemptCounts;
+use super::large_tasks::{LargeTask, LargeTasks, compute_next_size};
 use super::loss_evidence::LossHistory;
 use super::machine_health::{MachineDirectory, MachineTable};
 
@@ -180,6 +182,9 @@ pub(super) struct Requester<'a> {
     pub slowdown: Option<f64>,
     /// For how long the worker leaves a hedge to others.
     pub hedge_delay: Duration,
+    pub memory_bytes: u64,
+    /// Whether the campaign has no lease.
+    pub is_campaign_idle: bool,
     /// Whether a discard applies to the campaign.
     pub has_discard: bool,
     /// For how long second executions wait while no other machine starts one. It is `None` if no
@@ -189,6 +194,11 @@ pub(super) struct Requester<'a> {
 }
 
 impl Requester<'_> {
+    pub fn has_larger_worker(&self) -> bool {
+        self.fleet
+            .has_eligible_memory(compute_next_size(self.memory_bytes), &|_| true)
+    }
+
     fn may_take(&self, entry: &QueueEntry, task: &TaskState) -> bool {
         let class = task.class;
         // After a discard, a seed waits for a second machine however long that is busy. A task that
@@ -255,6 +265,8 @@ pub(super) struct TaskTable {
     /// Reruns have their own queue, which a faulty machine skips as a whole.
     rerun_queue: VecDeque<QueueEntry>,
     queue: VecDeque<QueueEntry>,
+    /// No entry of the queues counts for these.
+    pub large_tasks: LargeTasks,
     /// The sum of the entries' lengths.
     queued_count: u64,
     /// Since when a second execution has waited for another machine, and none has started on one.
@@ -264,7 +276,7 @@ pub(super) struct TaskTable {
 impl TaskTable {
     /// Returns an upper bound on the number of leases of one task each that could be granted.
     pub fn count_queued(&self) -> u64 {
-        self.queued_count
+        self.queued_count + self.large_tasks.count_queued()
     }
 
     /// Returns an upper bound on the number of tasks that wait for another machine.
@@ -294,6 +306,7 @@ impl TaskTable {
     }
 
     pub fn remove_tasks(&mut self, indexes: Range<u64>) {
+        self.large_tasks.remove_tasks(indexes.clone());
         for (index, _) in self.tasks.extract_if(indexes, |_, _| true) {
             self.failures.remove(&index);
         }
@@ -335,7 +348,9 @@ impl TaskTable {
         };
         let mut attempts = failures.attempts.merge_counts(task.class.attempts);
         attempts.add_attempt(cause);
-        let is_counted = !(attempts.is_final() && needs_rerun(&failures.machines));
+        // The untried machines may all be too small for a large task. It has had those that are not.
+        let is_large = self.large_tasks.contains(index);
+        let is_counted = is_large || !(attempts.is_final() && needs_rerun(&failures.machines));
         failures.uncounted_cause = (!is_counted).then_some(cause);
         if is_counted {
             failures.attempts = attempts;
@@ -353,7 +368,7 @@ impl TaskTable {
     ) {
         for (&index, task) in self.tasks.range_mut(indexes) {
             update(task);
-            if !task.needs_lease() {
+            if self.large_tasks.set_queued(index, task.needs_lease(), now) || !task.needs_lease() {
                 continue;
             }
             self.queued_count += 1;
@@ -385,6 +400,9 @@ impl TaskTable {
         max_count: u64,
         is_urgent_only: bool,
     ) -> Option<TaskRun> {
+        if !is_urgent_only && let Some(run) = self.take_large_task(requester, machines) {
+            return Some(run);
+        }
         let may_rerun =
             !self.rerun_queue.is_empty() && !machines.is_excluded_from_reruns(requester.machine);
         let mut take_run_from = |is_rerun_queue| {
@@ -398,6 +416,49 @@ impl TaskTable {
         };
         let rerun = may_rerun.then(|| take_run_from(true)).flatten();
         rerun.or_else(|| take_run_from(false))
+    }
+
+    /// Like any task, a large one prefers a machine that has neither its other execution nor a
+    /// failure of it, but only among those that are large enough.
+    fn take_large_task(
+        &mut self,
+        requester: &Requester<'_>,
+        machines: &MachineTable,
+    ) -> Option<TaskRun> {
+        let Requester { now, .. } = *requester;
+        let has_larger_worker = LazyCell::new(|| requester.has_larger_worker());
+        let may_take = |index, large: &LargeTask| {
+            if large.required_bytes > requester.memory_bytes
+                && (!large.is_due_for_retry(requester.is_campaign_idle, now) || *has_larger_worker)
+            {
+                return false;
+            }
+            let other_machine = self.tasks[&index].get_other_machine();
+            let failures = self.failures.get(&index);
+            let is_preferred = |machine| {
+                other_machine != Some(machine)
+                    && !failures.is_some_and(|failures| failures.machines.contains(&machine))
+                    && !machines.is_failing(machine)
+            };
+            let timeout = requester.other_machine_timeout.unwrap_or_default();
+            let min_bytes = large.required_bytes.min(requester.memory_bytes);
+            is_preferred(requester.machine)
+                || large.queued_at.is_some_and(|time| now >= time + timeout)
+                || !requester
+                    .fleet
+                    .has_eligible_memory(min_bytes, &is_preferred)
+        };
+        let index = self.large_tasks.find_task(may_take)?;
+        let task = &self.tasks[&index];
+        debug_assert!(
+            task.needs_lease(),
+            "each change of a task updates `large_tasks`"
+        );
+        Some(TaskRun {
+            indexes: index..index + 1,
+            class: task.class,
+            is_first: task.needs_coverage(),
+        })
     }
 
     fn take_queued_run(
@@ -418,10 +479,13 @@ impl TaskTable {
         let mut position = 0;
         while let Some(entry) = queue.get_mut(position) {
             let mut tasks = self.tasks.range(entry.indexes.clone());
+            let is_regular = |index| !self.large_tasks.contains(index);
             // A task that has become a rerun since has an entry in the other queue.
             let is_due =
                 |task: &TaskState| task.needs_lease() && task.class.is_rerun() == is_rerun_queue;
-            let Some((&start, first)) = tasks.find(|(_, task)| is_due(task)) else {
+            let Some((&start, first)) =
+                tasks.find(|&(&index, task)| is_due(task) && is_regular(index))
+            else {
                 self.queued_count -= entry.indexes.end - entry.indexes.start;
                 queue.remove(position);
                 continue;
@@ -459,7 +523,9 @@ impl TaskTable {
             };
             let further_count = (start + 1..start + max_count)
                 .zip(tasks)
-                .take_while(|&(expected, (&index, task))| index == expected && is_alike(task))
+                .take_while(|&(expected, (&index, task))| {
+                    index == expected && is_alike(task) && is_regular(index)
+                })
                 .count();
             let end = start + 1 + further_count as u64;
             let run = TaskRun {

@@ -55,6 +55,11 @@ impl Worker {
             .filter(|lease| get_work_policy(lease.task.get_kind()).is_preemptible)
     }
 
+    /// A worker that does not know its memory takes any task.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.state.memory_bytes.unwrap_or(u64::MAX)
+    }
+
     pub fn has_isolated_lease(&self) -> bool {
         self.list_leases().any(|lease| lease.is_isolated)
     }

@@ -136,6 +136,9 @@ impl FarmQueue {
         let scheduling = status.scheduling;
         let has_holder = scheduling.ready_worker_count + scheduling.preparing_worker_count > 0;
         let reason = match status.job_count {
+            1.. if scheduling.oversized_tasks.is_some() => {
+                scheduling.oversized_tasks.map(|tasks| tasks.to_string())
+            }
             0 => Some("the farm has no worker".to_owned()),
             _ => (scheduling.rejection_reason.filter(|_| !has_holder))
                 .map(|reason| format!("no worker can run the build: {reason}")),

@@ -1,6 +1,5 @@
 //! Which campaigns a worker without confinement gets.
 
-use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::{FarmError, WorkerState};
 use syncsim_runner::ContainmentLevel;
@@ -65,27 +64,4 @@ fn campaign_waits_for_a_confined_worker_and_says_why() {
 
     assert!(!fixture.take_leases(&mut create_worker(2)).is_empty());
     assert_eq!(check_submission(&fixture, campaign), Ok(()));
-}
-
-#[test]
-fn worker_of_the_first_release_gets_a_native_build_only_from_a_single_team() {
-    for (team_count, is_allowed) in [(1, true), (2, false)] {
-        let mut fixture = Fixture::new();
-        fixture.scheduler.certified_team_count = Some(team_count);
-        let id = fixture.add_seeds(10);
-        let campaign = fixture.scheduler.campaigns.get_mut(&id).unwrap();
-        campaign.definition.spec.protocol_version = ProtocolVersion::FIRST;
-        let mut worker = WorkerState {
-            protocol_version: ProtocolVersion::FIRST,
-            ..create_worker(1)
-        };
-        assert_eq!(!fixture.take_leases(&mut worker).is_empty(), is_allowed);
-        let status = fixture.scheduler.get_scheduling_status(id).unwrap();
-        assert_eq!(status.rejection_reason.is_none(), is_allowed);
-        assert_eq!(
-            check_submission(&fixture, id),
-            Ok(()),
-            "it waits for the upgrade"
-        );
-    }
 }

@@ -3,6 +3,7 @@ mod faults;
 pub(super) mod fixture;
 mod losses;
 mod machines;
+mod memory;
 mod policy;
 mod priority;
 mod rejections;
