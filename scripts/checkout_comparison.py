@@ -143,6 +143,15 @@ def measure_checkout(benchmark: Benchmark, checkout: Path, arguments: argparse.N
         print(json.dumps(costs), file=file)
 
 
+def list_differing_seeds(costs: list[Cost]) -> list[int]:
+    """`costs` are those of one stack and scenario, in all runs of both checkouts."""
+    hashes = defaultdict(set)
+    for cost in costs:
+        if "trace_hash" in cost:
+            hashes[cost["seed"]].add(cost["trace_hash"])
+    return sorted(seed for seed, values in hashes.items() if len(values) > 1)
+
+
 def print_report(benchmark: Benchmark, checkouts: list[Path]) -> None:
     """Prints the mean of the seeds that both completed, as the median and range of the runs."""
     skipped = find_incomplete_seeds(benchmark, checkouts)
@@ -155,7 +164,11 @@ def print_report(benchmark: Benchmark, checkouts: list[Path]) -> None:
                     groups[cost["scenario"], cost["stack"]].append(cost)
             for key, costs in groups.items():
                 rows[key][index].append(costs)
-    print("scenario, stack, seeds (limited); for each: seconds (range), events, passes; gain")
+    print(
+        "scenario, stack, seeds (limited); for each: seconds (range), MiB, events, passes; gain;",
+        "seeds whose trace hashes differ",
+    )
+    gains = defaultdict(list)
     for (scenario, stack), versions in sorted(rows.items()):
         if not all(versions):
             continue
@@ -166,14 +179,21 @@ def print_report(benchmark: Benchmark, checkouts: list[Path]) -> None:
             event_count = statistics.mean(cost["event_count"] for cost in runs[0])
             pass_count = sum(cost.get("has_passed", False) for cost in runs[0])
             seconds = f"{medians[-1]:.3g} ({min(means):.3g}-{max(means):.3g})"
+            # A seed that exceeded the timeout has no peak.
+            peaks = [cost["peak_mebibytes"] for cost in runs[-1] if "peak_mebibytes" in cost]
+            seconds += f" {statistics.mean(peaks):.0f}" if peaks else " -"
             columns.append(f"{seconds} {event_count:.0f} {pass_count}")
         limited_count = sum(bool(cost["event_limit"]) for cost in versions[0][0])
+        gains[scenario].append(medians[0] / medians[1])
         print(
             scenario,
             stack,
             f"{len(versions[0][0])} ({limited_count});",
-            "; ".join(columns) + f"; {medians[0] / medians[1]:.2f}",
+            "; ".join(columns) + f"; {gains[scenario][-1]:.2f};",
+            list_differing_seeds([cost for runs in versions for run in runs for cost in run]),
         )
+    for scenario, values in gains.items():
+        print(f"{scenario}: geometric mean {statistics.geometric_mean(values):.2f}")
 
 
 def run_benchmark(benchmark: Benchmark) -> None:

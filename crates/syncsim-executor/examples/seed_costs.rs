@@ -34,7 +34,6 @@ fn main() -> Result<(), Box<dyn Error>> {
                 "cpu_seconds": report.cpu_micros as f64 / 1e6,
                 "peak_mebibytes": report.peak_memory_bytes >> 20,
                 "event_count": report.result.event_count,
-                "trace_hash": report.result.trace_hash.to_string(),
                 "has_passed": report.result.outcome == Outcome::Pass,
             }),
             Attempt::Failed(attempt) => json!({"error": attempt.message}),
