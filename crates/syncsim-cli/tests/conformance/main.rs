@@ -36,6 +36,7 @@ mod typescript;
 mod typescript_browser_defects;
 mod typescript_code_sharing;
 mod typescript_coverage;
+mod typescript_fork_server;
 mod typescript_isolation;
 mod typescript_missing_apis;
 mod typescript_node_defects;

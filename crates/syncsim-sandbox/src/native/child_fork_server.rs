@@ -92,6 +92,10 @@ impl ChildForkServer {
             entries.len() - 1
         });
         let entry = &mut entries[index];
+        // One that was killed while it was idle then costs no attempt.
+        entry
+            .server
+            .take_if(|server| !matches!(server.process.try_wait(), Ok(None)));
         if entry.server.is_none() && entry.failed_start_count < MAX_FAILED_START_COUNT {
             entry.server = create_command().and_then(|command| RunningServer::start(command).ok());
             entry.failed_start_count = match entry.server {

@@ -1,0 +1,77 @@
+//! The Node process whose forks execute the plans of a TypeScript build.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use syncsim_core::result::Outcome;
+use syncsim_generator::scenario::Scenario;
+use syncsim_project::{BuildTarget, build_project};
+
+use crate::project::{execute_seed, start_executor};
+use crate::typescript::create_project;
+
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the Node processes whose bundle contains `marker`. Between two executions, those are servers.
+fn list_server_ids(marker: &str) -> Vec<u32> {
+    let is_server = |id: &u32| {
+        let bundle = || fs::read_to_string(format!("/proc/{id}/cwd/engine.js"));
+        fs::read_link(format!("/proc/{id}/exe")).is_ok_and(|path| path.ends_with("node/bin/node"))
+            && bundle().is_ok_and(|code| code.contains(marker))
+    };
+    let entries = fs::read_dir("/proc").unwrap().flatten();
+    let process_ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    process_ids.filter(is_server).collect()
+}
+
+fn wait_until(description: &str, is_true: impl Fn() -> bool) {
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    while !is_true() {
+        assert!(Instant::now() < deadline, "timed out before {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Returns true once every thread has ended, so that the parent can reap the process.
+fn has_exited(process_id: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    status.contains("(zombie)") && status.contains("Threads:\t1\n")
+}
+
+#[test]
+fn server_is_reused_except_for_a_second_execution_and_is_replaced_after_a_kill() {
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    let marker = directory.path().to_str().unwrap();
+    let path = directory.path().join("src/engine.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("{source}\nconsole.log({marker:?});")).unwrap();
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
+    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let scenario = Scenario::parse("client_count = 2\nedit_count = 3\nduration = '1m'").unwrap();
+
+    let expected = execute_seed(&mut executor, &scenario, 0);
+    assert_eq!(expected.outcome, Outcome::Pass);
+    let first_ids = list_server_ids(marker);
+    assert_eq!(first_ids.len(), 1);
+    execute_seed(&mut executor, &scenario, 1);
+    assert_eq!(list_server_ids(marker), first_ids);
+    assert_eq!(execute_seed(&mut executor, &scenario, 0), expected);
+    assert_eq!(list_server_ids(marker).len(), 2);
+
+    for id in list_server_ids(marker) {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("kill -KILL {id}")]);
+        assert!(command.status().unwrap().success());
+        wait_until("a killed server ended", || has_exited(id));
+    }
+    assert_eq!(execute_seed(&mut executor, &scenario, 0), expected);
+    assert_eq!(list_server_ids(marker).len(), 1);
+
+    drop(executor);
+    wait_until("the servers ended with their runner", || {
+        list_server_ids(marker).is_empty()
+    });
+}
