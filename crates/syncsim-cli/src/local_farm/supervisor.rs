@@ -80,7 +80,8 @@ impl LocalFarm {
             .into_iter()
             .map(|node| (node, None));
         let local_farm = Self {
-            client: FarmClient::from_config(&ClientConfig::load(&client_config_path)?)?,
+            client: FarmClient::from_config(&ClientConfig::load(&client_config_path)?)?
+                .without_upload_compression(),
             directory: directory.to_owned(),
             stores: NodeGroup::start(stores),
             workers: NodeGroup::start(workers),

@@ -25,6 +25,12 @@ const MAX_UPLOAD_ROUND_COUNT: usize = 10;
 const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
 
 impl FarmClient {
+    /// For a store on this machine, where compressing a build takes longer than all the rest of its upload.
+    pub fn without_upload_compression(mut self) -> Self {
+        self.compresses_uploads = false;
+        self
+    }
+
     /// Returns the manifest if the build is saved on a majority.
     pub async fn get_build(
         &self,
@@ -109,7 +115,11 @@ impl FarmClient {
             let content = blob.read_range(get_chunk_range(id.size_bytes, index));
             let content = content.map_err(report)?;
             let digest = Digest::from_content(&content);
-            let chunk = BuildChunk::compress(&content);
+            let chunk = if self.compresses_uploads {
+                BuildChunk::compress(&content)
+            } else {
+                BuildChunk::copy_from(&content)
+            };
             let chunk_bytes = chunk.0.len();
             let request = Request::PutBuildChunk {
                 build: id.digest,

@@ -86,6 +86,7 @@ pub struct FarmClient {
     shared: Arc<SharedState>,
     retry_timeout: Duration,
     deadline: Option<Instant>,
+    compresses_uploads: bool,
 }
 
 struct SharedState {
@@ -151,6 +152,7 @@ impl FarmClient {
             shared: Arc::new(shared),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             deadline: None,
+            compresses_uploads: true,
         }
     }
 

@@ -11,6 +11,8 @@ use crate::limits::{BUILD_CHUNK_BYTES, MAX_BUILD_BYTES};
 
 /// Level 1 compresses faster than a 1 Gbit/s link carries the result.
 const COMPRESSION_LEVEL: i32 = 1;
+/// At this level zstd searches almost no match, and is about as fast as a copy.
+const COPY_LEVEL: i32 = -10_000;
 
 /// Describes one blob.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +90,16 @@ pub struct BuildChunk(pub Bytes);
 
 impl BuildChunk {
     pub fn compress(content: &[u8]) -> Self {
-        let frame = zstd::bulk::compress(content, COMPRESSION_LEVEL);
+        Self::encode(content, COMPRESSION_LEVEL)
+    }
+
+    /// Returns a frame of about the size of `content`, for a receiver on the same machine.
+    pub fn copy_from(content: &[u8]) -> Self {
+        Self::encode(content, COPY_LEVEL)
+    }
+
+    fn encode(content: &[u8], level: i32) -> Self {
+        let frame = zstd::bulk::compress(content, level);
         Self(frame.expect("zstd compresses any input").into())
     }
 
