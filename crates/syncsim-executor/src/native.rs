@@ -15,7 +15,9 @@ use syncsim_sandbox::RunnerProcess;
 use crate::confinement::create_runner_command;
 use crate::extraction::Extraction;
 use crate::monitor::RunnerMonitor;
-use crate::programs::{add_reported_programs, has_child_processes, list_runtime_files};
+use crate::programs::{
+    add_reported_programs, has_child_fork_server, has_child_processes, list_runtime_files,
+};
 use crate::resource_limits::{check_memory_limits, check_runner_limits};
 use crate::runtime_files::RuntimeFiles;
 use crate::symbols::Symbolizer;
@@ -37,6 +39,15 @@ struct StartedRunner {
     process: RunnerProcess,
     monitor: RunnerMonitor,
     files: RunnerFiles,
+    has_child_fork_server: bool,
+}
+
+impl Drop for StartedRunner {
+    fn drop(&mut self) {
+        if self.has_child_fork_server {
+            self.process.wait_for_orderly_exit();
+        }
+    }
 }
 
 /// The files of this machine on which a runner's results depend.
@@ -82,6 +93,7 @@ fn start_process(
         monitor: RunnerMonitor::start(process.get_process_id(), process.create_abort_handle()?),
         process,
         files,
+        has_child_fork_server: has_child_fork_server(build),
     };
     Ok((runner, report))
 }

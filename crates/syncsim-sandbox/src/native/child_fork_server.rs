@@ -217,6 +217,11 @@ impl Drop for RunningServer {
     }
 }
 
+/// Kills and reaps the servers, which adds their CPU time and that of their forks to the runner's.
+pub(super) fn end_servers() {
+    lock_entries().clear();
+}
+
 /// Returns the IDs of the servers, which outlive each task.
 pub(super) fn list_server_ids() -> Vec<libc::pid_t> {
     let entries = lock_entries();

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::layout::Codec;
@@ -20,6 +20,7 @@ use syncsim_runner::protocol::{
 use syncsim_runner::session::{TaskRunner, TaskStream};
 use syncsim_runner::termination::Termination;
 
+use super::polling::has_exited;
 use super::process_tree::kill_session_members;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 
@@ -28,6 +29,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LOADER_EXIT_CODES: [i32; 2] = [1, 127];
 /// A killed runner that has not ended by then, as on a hung disk, is left to a thread.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a runner may take to reap its fork servers before it is killed.
+const REAPING_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LINE_BYTES: u64 = 16 << 10;
 const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
 
@@ -102,6 +105,20 @@ impl RunnerProcess {
     pub fn create_abort_handle(&self) -> Result<AbortHandle, RunnerError> {
         let socket = self.socket.get_ref().try_clone();
         socket.map(AbortHandle).map_err(report_socket_error)
+    }
+
+    /// Lets the runner reap its children and exit. If it were killed, the CPU time of its fork servers and of all
+    /// their forks would be missing from this process's resource usage, which `time` reports.
+    pub fn wait_for_orderly_exit(&mut self) {
+        // The only error is that the runner has already gone.
+        let _ = self.socket.get_ref().shutdown(Shutdown::Both);
+        let deadline = Instant::now() + REAPING_TIMEOUT;
+        while self.child.is_some()
+            && matches!(has_exited(self.process_id as libc::pid_t), Ok(false))
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     fn spawn(command: &mut Command, level: Option<ContainmentLevel>) -> io::Result<Self> {

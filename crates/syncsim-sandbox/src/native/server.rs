@@ -12,7 +12,7 @@ use syncsim_runner::protocol::{
 };
 
 use super::supervisor::Supervisor;
-use super::{check_status, crash, platform, self_test, shared};
+use super::{check_status, child_fork_server, crash, platform, self_test, shared};
 use crate::{RunnerDefinition, TaskBytes};
 
 /// Output is sent once this much has accumulated, or together with the termination.
@@ -46,7 +46,10 @@ pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
         let result = read_message(&mut server.socket, &mut request)
             .and_then(|()| server.answer_request(&request));
         match result {
-            Err(error) if is_disconnection(&error) => return Ok(()),
+            Err(error) if is_disconnection(&error) => {
+                child_fork_server::end_servers();
+                return Ok(());
+            }
             result => result?,
         }
     }
