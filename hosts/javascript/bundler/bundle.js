@@ -23,6 +23,7 @@ import { defineModuleObjects } from "./module-objects.js";
 import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
+import { splitSourceMap } from "./source-map-blocks.js";
 import {
   createStrictModePlugin,
   insertStrictFunction,
@@ -145,7 +146,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     file,
     project.assets.resolveLocations(checkedCode, new Set(Object.keys(metafile.inputs))),
   );
-  writeFileSync(`${file}.map`, JSON.stringify(payload));
+  writeFileSync(`${file}.map`, JSON.stringify(splitSourceMap(payload)));
   writeFileSync(`${file}.lines`, createLineTable(code, positions));
   return { platform, entryPath: path.posix.resolve("/", entry), sources: payload.sources };
 }

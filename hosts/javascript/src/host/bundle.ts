@@ -1,10 +1,10 @@
 /** The files that `syncsim build` made from the project. They are in the working directory. */
 
 import { readFileSync } from "node:fs";
-import { SourceMap, type SourceMapPayload } from "node:module";
 import type { Script } from "node:vm";
 
 import { findSharedScript, getScript } from "./scripts.js";
+import { BlockSourceMap, type SourceMapBlocks } from "./source-map.js";
 
 import { changeHostObjects, guardHostObject } from "./isolation/host-objects.js";
 
@@ -33,7 +33,7 @@ export class Bundle {
   readonly #originalNames = new Map<string, string | undefined>();
   #code: string | undefined;
   #lines: string[] | undefined;
-  #sourceMap: SourceMap | undefined;
+  #sourceMap: BlockSourceMap | undefined;
   #lineTable: Buffer | undefined;
 
   constructor(
@@ -82,8 +82,7 @@ export class Bundle {
   /** Returns the `file:line` of a position, unless that is generated code. */
   findSourceLocation(line: number, column: number): string | undefined {
     const entry = this.#getSourceMap().findEntry(line - 1, column - 1);
-    if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:"))
-      return undefined;
+    if (!entry || entry.originalSource.startsWith("syncsim:")) return undefined;
     return formatLocation(entry.originalSource, entry.originalLine + 1, entry.originalColumn + 1);
   }
 
@@ -111,7 +110,7 @@ export class Bundle {
       if (!text.includes(identifier)) continue;
       for (const match of text.matchAll(NUMBERED_IDENTIFIER_PATTERN)) {
         if (match[0] !== identifier) continue;
-        const entry: object = this.#getSourceMap().findEntry(lineIndex, match.index);
+        const entry: object = this.#getSourceMap().findEntry(lineIndex, match.index) ?? {};
         const name = "name" in entry ? entry.name : undefined;
         if (typeof name === "string" && identifier.startsWith(name)) return name;
       }
@@ -119,9 +118,9 @@ export class Bundle {
     return undefined;
   }
 
-  #getSourceMap(): SourceMap {
-    return (this.#sourceMap ??= new SourceMap(
-      JSON.parse(readFileSync(`${this.fileName}.map`, "utf8")) as SourceMapPayload,
+  #getSourceMap(): BlockSourceMap {
+    return (this.#sourceMap ??= new BlockSourceMap(
+      JSON.parse(readFileSync(`${this.fileName}.map`, "utf8")) as SourceMapBlocks,
     ));
   }
 
