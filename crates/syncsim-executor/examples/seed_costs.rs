@@ -35,6 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 "peak_mebibytes": report.peak_memory_bytes >> 20,
                 "event_count": report.result.event_count,
                 "has_passed": report.result.outcome == Outcome::Pass,
+                "trace_hash": report.result.trace_hash.to_string(),
             }),
             Attempt::Failed(attempt) => json!({"error": attempt.message}),
         };
