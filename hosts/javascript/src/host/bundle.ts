@@ -21,7 +21,6 @@ export const BACKEND_BUNDLE = "backend.js";
 const LINE_ENTRY_BYTES = 12;
 /** A position beyond this column is in minified code, where a line alone locates nothing. */
 const MAX_FORMATTED_COLUMN = 200;
-const MODULE_IMPORT_PATTERN = /\bsyncsimImports\.loadModule\("([\w/]+)"\)/g;
 const NUMBERED_IDENTIFIER_PATTERN = /(?<![\w$])[A-Za-z_$][\w$]*\d(?![\w$])/g;
 
 function formatLocation(source: string, line: number, column: number): string {
@@ -48,13 +47,6 @@ export class Bundle {
   /** The code is compiled once, and evaluated in the context of each node. */
   getScript(): Script {
     return getScript(this.fileName);
-  }
-
-  /** Returns the built-in modules of Node that the code imports, without the prefix `node:`. */
-  listImportedModules(): string[] {
-    // The text is not kept, because each fork would copy it.
-    const matches = readFileSync(this.fileName, "utf8").matchAll(MODULE_IMPORT_PATTERN);
-    return Array.from(matches, ([, name = ""]) => name);
   }
 
   /** Returns the variant that several processes can evaluate in one context, if the bundle has one. */

@@ -5,6 +5,7 @@
  * A process that is not forked does the same, because the depth of a stack overflow depends on what is compiled.
  */
 
+import { readFileSync } from "node:fs";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
@@ -20,6 +21,7 @@ import { loadLazyGlobals, prepareStreams } from "./web/shared.js";
 
 /** The runner sets it for a process that is to become a fork server. */
 const FORK_DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
+const MODULE_IMPORT_PATTERN = /\bsyncsimImports\.loadModule\("([\w/]+)"\)/g;
 /** Loading one of these has no effect that an engine can see. Others print a warning or patch classes, as `domain` does. */
 const PRELOADABLE_MODULES =
   /^(assert|async_hooks|buffer|crypto|dns|events|fs|https?|net|os|path|perf_hooks|querystring|stream|string_decoder|timers|tls|tty|url|util|zlib)(\/|$)/;
@@ -38,11 +40,16 @@ function loadModules(): void {
   // The `undici` of Node 22.9 reads the clock while it loads. This runtime has the time 0, and runs no task.
   new Runtime("node").startHandler(0, () => undefined);
   prepareStreams();
-  for (const name of listBundles().flatMap((bundle) => bundle.listImportedModules()))
+  const code = listBundles()
+    .map((bundle) => readFileSync(bundle.fileName, "utf8"))
+    .join();
+  for (const [, name = ""] of code.matchAll(MODULE_IMPORT_PATTERN))
     if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
-  loadLazyGlobals();
+  loadLazyGlobals(code.includes("FormData"));
   for (const loadModule of Object.values(lazyModules)) loadModule();
   getScript("polyfills.js");
+  // V8 keeps the subject of the last match, and each fork would copy it.
+  /./.test(".");
 }
 
 /** Each fork would otherwise copy the garbage, and move the survivors to the old generation. */

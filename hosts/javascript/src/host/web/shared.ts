@@ -226,8 +226,10 @@ export function prepareSharedGlobals(): void {
 }
 
 /** Loads, patches and guards the globals that would otherwise wait for their first use. */
-export function loadLazyGlobals(): void {
-  for (const name of LAZY_GLOBALS) loadSharedGlobal(name);
+export function loadLazyGlobals(includesFormData: boolean): void {
+  // It loads all of Node's `fetch`, which takes longer than the others together.
+  for (const name of LAZY_GLOBALS)
+    if (includesFormData || name !== "FormData") loadSharedGlobal(name);
 }
 
 /** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
