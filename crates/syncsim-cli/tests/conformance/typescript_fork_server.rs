@@ -2,14 +2,16 @@
 #![cfg(target_os = "linux")]
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use syncsim_core::result::Outcome;
+use syncsim_executor::Executor;
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::{BuildTarget, build_project};
 
-use crate::project::{execute_seed, start_executor};
+use crate::project::{create_minimal_scenario, execute_seed, start_executor};
 use crate::typescript::create_project;
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,16 +42,35 @@ fn has_exited(process_id: u32) -> bool {
     status.contains("(zombie)") && status.contains("Threads:\t1\n")
 }
 
+/// Starts the template with `addition` at the end of its module.
+fn start_template(directory: &Path, addition: &str) -> Executor {
+    create_project(directory);
+    let path = directory.join("src/engine.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("{source}\n{addition}")).unwrap();
+    let build = build_project(directory, BuildTarget::Native, &Default::default());
+    start_executor(&build.unwrap(), &[]).unwrap()
+}
+
+#[test]
+fn fork_that_exits_has_its_own_status() {
+    // The constructor of a function of Node evaluates code in the host's realm, which has the real `process`.
+    let addition = r#"import { once } from "node:events";
+        setTimeout(() => Object.getPrototypeOf(once).constructor("process.exit(3)")(), 1);"#;
+    let directory = tempfile::tempdir().unwrap();
+    let mut executor = start_template(directory.path(), addition);
+    let outcome = execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome;
+    let Outcome::Fail(violation) = outcome else {
+        panic!("expected a violation, but got {outcome:?}");
+    };
+    assert_eq!(violation.kind, "the child process exited with status 3");
+}
+
 #[test]
 fn server_is_reused_except_for_a_second_execution_and_is_replaced_after_a_kill() {
     let directory = tempfile::tempdir().unwrap();
-    create_project(directory.path());
     let marker = directory.path().to_str().unwrap();
-    let path = directory.path().join("src/engine.ts");
-    let source = fs::read_to_string(&path).unwrap();
-    fs::write(path, format!("{source}\nconsole.log({marker:?});")).unwrap();
-    let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
-    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let mut executor = start_template(directory.path(), &format!("console.log({marker:?});"));
     let scenario = Scenario::parse("client_count = 2\nedit_count = 3\nduration = '1m'").unwrap();
 
     let expected = execute_seed(&mut executor, &scenario, 0);

@@ -15,8 +15,12 @@ type Callback = extern "C" fn(Handle, Handle) -> Handle;
 type CreateFunction =
     unsafe extern "C" fn(Handle, *const c_char, usize, Callback, Handle, &mut Handle) -> c_int;
 type SetNamedProperty = unsafe extern "C" fn(Handle, Handle, *const c_char, Handle) -> c_int;
+type GetArguments =
+    unsafe extern "C" fn(Handle, Handle, &mut usize, &mut Handle, Handle, Handle) -> c_int;
+type GetInteger = unsafe extern "C" fn(Handle, Handle, &mut c_int) -> c_int;
 
-const EXPORTS: [(&CStr, Callback); 1] = [(c"serveForks", serve_forks)];
+const EXPORTS: [(&CStr, Callback); 2] =
+    [(c"serveForks", serve_forks), (c"exitProcess", exit_process)];
 
 /// The entry point that Node calls when it loads the addon.
 ///
@@ -42,7 +46,20 @@ pub unsafe extern "C" fn napi_register_module_v1(environment: Handle, exports: H
 extern "C" fn serve_forks(_: Handle, _: Handle) -> Handle {
     // The runner has ended, or else it notices the closed socket and starts another server.
     if fork_server::serve_forks().is_err() {
-        exit_immediately();
+        exit_immediately(0);
     }
     ptr::null_mut()
+}
+
+extern "C" fn exit_process(environment: Handle, call: Handle) -> Handle {
+    let none = ptr::null_mut();
+    let (mut argument, mut status) = (none, 0);
+    // SAFETY: the types are those of js_native_api.h, and Node has passed both handles.
+    unsafe {
+        let get_arguments: GetArguments = find_function(c"napi_get_cb_info");
+        let get_integer: GetInteger = find_function(c"napi_get_value_int32");
+        get_arguments(environment, call, &mut 1, &mut argument, none, none);
+        get_integer(environment, argument, &mut status);
+    }
+    exit_immediately(status)
 }

@@ -116,8 +116,8 @@ pub unsafe fn find_function<Function>(name: &CStr) -> Function {
 }
 
 /// Skips Node's exit handlers, which would wait for its threads.
-pub fn exit_immediately() -> ! {
-    _exit(0)
+pub fn exit_immediately(status: c_int) -> ! {
+    _exit(status)
 }
 
 /// V8 marks its heap with `MADV_DONTFORK`, unless this library is preloaded. Returns the addresses of

@@ -5,6 +5,8 @@ import { existsSync } from "node:fs";
 interface Addon {
   /** Returns only in a fork, whose standard streams lead to the runner's task. */
   serveForks: () => void;
+  /** Ends the process without Node's own shutdown. */
+  exitProcess: (status: number) => never;
 }
 
 const ADDON_PATH = `${__dirname}/huge-pages.so`;

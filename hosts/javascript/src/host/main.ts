@@ -5,7 +5,7 @@ import { startWatchdog } from "./hang.js";
 import { catchTickExceptions } from "./microtasks.js";
 import { prepareExecution } from "./preparation.js";
 import { INCOMPATIBLE_HOST_STATUS } from "./protocol.js";
-import { serveRequests } from "./request-loop.js";
+import { runHostCode, serveRequests } from "./request-loop.js";
 import { getActiveRuntime } from "./runtime.js";
 import { formatStack } from "./stack.js";
 import { configureTiering } from "./tiering.js";
@@ -32,7 +32,8 @@ prepareSharedGlobals();
 const reportException = (error: unknown): void => getActiveRuntime().reportException(error);
 catchTickExceptions(reportException);
 prepareExecution();
-process.on("uncaughtException", reportException);
+// After an exception in this listener, Node would shut down without the event `exit`, which a fork needs.
+process.on("uncaughtException", (error) => runHostCode(() => reportException(error)));
 process.on("unhandledRejection", (reason, promise) =>
   getActiveRuntime().reportRejection(reason, promise),
 );

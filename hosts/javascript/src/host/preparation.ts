@@ -79,5 +79,7 @@ export function prepareExecution(): void {
   loadModules();
   createSpareContexts();
   collectGarbage();
+  // Node's shutdown joins its other threads, which aborts or blocks a fork.
+  process.on("exit", addon.exitProcess);
   if (process.env[FORK_DESCRIPTOR_VARIABLE] !== undefined) addon.serveForks();
 }

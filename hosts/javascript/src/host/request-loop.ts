@@ -17,7 +17,7 @@ let execution: Execution | undefined;
 let handler: Handler | undefined;
 
 /** An error of the host must end the process, and must not reach the engine's listeners. */
-function runHostCode<Value>(callback: () => Value): Value {
+export function runHostCode<Value>(callback: () => Value): Value {
   try {
     return callback();
   } catch (error) {
