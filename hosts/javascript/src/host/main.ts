@@ -1,5 +1,8 @@
 /** The child process of a TypeScript build. It hosts all nodes of one execution. */
 
+// It must be evaluated before the other modules.
+import { resumeYoungGenerationGrowth } from "./young-generation.js";
+
 import { startCoverage } from "./coverage.js";
 import { startWatchdog } from "./hang.js";
 import { catchTickExceptions } from "./microtasks.js";
@@ -32,6 +35,7 @@ prepareSharedGlobals();
 const reportException = (error: unknown): void => getActiveRuntime().reportException(error);
 catchTickExceptions(reportException);
 prepareExecution();
+resumeYoungGenerationGrowth();
 // After an exception in this listener, Node would shut down without the event `exit`, which a fork needs.
 process.on("uncaughtException", (error) => runHostCode(() => reportException(error)));
 process.on("unhandledRejection", (reason, promise) =>
