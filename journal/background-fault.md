@@ -32,6 +32,9 @@ Variants of the Rust template's client that disconnects when it leaves the foreg
 
 All correct designs but the two that poll fast, with the fault declared and its events ignored, pass 300 `quick` seeds on each of their models.
 
+The reference engine, which does not declare it, keeps its trace hashes. By Cachegrind it takes 0.07% more instructions for 300 `quick` seeds, and 0.02%
+fewer for 6 of `release`.
+
 ## Not done
 
 An app cannot ask for more time, and gets no warning before its time ends. Push messages are not delivered; a launch stands for one.
