@@ -46,14 +46,14 @@ Figures are CPU time before over after, as the geometric mean of five to seven s
 ## Result
 
 The goal was 1.3 times on `quick`. With all of these, and with the guard, three runs on new seeds gave 1.17, 1.16 and 1.17; [Performance](../docs/performance.md#typescript-engines) has the stacks.
-PouchDB, whose time is its server's, gained 1.04 on four seeds. On `release`, one run of the first 12,000 events of three seeds gave 1.27 for the template, 1.21 for Yjs, 1.12 for RxDB, 1.10 for TinyBase,
-1.06 for Hocuspocus and 0.95 for automerge-repo. Six whole seeds of the template gave 1.04. All of about 500 `quick` seeds, and all those of `release`, had the trace hash of 2cd748d4.
+PouchDB, whose time is its server's, gained 1.04 on four seeds. On `release`, one run of the first 12,000 events of three seeds gave 1.27 for the template, 1.21 for Yjs, 1.13 for Evolu, 1.12 for RxDB, 1.10 for TinyBase,
+1.06 for Hocuspocus and 0.95 for automerge-repo. Six whole seeds of the template gave 1.04, and five of Yjs 1.14. One further seed of Yjs and one of Evolu exceeded 120 s in both builds, and are left out. All of about 500 `quick` seeds, and all those of `release`, had the trace hash of 2cd748d4.
 
 What stands in the way:
 
 - **The guard of shared objects.** In one run the fork gained 1.24 without it and 1.04 with its first version. Its scan is still 4% of Yjs and 6% of Hocuspocus, without the cache misses that it causes.
 - **Long `quick` seeds.** Those of Hocuspocus and automerge-repo take 2 to 8 s, of which a start was never much.
-- **A flat profile.** Apart from the pipes, no function of the host has 5%. The pipes have up to 7% in Node and 6% in the runner, on Hocuspocus.
+- **A flat profile.** No function of the host has more than about 5%. The pipes have up to 7% in Node and 6% in the runner, on Hocuspocus.
 
 ## Tried and dropped
 
