@@ -65,7 +65,37 @@ An audit finds these only in the seeds that it samples.
 
 ## Measurements
 
-In single runs on a loaded machine, Yjs `release` 9003 took 18.6 s instead of 26.0 s, and Hocuspocus 9000 took 24.3 s instead of 30.8 s. `quick` seeds took longer, so `by_plan` excludes them.
+CPU seconds of one execution of each `release` seed from 7101, summed, on a quiet machine with one job on each of its 32 cores. Each figure is the median and the range of three alternating runs.
+No seed was used for tuning. 13 of the 32 seeds exceeded 40 s in 2cd748d4, and end at the same event in all runs. The shared path ran `unchecked`, so audits add about 4%, and each failing seed one execution.
+"Separate" is the default path with the guard, the valid array protector and the fork server.
+
+| Stack | Seeds | 2cd748d4 | Separate | Shared | Gain over 2cd748d4 | Peak MiB, in that order |
+| --- | --- | --- | --- | --- | --- | --- |
+| Template | 5 | 36 (35 to 42) | 37 (37 to 41) | 34 (29 to 34) | 1.07 | 396, 412, 298 |
+| Yjs | 9 | 150 (134 to 152) | 132 (130 to 134) | 104 (98 to 105) | 1.45 | 393, 402, 374 |
+| Hocuspocus | 5 | 143 (128 to 150) | 138 (134 to 139) | 119 (110 to 128) | 1.20 | 549, 574, 467 |
+| RxDB | 4 | 145 (130 to 153) | 145 (136 to 150) | 130 (112 to 130) | 1.11 | 915, 936, 708 |
+| automerge-repo | 3 | 82 (76 to 86) | 90 (81 to 90) | 79 (76 to 84) | 1.03 | 642, 638, 519 |
+| TinyBase | 4 | 127 (112 to 128) | 127 (117 to 132) | 115 (96 to 115) | 1.11 | 649, 562, 455 |
+| Evolu | 2 | 79 (74 to 81) | 78 (75 to 81) | 78 (70 to 79) | 1.01 | 776, 782, 727 |
+
+**The geometric mean is 1.13 with shared code and 1.01 without, against a target of 1.5.** The most expensive seeds gain most: the two largest of Yjs gained 1.46 and 1.52.
+The 40 s cut omits most of the largest seeds, so the gain weighted by a whole campaign's time is probably higher; that was not measured. Seed 7102 of automerge-repo is slower on both paths than in 2cd748d4
+(46 s and 48 s against 40 s). The addon has under 2% of its samples, and the cause is unknown.
+
+Whole seeds on a loaded machine, in single runs with an unoptimized simulator, separate against shared:
+
+| Preset | Seeds | Different trace hashes, or fallbacks | Gain of sharing |
+| --- | --- | --- | --- |
+| `quick`, from 20000 | 5,000: template 2,400, Yjs 2,200, TinyBase 200, Hocuspocus 80, RxDB 60, automerge-repo 30, Evolu 20, PouchDB 10 | 0 | 0.65 (Yjs) to 0.91, so `by_plan` excludes them |
+| `release`, from 7101 | 103: template 64, Yjs 31, Hocuspocus 4, RxDB 2, TinyBase 2. Five more exceeded 150 s and were not compared. | 0 | 1.17, 1.32, 1.33, 1.14, 1.09 |
+
+The thresholds of `by_plan` only separate these two presets. The point at which sharing starts to gain was not measured.
+
+**What stands in the way.** In the shared profile of Yjs 9003 and Hocuspocus 9000, no function of the engine has over 3% of the samples. The write to the runner's pipe has 14% to 18% (25% for the template), the rest of the host about 20%, and the guard's scans 3% to 5%.
+automerge-repo and Evolu spend much of their time in WebAssembly, whose code all nodes shared already. RxDB's Dexie is a CommonJS module.
+
+**Wrong guess.** Sharing was expected to help `quick` too, since it creates fewer contexts. Compiling the variant, guarding a context and optimizing earlier cost more than that saves.
 
 ## What remains
 

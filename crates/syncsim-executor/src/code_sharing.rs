@@ -27,7 +27,7 @@ const MAX_FALLBACK_COUNT: u32 = 3;
 /// When the nodes of a seed's execution share code. A saved plan, and so `replay`, never does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CodeSharing {
-    /// Sharing makes large seeds of real libraries up to twice as cheap. It is off because a farm cannot
+    /// Sharing makes `release` seeds of the adapters up to 1.3 times cheaper. It is off because a farm cannot
     /// yet execute a campaign's passes again after a failed audit, and no independent test has searched it
     /// for leaks. See journal/shared-code.md.
     #[default]
