@@ -50,6 +50,8 @@ slowly; they stay because holders can also become busy with other builds later.
 
 ## Hedging
 
+[scheduler-tail.md](scheduler-tail.md) has the later rules for slow machines.
+
 A lease is hedged only when its campaign has nothing else to lease and another worker is idle, so a hedge
 never takes time from a task. The late lease gives up its claim but keeps running, which reuses the path of
 an expired lease. A hedge is never hedged: a seed that is ten times slower than the mean would otherwise be
