@@ -41,6 +41,17 @@ The gate keeps a small adapter for the shrinker. It executes nothing: it rejects
 A slot still replaces a dead *runner* up to three times before it reports a killed attempt, because only a new runner's self-test tells a broken
 machine from a bad plan. A plan cannot kill its runner, which is confined apart from the execution.
 
+## Checks
+
+The previous release and this change ran the same two campaigns on one runner: 60 `quick` seeds of three bugs with the gate, and 8 `release` seeds of two. All 41 failure files, the masked failure, the verdicts and the
+gate's results were equal. The coverage samples differed, as they may. A campaign of 24 `release` seeds took 9.9 to 12.8 CPU seconds before, and 10.1 to 11.1 s afterwards with a less optimized command
+(three alternating runs on a loaded machine).
+
+## The word *task*
+
+It should mean only a queue's task. Two other meanings remain, because renaming them touches most files of the farm and the hosts. The farm's `Task`, `TaskKind` and `TaskOutcome` are the
+kinds and outcomes of a lease's work. The runner's `TaskRequest`, `TaskSettings`, `TaskMessage` and `TaskRunner` are one request to a runner, and its layout is frozen by name.
+
 ## The next step: a seed's triage under one lease
 
 `seed_is_shrunk_and_judged_on_the_executors_of_two_builds` runs the whole chain without the command's code. A worker would do the same:

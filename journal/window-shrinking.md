@@ -26,7 +26,21 @@ looked at only afterwards: up to 10 failures of each bug, 317 in all.
 The first row is the second plus 1, by the definition of W. The third column is what `ShrinkDepth::Coarse` costs without its two verifying executions. No command selects that depth
 yet: it is for failures that the gate knows, and the gate runs after the shrink. Its median search has 7 candidates, and a whole one 58.
 
-On `quick`, whose plans are small already, windows changed the mean from 26.6 W to 25.7 W (190 failures, the first seeds).
+CPU time was measured only on a loaded machine, and the ranges overlap: a campaign of 24 `release` seeds with two bugs took 9.9 to 12.8 s before, and 7.9 to 11.1 s
+afterwards with a less optimized command (three alternating runs). No real stack was measured.
+
+## Small plans get no windows
+
+The first version tried windows from 72 steps on. On `quick` that changed the mean only from 26.6 W to 25.7 W (190 failures, the first seeds), and it made problems worse.
+`scripts/benchmark-problems --seed 41 --seed-count 200` with 32 bugs, one run each:
+
+| | Problems of single bugs | Problems of 20 mixtures | Hidden bugs, of 75 |
+| --- | --- | --- | --- |
+| Before | 41 | 86 | 6 |
+| Windows from 72 steps | 41 | 88 | 9 |
+| From 500 steps (chosen after that run, on the same seeds) | 42 | 86 | 6 |
+
+The cause was not isolated, and the same may hold on `release`, where that benchmark was not run. There, of 49 failures of two mixtures, 3 shrank to a bug that the whole plan does not fail alone before, and 4 now.
 
 ## The verdict's result
 
@@ -62,6 +76,14 @@ elsewhere. On 124 failures of the first bugs of a costly set, the mean was 3.86 
 That rests on a few seeds.
 
 Accepting another kind as a last resort also gave 30 steps in a prototype, but breaks the guarantee that a plan keeps its kind.
+
+## How many plans stay large
+
+889 further `release` failures, from seed 2000000, had a median of 3 steps and one plan above 36. Windows had caused that one: seed 2000035 of `arrival_order_tiebreak` had a window that fails
+through a restored backend and 64 creations, and kept 71 steps, where the old search found 3. So a window that stays above 36 steps is now followed by a reduction of the whole plan, which gives 3.
+
+That leaves none in 1,206 failures of single bugs, one of which was tuned on. It is too few to show 99.9%. Still open: seed 4000006 of a mixture of `backend_ack_before_write`, `duplicate_applied`,
+`error_response_drops_batch` and `synced_before_confirmation` keeps 85 steps, before and now. It was one of 65 failures of mixtures.
 
 ## The fixed cost
 

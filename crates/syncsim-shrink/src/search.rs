@@ -303,7 +303,11 @@ impl<'a, 'e> Search<'a, 'e> {
         Ok(None)
     }
 
-    fn replace_best(&mut self, failing_plan: Rc<FailingPlan>) {
+    pub fn get_best(&self) -> Rc<FailingPlan> {
+        self.best.clone()
+    }
+
+    pub fn replace_best(&mut self, failing_plan: Rc<FailingPlan>) {
         self.next_step_id = self
             .next_step_id
             .max(find_unused_step_id(&failing_plan.plan));

@@ -32,17 +32,23 @@ mod weaker_faults;
 mod windows;
 mod witness;
 
+use std::rc::Rc;
+
 use syncsim_runner::failure::ShrinkStatus;
 
 use self::executed_edits::restate_edits;
 use super::candidate::is_edit;
 use super::options::ShrinkOptions;
 use super::reduction::ChunkCounts;
-use super::search::{Search, SearchResult};
+use super::search::{FailingPlan, Search, SearchResult};
 use super::sizes::{
     MAX_ACCEPTABLE_STEP_COUNT, MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT,
     MAX_UNAMPLIFIED_STEP_COUNT,
 };
+
+/// A smaller plan starts with slices. Windows would save it little, and gave worse problems
+/// (journal/window-shrinking.md).
+const MIN_WINDOWED_STEP_COUNT: usize = 500;
 
 /// The shares of the available budget that removal may use before sampling gets its turn.
 const COARSE_BUDGET_PERCENT: u64 = 30;
@@ -58,7 +64,12 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
 }
 
 fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
-    windows::find_failing_window(search)?;
+    let whole_plan = search.get_best();
+    if whole_plan.plan.steps.len() >= MIN_WINDOWED_STEP_COUNT {
+        windows::find_failing_window(search)?;
+    }
+    let has_window = search.get_plan().steps.len() < whole_plan.plan.steps.len();
+    let mut untried_plan = has_window.then_some(whole_plan);
     witness::slice_to_witness(search)?;
     search.run_with_budget(COARSE_BUDGET_PERCENT, reduce_large_plan);
     loop {
@@ -72,6 +83,12 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
             reduce_to_local_minimum(search, options)
         });
         let step_count = search.get_plan().steps.len();
+        if step_count > MAX_ACCEPTABLE_STEP_COUNT
+            && let Some(plan) = untried_plan.take()
+            && reduce_whole_plan(search, plan, options)?
+        {
+            continue;
+        }
         if step_count > MAX_ACCEPTABLE_STEP_COUNT && sampling::find_smaller_sample(search) {
             continue;
         }
@@ -82,6 +99,26 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
         client_kinds::generalize_client_kind(search)?;
         return renumbering::renumber_ids(search);
     }
+}
+
+/// A window may fail in a way that needs many steps although the whole plan needs few. Returns true
+/// if a reduction of `whole_plan` is the new best plan.
+fn reduce_whole_plan(
+    search: &mut Search<'_, '_>,
+    whole_plan: Rc<FailingPlan>,
+    options: ShrinkOptions,
+) -> SearchResult<bool> {
+    search.try_exploration(|search| {
+        search.replace_best(whole_plan);
+        witness::slice_to_witness(search)?;
+        search.run_with_budget(COARSE_BUDGET_PERCENT, reduce_large_plan);
+        if search.get_plan().steps.len() <= MAX_SMALL_STEP_COUNT {
+            search.run_with_budget(FINE_BUDGET_PERCENT, |search| {
+                reduce_to_local_minimum(search, options)
+            });
+        }
+        Ok(())
+    })
 }
 
 /// Tries the slices and windows of a large plan again, with the targets that its edits really have.

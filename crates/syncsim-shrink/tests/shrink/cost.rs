@@ -67,6 +67,22 @@ fn window_that_fails_another_probe_is_tried_with_other_seeds() {
     assert_eq!(shrunk.violation.kind, "kind");
 }
 
+#[test]
+fn whole_plan_is_reduced_if_a_window_needs_many_steps() {
+    let nearby_ids = Vec::from_iter(WITNESS_ID - 25..=WITNESS_ID + 25);
+    let shrunk = expect_shrunk(run_shrinker(&create_edit_sequence(2_000, 1), |plan| {
+        // Only a window of 120 steps, or what remains of one, has the failure of many steps.
+        let is_failure = has_steps(plan, &[1, WITNESS_ID])
+            || plan.steps.len() <= 120 && has_steps(plan, &nearby_ids);
+        let mut result = create_result(is_failure.then_some((Oracle::Model, "kind")));
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            violation.witness.edit = Some(EditId(WITNESS_ID));
+        }
+        Ok(Some(result))
+    }));
+    assert_eq!(shrunk.plan.steps.len(), 2);
+}
+
 #[derive(Default)]
 struct CountingExecutor {
     execution_count: u32,
