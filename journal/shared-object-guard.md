@@ -57,3 +57,15 @@ Giving each of the nine assignments its own inline cache removed `Isolate::IsInA
 
 An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
 The test `write_of_a_node_reaches_no_other_node` has 64 signals, the marking of about 4,500 objects, and random writes between collections.
+
+### Open leaks
+
+An independent test found these on the default path. Each lets one client read another's write in a passing seed.
+
+| Leak | Proposed fix |
+| --- | --- |
+| Node loads some internal modules on first use, outside `changeHostObjects`. After `stream.Readable = Subclass`, the first `Readable.fromWeb` captures that subclass for all nodes. The prototype of `Duplex.from` and `compose` is unguarded. | For the whole kind, detect a new entry of `process.moduleLoadList` in a handler, and load those modules before the fork. Naming these few would leave others. |
+| Node's free list of HTTP parsers hands one `socket.parser`, with its added properties, to other nodes. | Make the list's content a `Setting` of each process. |
+| `require("domain")` patches `EventEmitter` as part of the baseline, so all nodes see `usingDomains`. | Do not load Node's module, whose functions are traps anyway. |
+| The guard ignores `constructor` of nine prototypes of the host, so it never reverts an accessor or a read-only property there. | Ignore only the value of a writable data property. |
+| The prototypes of the native handles of `createVerify` and of `TextDecoder("utf-16le")` are unguarded. | Guard a sample instance of each. |
