@@ -6,7 +6,7 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::ShrunkFailure;
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 
 use crate::project::{
     Project, assert_contains, execute_seed, find_failure, resolve_path, start_executor,
@@ -28,7 +28,7 @@ fn shrink_first_failure(option: (&str, &str)) -> ShrunkFailure {
         &executor.into(),
         source,
         ExecutionLimits::default(),
-        ShrinkOptions::default(),
+        ShrinkDepth::Fine,
     ) {
         Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) => *shrunk,
         outcome => panic!("{outcome:?}"),
