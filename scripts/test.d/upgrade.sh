@@ -21,7 +21,7 @@ select_release() {
 
 # Runs the tests that need a released program, but those whose names match $1.
 run_tests_except() {
-    cargo nextest run --workspace --locked --no-fail-fast --run-ignored only \
+    cargo nextest run --workspace --locked --test end_to_end --no-fail-fast --run-ignored only \
         --filterset "binary(end_to_end) & test(/^upgrade::/) - test(/$1/)"
 }
 
