@@ -65,3 +65,20 @@ margin. Each figure is the mean and the worst of ten orders.
 | 8, 16, or strictly longest first | 1.02, 1.02 | 1.07, 1.10 |
 
 The margin is now 16, twice what equal machines need. It has not been measured on machines.
+
+## After a leader change
+
+With failures, 400 seeds on 40 slots took 1.11 to 1.33 times their floor of 399 s, against the test's bound of 1.25. The first guess was the
+lease timeout. The cause was that a leader which has inherited a campaign ran a seed's two executions one after the other, so that only one
+reports coverage (bug-known-vacuous-campaign-after-lost-worker.md). In the worst run, a seed of 122 s started at 180 s with one lease, lost it
+twice with its worker, and had no result before 450 s and its second at 532 s.
+
+| Option | Simulation seeds 0 to 7 | Verdict |
+| --- | --- | --- |
+| Serial executions | 1.33, 1.23, 1.11, 1.23, 1.27, 1.12, 1.11, 1.11 | Replaced. |
+| Both at once, always | 1.06 to 1.12 | It doubles the coverage counts of every later seed. |
+| Drop a pass that would decide a seed without coverage | Not run | The store would acknowledge a result that it does not save. |
+| Both at once, when one has run for 5 s and a 16th of the unleased work's duration | 1.08, 1.08, 1.13, 1.07, 1.13, 1.14, 1.13, 1.08 | Chosen. Seeds 8 to 15 give 1.06 to 1.13. |
+
+The rule uses the lease's age, because a new leader has not fitted its model yet. The leader clears the coverage of the later result, unless its
+batch also has other seeds or the earlier one is not saved yet. Such a seed counts twice; how often was not measured.

@@ -132,6 +132,10 @@ impl Campaign {
         &mut self.tables[get_work_policy(kind).index]
     }
 
+    pub fn get_execution_task(&self, index: u64) -> Option<&TaskState> {
+        self.tables[EXECUTIONS].get_task(index)
+    }
+
     pub fn get_group(&self) -> (&TeamName, &BuildKey) {
         (&self.definition.team, &self.build_key)
     }

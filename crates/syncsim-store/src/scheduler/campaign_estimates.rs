@@ -74,6 +74,11 @@ impl Campaign {
             + multiply_duration(mean, queued_count)
     }
 
+    /// Returns the wall time of the executions without a lease, on the slots that the campaign has.
+    pub fn estimate_unleased_time(&self) -> Duration {
+        self.estimate_unleased_work() / self.lease_count.max(1) as u32
+    }
+
     /// Returns the slot time of the shrinks without a lease, with those of the failures that the
     /// pending seeds will add if they fail as often as the others.
     pub fn estimate_unleased_triage(&self) -> Duration {

@@ -95,8 +95,7 @@ fn is_straggler(
         // The seeds themselves may be long, so its hedge gets only a slot that no execution needs.
         return has_spare_worker || is_slow;
     }
-    let unleased_time = campaign.estimate_unleased_work() / campaign.lease_count.max(1) as u32;
-    let is_due = unleased_time <= expected.saturating_mul(START_MARGIN);
+    let is_due = campaign.estimate_unleased_time() <= expected.saturating_mul(START_MARGIN);
     // Without other leases, the holder is the only machine that works on the campaign.
     let has_other_holder = campaign.lease_count > holder.leases.len() as u64;
     is_due && has_other_holder && (is_outrun(holder.pace.find_slowdown()) || is_very_late)

@@ -12,7 +12,7 @@
 //! | `assignment`, `preemption`, `shared_slots`, `displacement` | Leases for each kind of job slot |
 //! | `build_offers`, `build_holders` | Which workers prepare a build |
 //! | `expiry`, `loss_evidence`, `saved_leases` | What a lost worker means for its tasks |
-//! | `plan_sizes`, `cost_model`, `seed_costs` | Which seeds are long |
+//! | `plan_sizes`, `cost_model`, `seed_costs`, `inherited_seeds` | Which seeds are long |
 //! | `memory_model`, `memory_placement`, `large_tasks` | Which workers have the memory for a task |
 //! | `campaign_estimates`, `pace`, `hedging`, `time_left` | When tasks will end |
 
@@ -33,6 +33,7 @@ mod expiry;
 mod fleet;
 mod handle;
 mod hedging;
+mod inherited_seeds;
 mod large_tasks;
 mod lease;
 mod loss_evidence;

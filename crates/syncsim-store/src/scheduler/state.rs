@@ -157,6 +157,7 @@ impl Scheduler {
         if !batch.results.is_empty() || !batch.outputs.is_empty() {
             campaign.machines.record_result(batch.machine);
             campaign.observe_results(batch);
+            campaign.remove_duplicate_coverage(batch);
         }
         batch
             .attempts

@@ -71,6 +71,8 @@ pub(super) struct TaskState {
     pub has_second_execution: bool,
     /// Whether an execution without coverage may be running that this scheduler has not heard of.
     pub may_have_unknown_lease: bool,
+    /// Whether the seed is so long that its executions run at once although both report coverage.
+    pub allows_concurrent_coverage: bool,
     /// The machine of the saved result.
     pub result_machine: Option<MachineId>,
     /// The XOR of the machine IDs of all claims, which is the machine's ID while there is one claim.
@@ -89,6 +91,7 @@ impl TaskState {
             has_first_execution: false,
             has_second_execution: false,
             may_have_unknown_lease: false,
+            allows_concurrent_coverage: false,
             result_machine: None,
             claim_machine_bits: 0,
         }
@@ -124,11 +127,14 @@ impl TaskState {
                 || self.may_have_unknown_lease)
     }
 
+    /// Returns whether one execution runs at a time, because both would have to report coverage.
+    pub fn is_waiting_for_coverage(&self) -> bool {
+        self.may_have_unknown_lease && !self.has_coverage && !self.allows_concurrent_coverage
+    }
+
     fn needs_lease(&self) -> bool {
         // One outage must not count as two attempts, so an isolated task has one lease at a time.
-        // So has one whose executions would both have to report coverage.
-        let is_serial =
-            self.class.is_isolated() || (self.may_have_unknown_lease && !self.has_coverage);
+        let is_serial = self.class.is_isolated() || self.is_waiting_for_coverage();
         let max_claim_count = if is_serial { 1 } else { self.missing_count };
         self.claim_count < max_claim_count.into()
     }

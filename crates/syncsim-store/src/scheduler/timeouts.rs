@@ -48,6 +48,7 @@ impl Scheduler {
         if !was_stalled {
             attempts.extend(self.expire_inherited_leases(now));
         }
+        self.allow_concurrent_executions(now);
         self.hedge_stragglers(now);
         self.campaigns.update_backlog(now);
         attempts

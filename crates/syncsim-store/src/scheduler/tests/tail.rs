@@ -7,7 +7,7 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Outcome;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::{CampaignId, ExecutionId, LeaseId};
-use syncsim_farm::message::WorkerState;
+use syncsim_farm::message::{Task, WorkerState};
 use syncsim_farm::record::{RecordBatch, ResultRecord};
 use syncsim_generator::estimate_plan_size;
 use syncsim_generator::scenario::Scenario;
@@ -40,8 +40,13 @@ fn report_cpu_time(fixture: &mut Fixture, worker: &WorkerState, cpu_time: Durati
     let lease = &worker.leases[0].lease;
     let mut batch = RecordBatch::new(lease.campaign, worker.machine);
     batch.cpu_micros = cpu_time.as_micros() as u64;
-    batch.results.push(ResultRecord {
-        seed: lease.seeds.first,
+    batch.results.push(create_pass(worker));
+    fixture.scheduler.observe_batch(&mut batch, fixture.now);
+}
+
+fn create_pass(worker: &WorkerState) -> ResultRecord {
+    ResultRecord {
+        seed: worker.leases[0].lease.seeds.first,
         execution_id: ExecutionId(0),
         outcome: Outcome::Pass,
         trace_hash: TraceHash(0),
@@ -49,8 +54,7 @@ fn report_cpu_time(fixture: &mut Fixture, worker: &WorkerState, cpu_time: Durati
         edit_count: 1,
         event_count: 1,
         checkpoints: Default::default(),
-    });
-    fixture.scheduler.observe_batch(&mut batch, fixture.now);
+    }
 }
 
 /// Returns the campaign's duration, and for each step the time left and the total work.
@@ -165,4 +169,35 @@ fn engines_next_campaign_has_its_work_predicted_before_any_result() {
     let work = fixture.scheduler.estimate_total_work(fixture.now);
     let ratio = work.div_duration_f64(2 * durations.iter().sum::<Duration>());
     assert!((0.75..1.33).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn long_seed_runs_concurrently_after_a_leader_change_and_counts_its_coverage_once() {
+    let mut fixture = Fixture::new();
+    let campaign = fixture.add_seeds(1);
+    fixture.change_leader();
+    let mut workers = [1, 2].map(create_worker);
+    for (second_count, expected_count) in [(4, 1), (3, 2)] {
+        for _ in 0..second_count {
+            for worker in &mut workers {
+                fixture.take_leases(worker);
+            }
+            fixture.advance_time(Duration::from_secs(1));
+        }
+        let tasks = workers.iter().flat_map(|worker| &worker.leases);
+        let tasks = Vec::from_iter(tasks.map(|held| held.lease.task));
+        assert_eq!(
+            tasks,
+            vec![Task::Execute { is_first: true }; expected_count]
+        );
+    }
+    for (worker, expected_edit_count) in std::iter::zip(&mut workers, [1, 0]) {
+        let mut batch = RecordBatch::new(campaign, worker.machine);
+        batch.results.push(create_pass(worker));
+        batch.coverage.checked_edit_count = 1;
+        fixture.scheduler.observe_batch(&mut batch, fixture.now);
+        assert_eq!(batch.coverage.checked_edit_count, expected_edit_count);
+        fixture.save_results(worker, 1);
+    }
+    assert_eq!(fixture.count_pending_seeds(), 0);
 }
