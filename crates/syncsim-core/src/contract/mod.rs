@@ -8,6 +8,7 @@ mod fault_kind;
 mod node_contracts;
 mod optional_edit_kind;
 pub mod schema;
+mod serialization;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -30,7 +31,7 @@ use self::schema::Schema;
 use crate::time::VirtualDuration;
 
 /// The guarantees that an engine gives and the environment that it needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Contract {
     /// The delivery guarantees that the engine needs.

@@ -109,6 +109,17 @@ fn set_omits_a_variant_that_a_runner_lacks() {
 }
 
 #[test]
+fn contract_json_has_the_layout_order_and_omits_empty_client_kinds() {
+    let text = serde_json::to_string_pretty(&Contract::default()).unwrap();
+    let keys = text
+        .lines()
+        .filter_map(|line| line.strip_prefix("  \"")?.split('"').next());
+    let mut expected = Layout::get_current().list_members("Contract");
+    assert_eq!(expected.pop(), Some("client_kinds"));
+    assert_eq!(Vec::from_iter(keys), expected);
+}
+
+#[test]
 fn field_of_a_newer_runner_gets_its_default_and_is_skipped() {
     let codec = create_codec(|layout| {
         let mut field = create_field("name", Shape::Bytes);
