@@ -38,8 +38,19 @@ but a version is upgraded before it must converge, and a kind never is.
 **A shrunk plan names a kind only if that matters.** Merging kinds alone would leave every bug of the backend with "needs: web client". So a plan with one
 kind is tried with each other one, at one execution for each, and names none if all fail.
 
+**A `custom` model runs the checks of every kind on all edits.** Giving a check only the edits of its own kind would break `checkState`, which compares
+the shared state with all of them, and would leave a kind without checks unjudged. Kinds that a plan lacks check it too, because the state is the same.
+A Rust kind whose own model is named `custom` is refused: its checks are linked into another runner.
+
+**JSON omits an empty `client_kinds` of a contract.** The previous release rejected a `summary.json` that had the key. `Contract` implements `Serialize`
+by hand for that, because `skip_serializing_if` would change the postcard encoding too. That release still rejects a failure file whose scenario has a newer
+key, such as `background_count`.
+
 ## Wrong guesses
 
+- I took the model from the first kind, since all kinds must name the same one. But a `custom` model's checks belong to its project, so those of later
+  kinds never ran. An independent test found it: a kind that acknowledged before its sync failed 5 of 16 seeds when listed first, and none when listed
+  second. `custom_model_runs_the_checks_of_every_kind` covers it.
 - I expected a backend without `fsync` to shrink to a plan without a kind. It kept the Python client, which stores nothing: that one shows the loss as
   `restarted_client_differs` after one edit, while the others restart from their own disks. A named kind is thus evidence, not blame, and the manual says so.
 - The timer meter compared a client's timers with those of its peers by name. All guests of the process host have the same few names, so a quiet

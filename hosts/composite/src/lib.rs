@@ -11,6 +11,7 @@ mod part;
 mod process_host;
 mod remote;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use syncsim::runner::{RunnerError, Task, TaskOutput};
@@ -18,7 +19,9 @@ use syncsim_core::contract::Contract;
 use syncsim_core::model::Model;
 use syncsim_runner::composition::{Composition, VersionParts, get_part_directory};
 use syncsim_runner::protocol::EngineConfiguration;
-use syncsim_stdio::{ModelFactory, ModelVisitor, visit_model};
+use syncsim_stdio::{
+    ChildSession, ModelFactory, ModelName, ModelVisitor, get_model_name, visit_model,
+};
 
 use self::client_kinds::{KindVersions, combine_client_kinds, list_kind_versions};
 use self::contract::{combine_contracts, combine_versions};
@@ -80,9 +83,11 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     for version in &mut versions {
         list_own_services(version, get_contract(version.client));
     }
-    let checker = newest_client.find_child();
+    let checkers = list_checkers(&versions[0], &parts)?;
     for child in parts.iter().filter_map(StartedPart::find_child) {
-        checker.inspect(|checker| child.share_edit_data(checker));
+        if let Some(checker) = checkers.first() {
+            child.share_edit_data(checker);
+        }
     }
     let memory_limit_bytes = task.get_memory_limit_bytes();
     let run = CompositeRun {
@@ -92,7 +97,7 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
         parts: &parts,
         versions,
     };
-    let execute = || visit_model(newest_client.get_model_name(), checker, run);
+    let execute = || visit_model(newest_client.get_model_name(), &checkers, run);
     let is_process = |part: &StartedPart| matches!(part, StartedPart::Process(_));
     if !parts.iter().any(is_process) {
         return execute();
@@ -118,6 +123,29 @@ fn check_models(newest: &StartedPart, other: &StartedPart) -> Result<(), RunnerE
         other.get_name(),
         models[1]
     )))
+}
+
+/// Returns the children whose checks a custom model runs: that of each client of `version`, once.
+/// Refuses a kind with that model that is no child, because its checks could not run.
+fn list_checkers<'a>(
+    version: &VersionParts,
+    parts: &'a [StartedPart],
+) -> Result<Vec<&'a ChildSession>, RunnerError> {
+    for (share, index) in &version.client_kinds {
+        let part = &parts[*index];
+        if part.get_model_name() == get_model_name(ModelName::Custom) && part.find_child().is_none()
+        {
+            return Err(report_invalid_input(format!(
+                "the client {:?} has the model `custom` but is not on the JavaScript or stdio host, \
+                 so its checks cannot run beside other kinds; declare a schema",
+                share.name
+            )));
+        }
+    }
+    let indexes = BTreeSet::from_iter(version.list_client_parts()).into_iter();
+    Ok(Vec::from_iter(
+        indexes.filter_map(|index| parts[index].find_child()),
+    ))
 }
 
 /// Gives a version of one part the services of its contract.
@@ -169,5 +197,45 @@ impl ModelVisitor for CompositeRun<'_> {
             checks_convergence_only,
         };
         self.task.run(&engine, &name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::ClientShare;
+    use syncsim_process::ProcessPart;
+
+    use super::*;
+
+    #[test]
+    fn kind_with_a_custom_model_is_refused_unless_it_is_a_child() {
+        let find_error = |model| {
+            let manifest = serde_json::json!({
+                "name": "app", "model": model, "contract": {}, "options": {}, "host_names": [],
+            });
+            let part = StartedPart::Process(ProcessPart {
+                manifest: serde_json::from_value(manifest).unwrap(),
+                contract: Contract::default(),
+                root_directory: "root".into(),
+            });
+            let share = ClientShare {
+                name: "phone".into(),
+                weight: 1,
+                max_count: None,
+            };
+            let version = VersionParts {
+                client_kinds: vec![(share, 0)],
+                ..VersionParts::default()
+            };
+            list_checkers(&version, &[part]).err()
+        };
+        assert!(find_error("rows").is_none());
+        let Some(RunnerError::InvalidInput(message)) = find_error("custom") else {
+            panic!("expected `InvalidInput` for the model `custom`");
+        };
+        assert!(
+            message.contains("\"phone\" has the model `custom`"),
+            "{message}"
+        );
     }
 }

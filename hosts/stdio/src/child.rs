@@ -132,13 +132,18 @@ impl ChildSession {
         }
     }
 
-    /// Returns the factory of a model with this child's checks, and whether it has none.
-    pub(crate) fn create_custom_model_factory(&self) -> (ModelFactory<CustomModel>, bool) {
-        let checker = self.session.clone();
-        let checks = self.checks.clone();
-        let create_model =
-            move |_: &_, _: &_| CustomModel::with_checks(checker.clone(), checks.clone());
-        (Box::new(create_model), self.checks.is_empty())
+    /// Returns the factory of a model with the checks of all `children`, and whether none has any.
+    pub(crate) fn create_custom_model_factory(
+        children: &[&Self],
+    ) -> (ModelFactory<CustomModel>, bool) {
+        let checkers: Vec<_> = children
+            .iter()
+            .filter(|child| !child.checks.is_empty())
+            .map(|child| (child.session.clone(), child.checks.clone()))
+            .collect();
+        let has_no_check = checkers.is_empty();
+        let create_model = move |_: &_, _: &_| CustomModel::with_checkers(checkers.clone());
+        (Box::new(create_model), has_no_check)
     }
 }
 

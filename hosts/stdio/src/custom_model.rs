@@ -1,5 +1,5 @@
 //! The model of an engine that defines its own edits. The state of a notebook is one JSON value,
-//! and the `durability` and `model` oracles are the child's, if it has them.
+//! and the `durability` and `model` oracles are those that the clients' children implement.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -60,22 +60,22 @@ impl<'de> Deserialize<'de> for JsonState {
 
 #[derive(Default)]
 pub struct CustomModel {
-    /// The child and the checks that it implements.
-    checker: Option<(SharedSession, Vec<Check>)>,
+    /// The child of each kind of client, and the checks that it implements.
+    checkers: Vec<(SharedSession, Vec<Check>)>,
     edit_kinds: BTreeMap<EditId, String>,
     /// What the author of each notebook's first edit saw before it.
     initial_states: BTreeMap<NotebookId, Option<JsonState>>,
 }
 
 impl CustomModel {
-    pub(crate) fn with_checks(session: SharedSession, checks: Vec<Check>) -> Self {
+    pub(crate) fn with_checkers(checkers: Vec<(SharedSession, Vec<Check>)>) -> Self {
         Self {
-            checker: Some((session, checks)),
+            checkers,
             ..Self::default()
         }
     }
 
-    /// Returns false if the child does not implement `check`.
+    /// Runs `check` in every child that implements it. Returns false if none does.
     fn run_check(
         &self,
         check: Check,
@@ -83,10 +83,24 @@ impl CustomModel {
         state: &NotebookState<Self>,
         ledger: &Ledger,
     ) -> Result<bool, Box<Violation>> {
-        let Some((session, _)) = (self.checker.as_ref()).filter(|(_, all)| all.contains(&check))
-        else {
-            return Ok(false);
-        };
+        let mut is_implemented = false;
+        for (session, checks) in &self.checkers {
+            if checks.contains(&check) {
+                self.run_child_check(session, check, notebook, state, ledger)?;
+                is_implemented = true;
+            }
+        }
+        Ok(is_implemented)
+    }
+
+    fn run_child_check(
+        &self,
+        session: &SharedSession,
+        check: Check,
+        notebook: NotebookId,
+        state: &NotebookState<Self>,
+        ledger: &Ledger,
+    ) -> Result<(), Box<Violation>> {
         let mut session = session.borrow_mut();
         let request = Request::Check {
             oracle: check,
@@ -102,7 +116,7 @@ impl CustomModel {
         let finding: Option<Finding> = (session.send_query(&request))
             .unwrap_or_else(|error| report_model_error(&format!("a check failed to run: {error}")));
         let Some(finding) = finding else {
-            return Ok(true);
+            return Ok(());
         };
         let oracle = match check {
             Check::Durability => Oracle::Durability,

@@ -52,18 +52,19 @@ pub trait ModelVisitor {
     ) -> Result<TaskOutput, RunnerError>;
 }
 
-/// Calls `visitor` with the model `name`. `child` is the engine that named it, if that is a child.
+/// Calls `visitor` with the model `name`. A custom model has the checks of all `children`, which are
+/// the engines that named it. It is refused if `children` is empty.
 pub fn visit_model(
     name: &str,
-    child: Option<&ChildSession>,
+    children: &[&ChildSession],
     visitor: impl ModelVisitor,
 ) -> Result<TaskOutput, RunnerError> {
-    match (name, child) {
+    match (name, children) {
         (NotebookModel::NAME, _) => visitor.visit_model(Box::new(NotebookModel::new), false),
         (RowModel::NAME, _) => visitor.visit_model(Box::new(RowModel::new), false),
         (SchemaModel::NAME, _) => visitor.visit_model(Box::new(SchemaModel::new), false),
-        (CustomModel::NAME, Some(child)) => {
-            let (model_factory, has_no_check) = child.create_custom_model_factory();
+        (CustomModel::NAME, [_, ..]) => {
+            let (model_factory, has_no_check) = ChildSession::create_custom_model_factory(children);
             visitor.visit_model(model_factory, has_no_check)
         }
         _ => Err(RunnerError::InvalidInput(format!(
@@ -97,7 +98,7 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     )?;
     visit_model(
         child.get_model_name(),
-        Some(&child),
+        &[&child],
         SingleChildRun(task, &child),
     )
 }

@@ -3,7 +3,7 @@
 use syncsim_core::result::{Coverage, Outcome};
 use syncsim_executor::{PlanSource, combine_versions};
 use syncsim_generator::scenario::Scenario;
-use syncsim_project::BuildTarget;
+use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
@@ -116,4 +116,41 @@ fn every_host_tells_its_client_of_the_background() {
             assert_contains(&trace, &format!("[{kind}] log: {line}"));
         }
     }
+}
+
+#[test]
+fn custom_model_runs_the_checks_of_every_kind() {
+    let client = r#"model: "custom",
+        contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
+        startClient: (node) => ({
+            applyEdit: (notebook, edit) => node.recordEdit(edit.id, "data"),
+            readState: () => 0,
+        }),
+        startBackend() {}"#;
+    // It fails only if it gets the data that the clients of all kinds have recorded.
+    let failing_check = r#"checkDurability: (state, edits) => edits.every((edit) => edit.data === "data")
+        ? { kind: "phone_finding", message: "found by phone" } : undefined"#;
+    let workspace = Workspace::new();
+    let mut manifest = "version = 1\n[[services]]\nname = 'api'\nproject = 'web'\n".to_owned();
+    for (name, check) in [
+        ("web", ""),
+        ("desktop", "checkDurability() {}"),
+        ("phone", failing_check),
+    ] {
+        let package = r#"{"type": "module", "syncsim": {"entry": "engine.js"}}"#;
+        workspace.write_file(&format!("{name}/package.json"), package);
+        let engine = format!("export default {{ name: '{name}', {client}, {check} }};");
+        workspace.write_file(&format!("{name}/engine.js"), engine);
+        manifest += &format!("[[clients]]\nname = '{name}'\nproject = '{name}'\n");
+    }
+    workspace.write_file("syncsim.toml", manifest);
+    let build = build_project(
+        &workspace.get_path(""),
+        BuildTarget::Native,
+        &Default::default(),
+    );
+    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let outcome = execute_seed(&mut executor, &Scenario::parse(SCENARIO).unwrap(), 0).outcome;
+    assert_contains(&format!("{outcome:?}"), "found by phone");
+    assert!(!executor.get_description().checks_convergence_only);
 }

@@ -38,7 +38,7 @@ pub fn prepare_server() -> std::io::Result<()> {
 pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     run_with_guests(task.get_memory_limit_bytes(), false, || {
         let part = ProcessPart::new(task.get_metadata(), task.get_options(), Path::new("."))?;
-        visit_model(part.get_model_name(), None, SinglePartRun(task, part))
+        visit_model(part.get_model_name(), &[], SinglePartRun(task, part))
     })
 }
 
