@@ -53,19 +53,27 @@ and the addon then validates the one cell that has changed. With shared code, om
 The promise species protector stays invalid. Omitting that assignment too gained nothing measurable (17.4 s), and with a valid protector an `await` inside Node's modules would take fewer microtasks until some engine invalidated it.
 Giving each of the nine assignments its own inline cache removed `Isolate::IsInAnyContext`, which had 1.6% of that seed's samples. The `Symbol.hasInstance` patches now skip their search for an object of the running realm.
 
+## Leaks that an independent test found
+
+Each let one client read another's write in a passing seed, and each is now a signal of the regular test.
+
+| Leak | Fix |
+| --- | --- |
+| Node loads some internal modules on first use. After `stream.Readable = Subclass`, the first `Readable.fromWeb` captured that subclass for all nodes, and the prototype of `Duplex.from` was unguarded. | The host finds Node's class `BuiltinModule` in the scope of `process.getBuiltinModule`, and wraps its loader. A load during a process runs on the baseline, and the exported functions are then guarded. `process.moduleLoadList` would report a load only afterwards, and a list of modules to preload would depend on Node's version. |
+| Node's free list of HTTP parsers handed one `socket.parser`, with its added properties, to other nodes. | The list is a `Setting`. That exposed the parser's callbacks, whose module is now guarded. |
+| `require("domain")` patched `EventEmitter` as part of the baseline. | That loader substitutes the exports, also for `repl`. Engines only ever got traps for its functions. |
+| The guard ignored `constructor` of nine prototypes of the host, so it never reverted an accessor or a read-only property there. | All states without a change of it share one descriptor, whose value the host updates. Ignoring only the value would still have lost a process's own assignment. |
+| The prototypes of the native handles of `createVerify` and of `TextDecoder("utf-16le")` were unguarded. | The module of `Verify` and a sample decoder are guarded. These two are named by hand, so another native handle may remain. |
+
+One seed each of the probes, Yjs and Hocuspocus kept its trace hash on Node 20, 22 and 24. The cost of these fixes was not measured.
+
 ## Limits
 
 An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
-The test `write_of_a_node_reaches_no_other_node` has 64 signals, the marking of about 4,500 objects, and random writes between collections.
+The test `write_of_a_node_reaches_no_other_node` has 76 signals, the marking of about 4,500 objects, and random writes between collections.
 
-### Open leaks
+### Open leak
 
-An independent test found these on the default path. Each lets one client read another's write in a passing seed.
-
-| Leak | Proposed fix |
-| --- | --- |
-| Node loads some internal modules on first use, outside `changeHostObjects`. After `stream.Readable = Subclass`, the first `Readable.fromWeb` captures that subclass for all nodes. The prototype of `Duplex.from` and `compose` is unguarded. | For the whole kind, detect a new entry of `process.moduleLoadList` in a handler, and load those modules before the fork. Naming these few would leave others. |
-| Node's free list of HTTP parsers hands one `socket.parser`, with its added properties, to other nodes. | Make the list's content a `Setting` of each process. |
-| `require("domain")` patches `EventEmitter` as part of the baseline, so all nodes see `usingDomains`. | Do not load Node's module, whose functions are traps anyway. |
-| The guard ignores `constructor` of nine prototypes of the host, so it never reverts an accessor or a read-only property there. | Ignore only the value of a writable data property. |
-| The prototypes of the native handles of `createVerify` and of `TextDecoder("utf-16le")` are unguarded. | Guard a sample instance of each. |
+Node 20 keeps one list of all enabled `AsyncLocalStorage` instances, and copies the store of each to every new asynchronous resource. A store that `enterWith` sets at a node's start outlives that handler, probably on the resource of the
+host's request loop. Another node then finds it among the symbol-keyed properties of its own resources, although no `getStore` of that node returns it. The known issue is `javascript_async_store_reaches_other_node`.
+A fix could skip `_propagate` for the instances of other processes. Node 24 has another implementation, which was not examined.

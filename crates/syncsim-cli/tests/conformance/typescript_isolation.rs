@@ -89,6 +89,7 @@ fn write_of_a_node_reaches_no_other_node() {
     for signal in ["prevent_extensions", "global_constant", "legacy_match"] {
         assert_private_signals(CodeSharing::Never, signal, "later", 1);
     }
+    assert_private_signals(CodeSharing::Never, "first_use", "later", 4);
     assert_private_signals(CodeSharing::Never, "reachable_objects", "later", 3000);
     assert_private_signals(CodeSharing::Never, "random_writes", "later", 400);
 }

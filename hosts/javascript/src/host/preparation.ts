@@ -22,7 +22,7 @@ import { loadLazyGlobals, prepareStreams } from "./web/shared.js";
 /** The runner sets it for a process that is to become a fork server. */
 const FORK_DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
 const MODULE_IMPORT_PATTERN = /\bsyncsimImports\.loadModule\("([\w/]+)"\)/g;
-/** Loading one of these has no effect that an engine can see. Others print a warning or patch classes, as `domain` does. */
+/** Loading one of these has no effect that an engine can see. Others may print a warning. */
 const PRELOADABLE_MODULES =
   /^(assert|async_hooks|buffer|crypto|dns|events|fs|https?|net|os|path|perf_hooks|querystring|stream|string_decoder|timers|tls|tty|url|util|zlib)(\/|$)/;
 

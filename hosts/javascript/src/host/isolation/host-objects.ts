@@ -5,7 +5,14 @@
 
 import { types } from "node:util";
 
-import { describePath, ObjectGuard, type Overlay, type Setting } from "./object-guard.js";
+import {
+  describePath,
+  type GuardedObject,
+  ObjectGuard,
+  type Overlay,
+  type Setting,
+} from "./object-guard.js";
+import { isSameDescriptor } from "./object-state.js";
 import { listCapturedFunctions, runWithoutInvalidation } from "./write-tracker.js";
 
 /** bundler/host-definitions.js makes each module of the host append its classes, functions and constants. */
@@ -23,12 +30,21 @@ export type Classes = Record<ClassName, { prototype: object }>;
 const prototypes = Object.fromEntries(
   CLASS_NAMES.map((name): [string, unknown] => [name, globalThis[name].prototype]),
 ) as Record<ClassName, { constructor: unknown }>;
+/** By class, `constructor` of its prototype as `setHostConstructors` has last set it. */
+const constructorDescriptors = Object.fromEntries(
+  CLASS_NAMES.map((name) => [
+    name,
+    Object.getOwnPropertyDescriptor(prototypes[name], "constructor"),
+  ]),
+) as Record<ClassName, PropertyDescriptor>;
 /** V8 gives a function inline caches only after some calls. */
 const WARM_UP_CALL_COUNT = 100;
 
 /** The objects to which the exports of Node lead by properties. */
 const exportedObjects = new Set<object>();
 let guard: ObjectGuard | undefined;
+/** Whether any process has ever changed one of those `constructor` properties. */
+let isAnyConstructorChanged = false;
 
 /** Returns an instance of each built-in class that only an instance leads to. */
 export function createHiddenInstances(global: typeof globalThis): unknown[] {
@@ -73,13 +89,24 @@ function keepArrayFastPaths(): void {
   });
 }
 
+function hasConstructor(prototype: object, descriptor: PropertyDescriptor): boolean {
+  return isSameDescriptor(descriptor, Reflect.getOwnPropertyDescriptor(prototype, "constructor"));
+}
+
+function detectConstructorChange({ object, assignedProperty }: GuardedObject): void {
+  if (assignedProperty && !hasConstructor(object, assignedProperty.descriptor))
+    isAnyConstructorChanged = true;
+}
+
 function getGuard(): ObjectGuard {
   if (guard) return guard;
-  guard = new ObjectGuard({ isForeign: isPrivateToHost });
+  guard = new ObjectGuard({ isForeign: isPrivateToHost, onChange: detectConstructorChange });
   keepArrayFastPaths();
   // These come first, for `ignoreAssignments`.
-  for (const name of CLASS_NAMES)
-    guard.addObject(prototypes[name], `${name}.prototype`, "constructor");
+  for (const name of CLASS_NAMES) {
+    const assignedProperty = { key: "constructor", descriptor: constructorDescriptors[name] };
+    guard.addObject(prototypes[name], `${name}.prototype`, assignedProperty);
+  }
   guard.addReferents(0);
   for (const name of ["Map", "Set", "Date", "RegExp"] as const)
     guard.addGraph(globalThis[name], name);
@@ -123,6 +150,11 @@ export function guardHostSetting(setting: Setting): void {
   getGuard().addSetting(setting);
 }
 
+/** Returns false during `changeHostObjects`, and before the first process runs. */
+export function isProcessEntered(): boolean {
+  return getGuard().isProcessEntered();
+}
+
 export function isHostObject(object: object): boolean {
   return getGuard().hasObject(object);
 }
@@ -159,13 +191,7 @@ export function collectHostChanges(): void {
   getGuard().collectChanges();
 }
 
-/**
- * Sets `constructor` of the prototype of each of `CLASS_NAMES`, which the guard leaves alone. No engine
- * code may have run since `enterHostOverlay` has changed the overlay, or since `collectHostChanges`.
- */
-export function setHostConstructors(classes: Classes): void {
-  // These prototypes may be frozen then, and the execution is about to end.
-  if (getGuard().irreversibleObject) return;
+function assignAllConstructors(classes: Classes): void {
   // Each assignment has an inline cache of its own. In a loop, V8 would search all contexts for each.
   prototypes.Error.constructor = classes.Error;
   prototypes.TypeError.constructor = classes.TypeError;
@@ -176,6 +202,22 @@ export function setHostConstructors(classes: Classes): void {
   setArrayConstructor(classes.Array);
   prototypes.Function.constructor = classes.Function;
   prototypes.Promise.constructor = classes.Promise;
+}
+
+/**
+ * Sets `constructor` of the prototype of each of `CLASS_NAMES`, unless the running process has changed it. No
+ * engine code may have run since `enterHostOverlay` has changed the overlay, or since `collectHostChanges`.
+ */
+export function setHostConstructors(classes: Classes): void {
+  // These prototypes may be frozen then, and the execution is about to end.
+  if (getGuard().irreversibleObject) return;
+  if (!isAnyConstructorChanged) assignAllConstructors(classes);
+  for (const name of CLASS_NAMES) {
+    const descriptor = constructorDescriptors[name];
+    if (isAnyConstructorChanged && hasConstructor(prototypes[name], descriptor))
+      prototypes[name].constructor = classes[name];
+    descriptor.value = classes[name];
+  }
   getGuard().ignoreAssignments(CLASS_NAMES.length);
 }
 

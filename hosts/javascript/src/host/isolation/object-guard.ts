@@ -4,6 +4,7 @@
  */
 
 import {
+  type AssignedProperty,
   captureState,
   hasSameKeys,
   isSameDescriptor,
@@ -23,7 +24,7 @@ export interface GuardedObject {
   /** The object that it was found in and its key there, or the name of a root. */
   readonly parent: GuardedObject | undefined;
   readonly key: Key;
-  readonly ignoredKey: Key | undefined;
+  readonly assignedProperty: AssignedProperty | undefined;
   /** What a process that has not changed the object sees. */
   baseline: ObjectState;
   /** The keys of recent changes. Equal lists are one array, so that a switch compares them at once. */
@@ -65,10 +66,16 @@ export function describePath({ parent, key }: GuardedObject): string {
   return parent ? `${describePath(parent)}.${String(key)}` : String(key);
 }
 
-function visitChildren(state: ObjectState, visitChild: (child: unknown, key: Key) => void): void {
+function visitChildren(
+  guarded: GuardedObject,
+  visitChild: (child: unknown, key: Key) => void,
+): void {
+  const state = guarded.baseline;
   visitChild(state.prototype, "__proto__");
   for (let index = 0; index < state.keys.length; index++) {
     const key = state.keys[index] as Key;
+    // Its value belongs to the running process.
+    if (key === guarded.assignedProperty?.key) continue;
     const descriptor = state.descriptors[index] as Record<string, unknown>;
     if (descriptor.writable !== undefined) {
       visitChild(descriptor.value, key);
@@ -128,13 +135,23 @@ export class ObjectGuard {
     this.#options = options;
   }
 
+  /** Returns true if a write would be a change of one process, and not of the baseline. */
+  isProcessEntered(): boolean {
+    return this.#overlay !== this.#baselineOverlay;
+  }
+
   hasObject(object: object): boolean {
     return this.#knownObjects.has(object);
   }
 
   /** Guards `object` without the objects that it refers to, which `addGraph` finds later. */
-  addObject(object: object, name: string, ignoredKey?: Key, isGlobal = false): GuardedObject {
-    return this.#addObject(object, undefined, name, ignoredKey, isGlobal);
+  addObject(
+    object: object,
+    name: string,
+    assignedProperty?: AssignedProperty,
+    isGlobal = false,
+  ): GuardedObject {
+    return this.#addObject(object, undefined, name, assignedProperty, isGlobal);
   }
 
   /** Guards `root` and all that its properties and prototype refer to. No process may have changed them yet. */
@@ -154,7 +171,7 @@ export class ObjectGuard {
       found.push(guarded);
     };
     visitValue(root);
-    for (const { baseline } of found) visitChildren(baseline, visitValue);
+    for (const guarded of found) visitChildren(guarded, visitValue);
     return found.map(({ object }) => object);
   }
 
@@ -195,7 +212,7 @@ export class ObjectGuard {
     }
   }
 
-  /** Forgets the assignments of objects to the first `count` objects. Only their ignored keys may have changed since the last scan. */
+  /** Forgets the assignments of objects to the first `count` objects. Only their assigned properties may have changed since the last scan. */
   ignoreAssignments(count: number): void {
     this.#tracker.ignoreAssignments(count);
   }
@@ -205,7 +222,7 @@ export class ObjectGuard {
     const tracker = this.#tracker;
     for (let index = tracker.findWrittenIndex(); index >= 0; index = tracker.takeWrittenIndex()) {
       const guarded = this.#guardedObjects[index] as GuardedObject;
-      const state = captureState(guarded.object, guarded.ignoredKey);
+      const state = captureState(guarded.object, guarded.assignedProperty);
       if (isSameState(state, guarded.baseline)) {
         this.#overlay.changes.delete(guarded);
       } else if (this.#overlay === this.#baselineOverlay) {
@@ -224,12 +241,12 @@ export class ObjectGuard {
     object: object,
     parent: GuardedObject | undefined,
     key: Key,
-    ignoredKey?: Key,
+    assignedProperty?: AssignedProperty,
     isGlobal?: boolean,
   ): GuardedObject {
-    const baseline = captureState(object, ignoredKey);
+    const baseline = captureState(object, assignedProperty);
     const index = this.#guardedObjects.length;
-    const guarded = { object, index, parent, key, ignoredKey, baseline, keyLists: undefined };
+    const guarded = { object, index, parent, key, assignedProperty, baseline, keyLists: undefined };
     this.#guardedObjects[index] = guarded;
     // A map gives its keys a hash, and `captureState` creates a function's prototype. Both precede the snapshot.
     this.#knownObjects.set(object, guarded);
@@ -244,7 +261,7 @@ export class ObjectGuard {
   }
 
   #addChildren(guarded: GuardedObject): void {
-    visitChildren(guarded.baseline, (child, key) => this.#addValue(child, guarded, key));
+    visitChildren(guarded, (child, key) => this.#addValue(child, guarded, key));
   }
 
   /** Returns the running process's change of `guarded`, relative to the current baseline. */
@@ -259,7 +276,7 @@ export class ObjectGuard {
   }
 
   #switchState(guarded: GuardedObject, from: Change | undefined, to: Change | undefined): void {
-    const { object, baseline, ignoredKey } = guarded;
+    const { object, baseline, assignedProperty } = guarded;
     const current = from?.state ?? baseline;
     const target = to?.state ?? baseline;
     // Processes run the same code, so most of their changes differ only in values.
@@ -269,7 +286,7 @@ export class ObjectGuard {
       current.isExtensible === target.isExtensible &&
       (!from || replaceProperties(object, current, target, from.changedIndexes)) &&
       (!to || replaceProperties(object, current, target, to.changedIndexes));
-    if (!isReplaced && !restoreState(object, captureState(object, ignoredKey), target))
+    if (!isReplaced && !restoreState(object, captureState(object, assignedProperty), target))
       this.irreversibleObject ??= guarded;
     this.#tracker.ignoreWrites(guarded.index);
   }

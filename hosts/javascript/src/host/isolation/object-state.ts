@@ -12,6 +12,15 @@ export interface ObjectState {
   descriptors: PropertyDescriptor[];
 }
 
+/**
+ * A property that the host keeps assigning. Each state in which no process has changed it has this same
+ * `descriptor` object, so an update of `descriptor.value` applies to all of them.
+ */
+export interface AssignedProperty {
+  readonly key: Key;
+  readonly descriptor: PropertyDescriptor;
+}
+
 const { defineProperty, getOwnPropertyDescriptor, getPrototypeOf, isExtensible, ownKeys } = Reflect;
 const { setPrototypeOf } = Reflect;
 const { is: isSameValue } = Object;
@@ -23,15 +32,17 @@ function isStackProperty(object: object, keys: Key[], index: number): boolean {
   return (key === "arguments" || key === "caller") && keys.includes("prototype", index);
 }
 
-/** `ignoredKey` names a property that is no part of the state. */
-export function captureState(object: object, ignoredKey?: Key): ObjectState {
+export function captureState(object: object, assignedProperty?: AssignedProperty): ObjectState {
   const allKeys = ownKeys(object);
   const keys: Key[] = [];
   const descriptors: PropertyDescriptor[] = [];
   for (let index = 0; index < allKeys.length; index++) {
     const key = allKeys[index] as Key;
-    if (key === ignoredKey || isStackProperty(object, allKeys, index)) continue;
-    descriptors[keys.length] = getOwnPropertyDescriptor(object, key) as PropertyDescriptor;
+    if (isStackProperty(object, allKeys, index)) continue;
+    const descriptor = getOwnPropertyDescriptor(object, key) as PropertyDescriptor;
+    const isAssigned =
+      key === assignedProperty?.key && isSameDescriptor(descriptor, assignedProperty.descriptor);
+    descriptors[keys.length] = isAssigned ? assignedProperty.descriptor : descriptor;
     keys[keys.length] = key;
   }
   const prototype = getPrototypeOf(object);

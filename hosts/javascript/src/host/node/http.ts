@@ -3,7 +3,7 @@
 import * as http from "node:http";
 
 import { getActiveRealm } from "../active-realm.js";
-import { guardNodeExport } from "../isolation/host-objects.js";
+import { guardHostSetting, guardNodeExport } from "../isolation/host-objects.js";
 import { adoptClone } from "../web/language.js";
 import { allowCallWithoutNew } from "./callable-class.js";
 import { recordRequestHeaders, RequestTimeouts } from "./request-timeouts.js";
@@ -20,6 +20,12 @@ interface OutgoingInternals {
   sendDate: boolean;
   _header: string;
   _storeHeader: (this: OutgoingInternals, ...parameters: unknown[]) => void;
+}
+
+/** The exports of Node's `_http_common`. */
+interface HttpCommon {
+  freeParser: object;
+  parsers: { list: object[] };
 }
 
 const GLOBAL_AGENT_OPTIONS = { keepAlive: true, scheduling: "lifo", timeout: 5000 } as const;
@@ -53,8 +59,21 @@ function patchHeaders(): void {
   );
 }
 
+/** Node reuses a parser with the properties that an engine has added, so each process has its own free list. */
+function isolateParsers(): void {
+  const { freeParser, parsers } = process.getBuiltinModule("_http_common") as HttpCommon;
+  // Its module defines the callbacks that are properties of each parser.
+  guardNodeExport(freeParser, "freeParser");
+  guardHostSetting({
+    // All processes would share an empty list that is the default value.
+    getValue: () => (parsers.list.length > 0 ? parsers.list : undefined),
+    setValue: (list) => (parsers.list = (list as object[] | undefined) ?? []),
+  });
+}
+
 patchDateHeader();
 patchHeaders();
+isolateParsers();
 guardNodeExport(http.ClientRequest, "http.ClientRequest");
 
 /** Some versions of Node end it at the first byte of the next request, and others after its headers. */

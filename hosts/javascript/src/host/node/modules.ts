@@ -196,8 +196,10 @@ function loadGuardedModule(name: string): object {
     for (const flavor of ["posix", "win32"] as const)
       adoptModule("path", process.getBuiltinModule("node:path")[flavor]);
   if (PURE_MODULES.has(name)) guardNodeExport(adoptModule(name, exports), name);
-  // `createCipheriv` leads to this class, but not to the module that defines it.
-  if (name === "crypto") guardNodeExport(Reflect.get(exports, "Cipheriv"), "crypto.Cipheriv");
+  // `createCipheriv` and `createVerify` lead to these classes, but not to the modules that define them.
+  if (name === "crypto")
+    for (const key of ["Cipheriv", "Verify"])
+      guardNodeExport(Reflect.get(exports, key), `crypto.${key}`);
   guardExports(name, exports);
   return exports;
 }

@@ -15,6 +15,7 @@ import {
   guardNodeExport,
   guardPrototype,
 } from "../isolation/host-objects.js";
+import { interceptModuleLoads } from "../isolation/internal-modules.js";
 import { getActiveRuntime } from "../runtime.js";
 import { getPropertyOwner } from "../sharing/forwarded-globals.js";
 import { MAX_DELAY_MILLIS } from "../timers.js";
@@ -58,15 +59,18 @@ const RELATED_GLOBALS: Partial<Record<string, string[]>> = {
 };
 /** For each global, an instance of a class that has no name in Node. */
 const HIDDEN_INSTANCES: Partial<Record<string, () => unknown>> = {
-  Blob: () => {
-    const blob = new Blob([]);
-    const handleKey = Reflect.ownKeys(blob).find((key) => String(key) === "Symbol(kHandle)");
-    return handleKey && (Reflect.get(blob, handleKey) as unknown);
-  },
+  Blob: () => findNativeHandle(new Blob([])),
   FormData: () => new FormData().entries(),
   ReadableStream: () => new ReadableStream().values(),
+  // The decoder of UTF-8 has no handle.
+  TextDecoder: () => findNativeHandle(new TextDecoder("utf-16le")),
   URLSearchParams: () => new URLSearchParams().entries(),
 };
+
+function findNativeHandle(instance: object): unknown {
+  const key = Reflect.ownKeys(instance).find((key) => /^Symbol\((kH|h)andle\)$/.test(String(key)));
+  return key && Reflect.get(instance, key);
+}
 
 /** Replaces `AbortSignal.any`, which follows its sources through weak references. */
 export function followSignals(signals: AbortSignal[]): AbortSignal {
@@ -213,6 +217,7 @@ export function prepareSharedGlobals(): void {
   for (const name of LAZY_GLOBALS)
     if (!PRELOADED_GLOBALS.includes(name)) guardGlobalOnFirstUse(name);
   changeHostObjects(() => {
+    interceptModuleLoads();
     for (const name of [...BINARY_CLASSES, ...EAGER_GLOBALS, ...PRELOADED_GLOBALS])
       guardGlobal(name);
     // `process` is an instance.

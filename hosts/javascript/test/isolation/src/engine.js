@@ -1,5 +1,6 @@
 // Each client writes the signals in turn, and logs whether it has seen another's or lost its own.
 
+import { checkFirstUseSignals, startHttpServer } from "./first-use.js";
 import { markReachableObjects } from "./reachable-objects.js";
 import { writeRandomly } from "./random-writes.js";
 import { describeReflection, describeWrappedBuiltin } from "./reflection.js";
@@ -45,13 +46,17 @@ export default {
   model: "custom",
   options: { signal: "reversible", time: "later" },
   contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
-  startBackend() {},
+  startBackend(node) {
+    if (node.options.signal === "first_use") startHttpServer();
+  },
   startClient(node) {
     const { signal, time } = node.options;
     const runInTurn = (callback) =>
       time === "start" ? callback() : setTimeout(callback, (1 + node.id) * TURN_MILLIS);
     if (signal === "reachable_objects") {
       runInTurn(() => checkReachableObjects(node));
+    } else if (signal === "first_use") {
+      runInTurn(() => checkFirstUseSignals(node));
     } else if (signal === "reflection") {
       runInTurn(() => describeReflection().forEach((line) => console.log(JSON.stringify(line))));
     } else if (signal === "visible_sharing") {

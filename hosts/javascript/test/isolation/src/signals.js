@@ -1,5 +1,6 @@
 // Each signal is a write, and a read that is true once its own node has made that write.
 
+import { createVerify } from "node:crypto";
 import diagnostics from "node:diagnostics_channel";
 import { EventEmitter } from "node:events";
 import path from "node:path";
@@ -129,6 +130,13 @@ function moveToEnd(object, key) {
   delete object[key];
   Object.defineProperty(object, key, descriptor);
 }
+
+function getHandlePrototype(instance) {
+  const key = Reflect.ownKeys(instance).find((key) => /^Symbol\((kH|h)andle\)$/.test(String(key)));
+  return instance[key].__proto__;
+}
+
+const getHostErrorPrototype = () => DOMException.prototype.__proto__;
 
 export const REVERSIBLE_SIGNALS = {
   module_variable: [() => variable > 0, () => variable++],
@@ -276,6 +284,23 @@ export const REVERSIBLE_SIGNALS = {
   diagnostics_channel: [
     () => diagnostics.hasSubscribers("signal"),
     () => diagnostics.subscribe("signal", () => {}),
+  ],
+  // Node loads the module of this class on first use.
+  internal_module_class: markProperty(() => stream.Duplex.from(async function* () {}).__proto__),
+  verify_handle: markProperty(() => getHandlePrototype(createVerify("sha256"))),
+  decoder_handle: markProperty(() => getHandlePrototype(new TextDecoder("utf-16le"))),
+  host_constructor_accessor: [
+    () => Buffer.from.constructor === Other,
+    () =>
+      Object.defineProperty(Buffer.from.__proto__, "constructor", { get: () => Other, set() {} }),
+  ],
+  host_constructor_attribute: [
+    () => !Object.getOwnPropertyDescriptor(getHostErrorPrototype(), "constructor").writable,
+    () => Object.defineProperty(getHostErrorPrototype(), "constructor", { writable: false }),
+  ],
+  host_constructor_assignment: [
+    () => new URLSearchParams().__proto__.__proto__.constructor === Other,
+    () => (URLSearchParams.prototype.__proto__.constructor = Other),
   ],
 };
 
