@@ -48,3 +48,12 @@ The slowest download of 16 workers on one busy machine, whose advertised address
 | With probes and reachable peers | 2.3 s | 0.05 s |
 
 The last two rows are from a development build, whose runner is larger. A paused parent still accepts TCP, and costs its 6 s.
+
+## A draining worker trusts only passes
+
+The first version returned an execution that was *killed* during a drain, and saved every other result. An independent test sent SIGTERM to the worker and then, 50 ms
+apart, to its descendants, as a service manager does by default. A correct engine that handles the signal by exiting with 0 is not killed: 12 of 12 results were
+`engine_error`, and 5 seeds got the verdict `fail`. Before drains existed, the worker had exited too soon to save them.
+
+A handler can do anything, so no list of symptoms covers this. A draining worker now returns every task but a passing execution. That loses the failing executions, shrinks
+and queue tasks that end within the drain timeout; a shrink continues from its last state.

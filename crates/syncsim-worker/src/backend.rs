@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
 use syncsim_farm::client::BoxFuture;
 use syncsim_farm::id::{LogId, SeedRange};
 use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Payload, Task};
@@ -124,6 +125,11 @@ pub enum TaskOutcome {
 }
 
 impl TaskOutcome {
+    pub(crate) fn is_pass(&self) -> bool {
+        matches!(self, Self::Attempt(Attempt::Completed(report))
+            if report.result.outcome == Outcome::Pass)
+    }
+
     pub(crate) fn is_killed(&self) -> bool {
         matches!(self, Self::Attempt(Attempt::Failed(attempt))
             if attempt.cause == AttemptFailureCause::Killed)

@@ -53,10 +53,6 @@ impl WorkerLogic {
                 .is_some_and(|since| now >= since + COSTLY_WAIT_DURATION)
         });
         let local = &mut self.leases[index];
-        // Whatever ends the worker, such as a shutdown, may have signaled its executions too.
-        if self.drain.is_some() {
-            return KillHandling::RunAgain;
-        }
         if local.has_run_beside_others {
             // Another job may have filled the memory. Not every killer leaves evidence of that.
             local.is_exclusive = local.was_killed || !has_costly_wait;

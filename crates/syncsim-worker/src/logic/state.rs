@@ -364,6 +364,11 @@ impl WorkerLogic {
                 "a job runs its seeds in order"
             );
             self.active_at = now;
+            // Whatever ends the worker, such as a shutdown, may have signaled its executions too.
+            // An engine that handles the signal by exiting looks like any engine that fails.
+            if self.drain.is_some() && !outcome.is_pass() {
+                return;
+            }
             if outcome.is_killed() {
                 match self.handle_kill(index, has_kernel_kill, now) {
                     KillHandling::CountAttempt => {}

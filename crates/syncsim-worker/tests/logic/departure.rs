@@ -56,6 +56,17 @@ async fn execution_that_is_killed_during_a_drain_is_no_attempt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn execution_that_fails_during_a_drain_is_returned() {
+    let mut leader = Leader::start(&[create_lease(1, VERBOSE_SEED, 1)]).await;
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    leader.drain_trigger.request_drain(DRAIN_TIMEOUT);
+    let requests = leader.confirm_until_idle().await;
+    assert_eq!(list_reported_seeds(&requests), (vec![], vec![]));
+    assert!(requests.last().unwrap().worker.has_left());
+    assert_eq!(leader.list_started_seeds(), [VERBOSE_SEED]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn second_request_only_shortens_a_drain() {
     let mut leader = Leader::start(&[create_lease(1, ENDLESS_SEED, 1)]).await;
     for seconds in [25, 5, 25] {
