@@ -7,10 +7,12 @@ export CARGO_TARGET_DIR="$PWD/target/lint-standalone"
 export CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false
 
 # Usage: lint_project DIRECTORY [CLIPPY_OPTION]...
-lint_project() {
-  cargo fmt --manifest-path "$1/Cargo.toml" --check
-  cargo clippy --manifest-path "$1/Cargo.toml" "${@:2}" -- -D warnings
-}
+lint_project() (
+  # Cargo reads a project's .cargo/config.toml only from within its directory.
+  cd "$1"
+  cargo fmt --check
+  cargo clippy "${@:2}" -- -D warnings
+)
 
 rustfmt --check --edition 2024 crates/syncsim-cli/templates/rust/{src/main.rs,tests/simulation.rs} \
   crates/syncsim-cli/templates/process/src/{protocol.rs,bin/*/main.rs} \

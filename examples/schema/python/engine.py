@@ -1,4 +1,4 @@
-"""A task list with its own schema, on the stdio protocol. docs/reference/schemas.md describes it."""
+"""A task list with its own schema, on the stdio protocol. See docs/reference/schemas.md."""
 
 import json
 import sys

@@ -1,4 +1,6 @@
-"""Judges the final state of concurrent edits by docs/reference/model-rules.md, under the default policy.
+"""Judges the final state of concurrent edits by the default policy of the model.
+
+docs/reference/model-rules.md has its rules.
 
 The rules leave some freedom in what an author certainly knew, so the model has two bounds. The
 lenient one uses only the note that an author read for an edit, and its process's earlier edits: a

@@ -1,4 +1,4 @@
-"""The faults after which a store node may stop by itself, with a message of docs/farm/operations.md."""
+"""The faults after which a store node may stop by itself, as in docs/farm/operations.md."""
 
 import random
 import time

@@ -49,11 +49,17 @@ fn check_example(project: &Project) {
 
 /// Returns the exit code and the stderr of `command`, which `prepare_debugging` has returned.
 fn run_debug_command(command: &[OsString], variables: &[(&str, &str)]) -> (Option<i32>, String) {
-    let output = Command::new(&command[0])
-        .args(&command[1..])
-        .envs(variables.iter().copied())
-        .output()
-        .unwrap();
+    let mut process = Command::new(&command[0]);
+    process.args(&command[1..]).envs(variables.iter().copied());
+    // A fork by another test's thread may briefly hold the descriptor that wrote the runner.
+    let output = loop {
+        match process.output() {
+            Err(error) if error.kind() == std::io::ErrorKind::ExecutableFileBusy => {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+            output => break output.unwrap(),
+        }
+    };
     (
         output.status.code(),
         String::from_utf8(output.stderr).unwrap(),

@@ -1,4 +1,4 @@
-"""The operations that docs/farm/confinement.md denies to an engine. None of them changes anything."""
+"""The operations that docs/farm/confinement.md denies to an engine. None changes anything."""
 
 import os
 import socket
