@@ -51,14 +51,15 @@ fn check_example(project: &Project) {
 fn run_debug_command(command: &[OsString], variables: &[(&str, &str)]) -> (Option<i32>, String) {
     let mut process = Command::new(&command[0]);
     process.args(&command[1..]).envs(variables.iter().copied());
-    // A fork by another test's thread may briefly hold the descriptor that wrote the runner.
+    // A fork by another test's thread may briefly hold the descriptor that wrote the runner. If a
+    // shell executes the runner, it reports that error itself.
     let output = loop {
         match process.output() {
-            Err(error) if error.kind() == std::io::ErrorKind::ExecutableFileBusy => {
-                std::thread::sleep(std::time::Duration::from_millis(10));
-            }
+            Err(error) if error.kind() == std::io::ErrorKind::ExecutableFileBusy => {}
+            Ok(output) if output.stderr.ends_with(b"Text file busy\n") => {}
             output => break output.unwrap(),
         }
+        std::thread::sleep(std::time::Duration::from_millis(10));
     };
     (
         output.status.code(),
