@@ -149,6 +149,8 @@ impl Supervisor {
                 || task::redirect_engine_output(settings.shows_output).is_err()
             {
                 libc::raise(libc::SIGKILL);
+                // If the signal was not delivered, the task must still not outlive its server.
+                libc::_exit(1);
             }
         }
         Ok(Fork::Child(writer))
