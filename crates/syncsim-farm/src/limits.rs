@@ -33,3 +33,13 @@ pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 pub const MAX_PAYLOAD_CONTENT_BYTES: usize = 128 << 20;
 /// The least memory that a worker may be configured with.
 pub const MIN_WORKER_MEMORY_BYTES: u64 = 64 << 20;
+/// The most gates of one campaign.
+pub const MAX_GATE_COUNT: usize = 64;
+/// The most seeds of one sample key that get a thorough judgement.
+pub const MAX_SAMPLE_COUNT: u32 = 256;
+/// The most sample keys of one judgement.
+pub const MAX_SAMPLE_KEY_COUNT: usize = 4;
+/// The largest conclusion of a judgement. The seed of a larger one is unjudged.
+pub const MAX_JUDGEMENT_BYTES: usize = 8 << 20;
+/// The most other machines that take part in one shrink, file check or judgement.
+pub const MAX_HELPER_MACHINE_COUNT: usize = 1024;

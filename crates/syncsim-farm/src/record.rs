@@ -1,4 +1,5 @@
-//! What workers report and the store saves: results, failed attempts and shrunk failures.
+//! What workers report and the store saves: results, failed attempts, shrunk failures and the
+//! results of gates.
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
@@ -8,8 +9,8 @@ use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::FailureGroupKey;
 
 use crate::document::Document;
-use crate::encoding::{core_value, since_version_2, since_version_3};
-use crate::id::{CampaignId, ExecutionId, MachineId};
+use crate::encoding::{core_value, since_version_2, since_version_3, since_version_5};
+use crate::id::{CampaignId, Digest, ExecutionId, GateIndex, MachineId};
 use crate::message::{Payload, TaskIndex};
 
 /// Records of one campaign from one worker. A resend is identical to the original.
@@ -36,6 +37,10 @@ pub struct RecordBatch {
     /// Only a task queue has outputs. The leader never saves a queue's batch.
     #[serde(default, with = "since_version_3")]
     pub outputs: Vec<(TaskIndex, Payload)>,
+    #[serde(default, with = "since_version_5")]
+    pub file_checks: Vec<FileCheckRecord>,
+    #[serde(default, with = "since_version_5")]
+    pub judgements: Vec<JudgementRecord>,
 }
 
 impl RecordBatch {
@@ -50,11 +55,18 @@ impl RecordBatch {
             cpu_micros: 0,
             machine_name: None,
             outputs: Vec::new(),
+            file_checks: Vec::new(),
+            judgements: Vec::new(),
         }
     }
 
     pub fn count_records(&self) -> usize {
-        self.results.len() + self.attempts.len() + self.shrinks.len() + self.outputs.len()
+        self.results.len()
+            + self.attempts.len()
+            + self.shrinks.len()
+            + self.outputs.len()
+            + self.file_checks.len()
+            + self.judgements.len()
     }
 }
 
@@ -73,12 +85,33 @@ pub struct ResultRecord {
     pub checkpoints: Checkpoints,
 }
 
-/// The two kinds of leased work.
+/// The kinds of leased work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TaskKind {
     Execute,
     Shrink,
+    /// Its lease and its attempts name the campaign's first seed.
+    CheckFiles(GateIndex),
+    Judge(GateIndex),
+    JudgeThoroughly(GateIndex),
+}
+
+impl TaskKind {
+    pub fn for_judgement(gate: GateIndex, is_thorough: bool) -> Self {
+        if is_thorough {
+            Self::JudgeThoroughly(gate)
+        } else {
+            Self::Judge(gate)
+        }
+    }
+
+    pub fn get_gate(self) -> Option<GateIndex> {
+        match self {
+            Self::Execute | Self::Shrink => None,
+            Self::CheckFiles(gate) | Self::Judge(gate) | Self::JudgeThoroughly(gate) => Some(gate),
+        }
+    }
 }
 
 /// A counted attempt that ended without a result. The store keeps it only while the task is pending.
@@ -99,7 +132,15 @@ pub struct AttemptRecord {
 impl AttemptRecord {
     /// Returns the ID of a worker's attempt whose lease was granted after `attempt_count` others.
     pub fn derive_id(seed: Seed, task: TaskKind, attempt_count: u8) -> ExecutionId {
-        ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(attempt_count))
+        // An ID must be unique only among the attempts of one task, so the gate is no part of it.
+        let kind_number = match task {
+            TaskKind::Execute => 0,
+            TaskKind::Shrink => 1,
+            TaskKind::CheckFiles(_) => 2,
+            TaskKind::Judge(_) => 3,
+            TaskKind::JudgeThoroughly(_) => 4,
+        };
+        ExecutionId(seed.0 << 16 | kind_number << 8 | u64::from(attempt_count))
     }
 
     /// Returns the `attempt_count` of [`Self::derive_id`], or `None` for any other ID.
@@ -122,6 +163,9 @@ pub struct ShrinkRecord {
     pub seed: Seed,
     pub execution_id: ExecutionId,
     pub result: ShrinkResult,
+    /// The other machines that have executed candidates. A discard of one repeats the shrink.
+    #[serde(default, with = "since_version_5")]
+    pub helper_machines: Vec<MachineId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,4 +180,53 @@ pub enum ShrinkResult {
     },
     /// Two executions of one plan differed. The seed's verdict changes to `nondeterminism`.
     Nondeterminism { message: String },
+}
+
+/// The end of a gate's file check. The first record is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCheckRecord {
+    pub gate: GateIndex,
+    /// The encoded file checks of `syncsim-triage`, of up to `MAX_PAYLOAD_BYTES`.
+    pub file_checks: Payload,
+    /// The other machines that have executed plans. A discard of one repeats the check.
+    pub helper_machines: Vec<MachineId>,
+}
+
+/// The end of a judgement. The first record with the current token is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JudgementRecord {
+    pub gate: GateIndex,
+    pub seed: Seed,
+    pub is_thorough: bool,
+    /// That of the lease's input.
+    pub token: Digest,
+    pub outcome: JudgementOutcome,
+    /// At most `MAX_SAMPLE_KEY_COUNT`. Those of a thorough judgement are ignored.
+    pub sample_keys: Vec<Digest>,
+    /// The other machines that have executed plans. A discard of one repeats the judgement.
+    pub helper_machines: Vec<MachineId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JudgementOutcome {
+    Concluded {
+        class: ConclusionClass,
+        /// A `syncsim_gate::Conclusion`.
+        conclusion: Document,
+    },
+    /// The judgement's error, the message of its last failed attempt, or the limit that it exceeds.
+    Unjudged(String),
+}
+
+/// What the store knows of a conclusion. It only counts them for the status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConclusionClass {
+    Known,
+    Explained,
+    Review,
+    New,
+    Regression,
+    Error,
 }

@@ -251,6 +251,9 @@ impl Backend for SimulatedBackend {
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
                     }
+                    Task::CheckFiles { .. } | Task::Judge { .. } => {
+                        unreachable!("no campaign has a gate")
+                    }
                     Task::Batch => task_queue::run_task(&job, &self.random),
                     Task::Shrink { .. } | Task::ShrinkHang => {
                         TaskOutcome::Shrink(shrink_seed(seed))

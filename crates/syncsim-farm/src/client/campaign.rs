@@ -31,29 +31,35 @@ impl FarmClient {
         idempotency_key: &str,
         spec: &CampaignSpec,
     ) -> Result<CampaignStatus, ClientError> {
-        spec.validate()?;
-        let idempotency_key = idempotency_key.to_owned();
-        let spec = Box::new(spec.clone());
-        self.call_for_status(Request::SubmitCampaign {
-            idempotency_key,
-            spec,
-        })
-        .await
+        self.call_for_status(&create_submission(idempotency_key, spec)?)
+            .await
     }
 
-    /// Uploads `blobs`, which are the build of `spec`, and submits the campaign. If the farm removes
-    /// the build in between, as a new leader may, it starts again.
+    /// Uploads `blobs`, which are the build of `spec`, and submits the campaign.
     pub async fn upload_and_submit(
         &self,
         idempotency_key: &str,
         spec: &CampaignSpec,
         blobs: &[Blob],
     ) -> Result<CampaignStatus, ClientError> {
+        self.upload_and_call(&[blobs], create_submission(idempotency_key, spec)?)
+            .await
+    }
+
+    /// Uploads `builds`, and sends the `request` that uses them. If the farm removes one in between, as
+    /// a new leader may, it starts again.
+    pub(super) async fn upload_and_call(
+        &self,
+        builds: &[&[Blob]],
+        request: Request,
+    ) -> Result<CampaignStatus, ClientError> {
         let mut remaining_round_count = MAX_SUBMISSION_ROUND_COUNT;
         loop {
-            self.upload_blobs(blobs).await?;
+            for blobs in builds {
+                self.upload_blobs(blobs).await?;
+            }
             remaining_round_count -= 1;
-            match self.submit_campaign(idempotency_key, spec).await {
+            match self.call_for_status(&request).await {
                 Err(ClientError::Farm(FarmError::NotFound(_))) if remaining_round_count > 0 => {}
                 result => return result,
             }
@@ -71,7 +77,7 @@ impl FarmClient {
         wait: Duration,
     ) -> Result<CampaignStatus, ClientError> {
         let wait_millis = wait.min(MAX_WAIT).as_millis() as u32;
-        self.call_for_status(Request::GetCampaign {
+        self.call_for_status(&Request::GetCampaign {
             campaign,
             wait_millis,
         })
@@ -82,7 +88,7 @@ impl FarmClient {
         &self,
         campaign: CampaignId,
     ) -> Result<CampaignStatus, ClientError> {
-        self.call_for_status(Request::CancelCampaign { campaign })
+        self.call_for_status(&Request::CancelCampaign { campaign })
             .await
     }
 
@@ -200,16 +206,28 @@ impl FarmClient {
         }
     }
 
-    async fn call_for_status(&self, request: Request) -> Result<CampaignStatus, ClientError> {
-        match self.call_leader(&request).await? {
+    pub(super) async fn call_for_status(
+        &self,
+        request: &Request,
+    ) -> Result<CampaignStatus, ClientError> {
+        match self.call_leader(request).await? {
             Response::Campaign(status) => Ok(*status),
             _ => Err(create_mismatch_error()),
         }
     }
 }
 
+fn create_submission(idempotency_key: &str, spec: &CampaignSpec) -> Result<Request, FarmError> {
+    spec.validate()?;
+    Ok(Request::SubmitCampaign {
+        idempotency_key: idempotency_key.to_owned(),
+        spec: Box::new(spec.clone()),
+        gate: None,
+    })
+}
+
 /// Returns the entries of all pages and the revision of the last one.
-async fn collect_pages<T, F: Future<Output = Result<Page<T>, ClientError>>>(
+pub(super) async fn collect_pages<T, F: Future<Output = Result<Page<T>, ClientError>>>(
     mut first: Seed,
     get_page: impl Fn(Seed) -> F,
 ) -> Result<(Vec<T>, u64), ClientError> {

@@ -4,6 +4,7 @@
 
 mod build;
 mod campaign;
+mod gate;
 mod provenance;
 mod task;
 mod timeline;
@@ -19,6 +20,7 @@ use futures_util::future::select_ok;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::campaign::CampaignExport;
+pub use self::gate::GateExport;
 pub use self::task::{PendingOutput, QueueClient, QueueError};
 use self::watermark::Watermark;
 use crate::config::{ClientConfig, ConfigError};

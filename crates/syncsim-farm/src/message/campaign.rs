@@ -9,13 +9,13 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
-use super::{BuildKey, FarmError, TaskIndex};
+use super::{BuildKey, FarmError, GateSpec, GateStatus, TaskIndex};
 use crate::document::Document;
 use crate::encoding::{
     ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
     since_version_5,
 };
-use crate::id::{CampaignId, Digest, SeedRange};
+use crate::id::{CampaignId, Digest, GateIndex, SeedRange};
 use crate::identity::TeamName;
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
 
@@ -196,7 +196,7 @@ pub enum CampaignState {
     /// Accepted, with no saved record, and no lease under the current leader.
     Queued,
     Running,
-    /// Every seed has a verdict and every shrink task has ended.
+    /// Every seed has a verdict and every shrink task has ended, as has the submission's gate.
     Complete,
     Canceled,
 }
@@ -268,6 +268,19 @@ pub struct CampaignStatus {
     /// Only this many of the first seeds can have a record.
     #[serde(default, with = "since_version_3")]
     pub recorded_seed_count: Option<u64>,
+    /// In the order of their indexes.
+    #[serde(default, with = "since_version_5")]
+    pub gates: Vec<GateStatus>,
+}
+
+impl CampaignStatus {
+    pub fn get_gate(&self, index: GateIndex) -> Option<&GateStatus> {
+        self.gates.get(usize::from(index.0))
+    }
+
+    pub fn find_gate(&self, spec: &GateSpec) -> Option<&GateStatus> {
+        self.gates.iter().find(|gate| gate.spec == *spec)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -307,6 +320,9 @@ pub struct SchedulingStatus {
     pub remaining_seconds: Option<f64>,
     #[serde(default, with = "since_version_5")]
     pub oversized_tasks: Option<OversizedTasks>,
+    /// The gates whose tasks no worker can run, each with the reason.
+    #[serde(default, with = "since_version_5")]
+    pub blocked_gates: Vec<(GateIndex, String)>,
 }
 
 /// The tasks that stay pending because they have not fitted into the largest worker.

@@ -10,9 +10,10 @@ use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload, Worker
 use crate::encoding::{
     ProtocolVersion, since_version_2, since_version_3, since_version_4, since_version_5,
 };
-use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
+use crate::id::{CampaignId, GateIndex, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{
-    MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_MESSAGE_BYTES, MAX_NAME_BYTES,
+    MAX_HELD_LEASE_COUNT, MAX_HELPER_MACHINE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT,
+    MAX_MESSAGE_BYTES, MAX_NAME_BYTES,
 };
 use crate::record::{RecordBatch, TaskKind};
 
@@ -84,6 +85,9 @@ pub struct WorkerState {
     /// For the campaigns' timelines. `None` from a worker of an earlier version.
     #[serde(default, with = "since_version_5")]
     pub activity: Option<WorkerActivity>,
+    /// The only `triage_version` of the gates that the worker can run, or 0 if it runs none.
+    #[serde(default, with = "since_version_5")]
+    pub triage_version: u32,
 }
 
 impl WorkerState {
@@ -142,11 +146,31 @@ impl ExchangeRequest {
             .any(|name| name.len() > MAX_NAME_BYTES)
         {
             format!("machine_name is longer than {MAX_NAME_BYTES} bytes")
+        } else if self.batches.iter().any(has_too_many_helpers) {
+            format!("a record has more than {MAX_HELPER_MACHINE_COUNT} helper_machines")
         } else {
             return Ok(());
         };
         Err(FarmError::InvalidRequest(message))
     }
+}
+
+fn has_too_many_helpers(batch: &RecordBatch) -> bool {
+    let shrinks = batch.shrinks.iter().map(|record| &record.helper_machines);
+    shrinks
+        .chain(
+            batch
+                .file_checks
+                .iter()
+                .map(|record| &record.helper_machines),
+        )
+        .chain(
+            batch
+                .judgements
+                .iter()
+                .map(|record| &record.helper_machines),
+        )
+        .any(|machines| machines.len() > MAX_HELPER_MACHINE_COUNT)
 }
 
 /// The wall time of some executions.
@@ -263,6 +287,10 @@ pub enum Task {
     ShrinkHang,
     /// Runs one task of a queue. The lease's seed is the task's index.
     Batch,
+    /// Checks the known failures of a gate. The lease's seed is the campaign's first.
+    CheckFiles { gate: GateIndex },
+    /// Judges the shrunk failure of the lease's seed.
+    Judge { gate: GateIndex, is_thorough: bool },
 }
 
 impl Task {
@@ -275,6 +303,8 @@ impl Task {
         match self {
             Self::Execute { .. } | Self::Batch => TaskKind::Execute,
             Self::Shrink { .. } | Self::ShrinkHang => TaskKind::Shrink,
+            Self::CheckFiles { gate } => TaskKind::CheckFiles(gate),
+            Self::Judge { gate, is_thorough } => TaskKind::for_judgement(gate, is_thorough),
         }
     }
 }
@@ -288,7 +318,7 @@ pub struct ExchangeResponse {
     pub campaigns: Vec<(CampaignId, CampaignSpec)>,
     /// Builds to download and start. Leases follow once the worker reports a build as ready.
     pub build_offers: Vec<BuildOffer>,
-    /// The input of each of `leases` whose task is `Batch`, and the state of each interrupted shrink task.
+    /// The input of each of `leases` whose task is `Batch` or that of a gate, and the state of each interrupted shrink task.
     #[serde(default, with = "since_version_3")]
     pub task_inputs: Vec<(LeaseId, Payload)>,
 }

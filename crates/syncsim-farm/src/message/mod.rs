@@ -8,6 +8,7 @@ mod campaign;
 mod exchange;
 mod export;
 mod farm;
+mod gate;
 mod provenance;
 mod task;
 mod timeline;
@@ -24,11 +25,12 @@ pub use self::campaign::*;
 pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
+pub use self::gate::*;
 pub use self::provenance::*;
 pub use self::task::*;
 pub use self::timeline::*;
-use crate::encoding::ProtocolVersion;
-use crate::id::{CampaignId, ClusterId, LogId, StoreId, WorkerId};
+use crate::encoding::{ProtocolVersion, since_version_5};
+use crate::id::{CampaignId, ClusterId, Digest, GateIndex, LogId, StoreId, WorkerId};
 use crate::identity::Identity;
 use crate::limits::MAX_WAIT;
 
@@ -59,10 +61,12 @@ pub enum Request {
     /// its team's. Answer: `BuildChunk`.
     GetBuildChunk { build: BuildDigest, index: u32 },
     /// A team that repeats an `idempotency_key` gets the existing campaign, or `InvalidRequest` if
-    /// the specification differs. Answer: `Campaign`.
+    /// the specification differs. A `gate` that it lacks is then added. Answer: `Campaign`.
     SubmitCampaign {
         idempotency_key: String,
         spec: Box<CampaignSpec>,
+        #[serde(default, with = "since_version_5")]
+        gate: Option<Box<GateSubmission>>,
     },
     /// Answers once the campaign has ended, or after `wait_millis`. Answer: `Campaign`.
     GetCampaign {
@@ -71,7 +75,7 @@ pub enum Request {
     },
     /// Lists one page of the team's campaigns from `first` on. Answer: `Campaigns`.
     ListCampaigns { first: CampaignId },
-    /// Has no effect on a campaign that has ended. Answer: `Campaign`.
+    /// Of a campaign that has ended, it only cancels the running gates. Answer: `Campaign`.
     CancelCampaign { campaign: CampaignId },
     /// Deletes a campaign that has ended. Answer: `Done`, also if the team has already deleted it.
     DeleteCampaign { campaign: CampaignId },
@@ -130,16 +134,49 @@ pub enum Request {
     ReadTimeline { campaign: CampaignId, offset: u64 },
     /// Lists one page of the connected workers from `first` on. Answer: `Workers`.
     ListWorkers { first: WorkerId },
+    /// Adds a gate to a campaign in any state. If the campaign has that gate, its canceled and
+    /// unjudged work starts again. Answer: `Campaign`.
+    AddGate {
+        campaign: CampaignId,
+        gate: Box<GateSubmission>,
+    },
+    /// Answers once the gate has ended, or after `wait_millis`. Answer: `Campaign`.
+    GetGate {
+        campaign: CampaignId,
+        gate: GateIndex,
+        wait_millis: u32,
+    },
+    /// Reads the inputs or file checks of one of the campaign's gates. Answer: `GateData`.
+    GetGateData {
+        campaign: CampaignId,
+        digest: Digest,
+    },
+    /// Lists the gate's final judgements from `first` on. Answer: `Judgements`.
+    ListJudgements {
+        campaign: CampaignId,
+        gate: GateIndex,
+        first: Seed,
+    },
 }
 
 impl Request {
     /// Returns the lowest version in which the request keeps its meaning.
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
+            Self::SubmitCampaign {
+                spec,
+                gate: Some(_),
+                ..
+            } => spec.protocol_version.max(ProtocolVersion(5)),
             Self::SubmitCampaign { spec, .. } => {
                 spec.protocol_version.max(ProtocolVersion::OLDEST_SUPPORTED)
             }
-            Self::ReadTimeline { .. } | Self::ListWorkers { .. } => ProtocolVersion(5),
+            Self::ReadTimeline { .. }
+            | Self::ListWorkers { .. }
+            | Self::AddGate { .. }
+            | Self::GetGate { .. }
+            | Self::GetGateData { .. }
+            | Self::ListJudgements { .. } => ProtocolVersion(5),
             Self::ListMachines { .. }
             | Self::SaveBlob(_)
             | Self::CommitBlobList(_)
@@ -171,7 +208,9 @@ impl Request {
     pub fn get_wait(&self) -> Duration {
         let wait_millis = match self {
             Self::Exchange(request) => request.worker.wait_millis,
-            Self::GetCampaign { wait_millis, .. } => *wait_millis,
+            Self::GetCampaign { wait_millis, .. } | Self::GetGate { wait_millis, .. } => {
+                *wait_millis
+            }
             Self::ExchangeTasks(request) => request.wait_millis,
             _ => 0,
         };
@@ -188,6 +227,9 @@ impl Request {
             | Self::GetLogTerm { .. }
             | Self::GetNodeProgress
             | Self::GetEnabledVersion => true,
+            Self::GetGateData { .. } => {
+                matches!(identity, Identity::Worker | Identity::Client { .. })
+            }
             Self::GetBuild { .. } | Self::GetBuildChunk { .. } => {
                 !matches!(identity, Identity::Operator)
             }
@@ -209,6 +251,9 @@ impl Request {
             | Self::ListConclusions { .. }
             | Self::ReadTimeline { .. }
             | Self::ListWorkers { .. }
+            | Self::AddGate { .. }
+            | Self::GetGate { .. }
+            | Self::ListJudgements { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
     }
@@ -238,6 +283,8 @@ pub enum Response {
     EnabledVersion(ProtocolVersion),
     Timeline(TimelinePage),
     Workers(WorkerPage),
+    GateData(Payload),
+    Judgements(Page<JudgementEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

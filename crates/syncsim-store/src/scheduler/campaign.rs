@@ -350,6 +350,11 @@ impl Campaign {
             TaskKind::Execute => Task::Execute {
                 is_first: run.is_first,
             },
+            TaskKind::CheckFiles(gate) => Task::CheckFiles { gate },
+            TaskKind::Judge(gate) | TaskKind::JudgeThoroughly(gate) => Task::Judge {
+                gate,
+                is_thorough: kind == TaskKind::JudgeThoroughly(gate),
+            },
             TaskKind::Shrink if run.class.is_hang => Task::ShrinkHang,
             TaskKind::Shrink => Task::Shrink {
                 is_early: run.class.is_urgent,

@@ -3,16 +3,20 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm::id::{CampaignId, MachineId, SeedRange, WorkerId};
+use syncsim_farm::id::{CampaignId, GateIndex, MachineId, SeedRange, WorkerId};
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::{BuildManifest, CampaignSpec, HeldLease};
+use syncsim_farm::message::{BuildManifest, CampaignSpec, Environment, HeldLease};
+use syncsim_farm::record::TaskKind;
 use syncsim_farm::verdict::{Evidence, decide_verdict};
 use syncsim_runner::AttemptFailureCause;
 
 /// A change of the committed state. Events state absolute values, so repeating one has no effect.
 ///
 /// A new leader sends `CampaignAdded` for each campaign that has not ended, then one event for each
-/// range of seeds with a verdict, each pending seed with a record and each pending shrink task.
+/// range of seeds with a verdict, each pending seed with a record and each pending shrink task. It
+/// then sends `GateAdded` for each running gate, and one event for each of that gate's pending tasks.
+///
+/// A campaign that has ended is added too, with all seeds decided, for as long as it has a running gate.
 #[derive(Clone, Debug, PartialEq)]
 pub enum SchedulerEvent {
     /// Every seed starts as pending, without records.
@@ -20,7 +24,7 @@ pub enum SchedulerEvent {
         campaign: CampaignId,
         definition: Box<CampaignDefinition>,
     },
-    /// The campaign is complete, canceled or deleted.
+    /// The campaign is complete, canceled or deleted, and has no running gate.
     CampaignRemoved {
         campaign: CampaignId,
     },
@@ -43,6 +47,29 @@ pub enum SchedulerEvent {
     },
     ShrinkEnded {
         campaign: CampaignId,
+        seed: Seed,
+    },
+    /// The gate is running. It starts without tasks.
+    GateAdded {
+        campaign: CampaignId,
+        gate: GateIndex,
+        definition: Box<GateDefinition>,
+    },
+    /// The gate is complete or canceled. That ends its tasks.
+    GateRemoved {
+        campaign: CampaignId,
+        gate: GateIndex,
+    },
+    /// A task of a gate can run, or has a new failed attempt and is still pending.
+    GateTaskPending {
+        campaign: CampaignId,
+        kind: TaskKind,
+        seed: Seed,
+        attempts: AttemptCounts,
+    },
+    GateTaskEnded {
+        campaign: CampaignId,
+        kind: TaskKind,
         seed: Seed,
     },
     /// An earlier leader has saved this lease. Only a new leader sends it, after the campaign's seeds.
@@ -76,6 +103,13 @@ pub struct CampaignDefinition {
     pub manifest: BuildManifest,
     /// For a task queue, the newest campaign of its team. The queue has the discards of that campaign.
     pub last_team_campaign: Option<CampaignId>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct GateDefinition {
+    pub triage_version: u32,
+    /// The baseline and the fixed build, without duplicates and without the campaign's own build.
+    pub builds: Vec<(BuildManifest, Environment)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -123,6 +123,10 @@ impl Scheduler {
             SchedulerEvent::ShrinkEnded { campaign, seed } => {
                 self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
             }
+            SchedulerEvent::GateAdded { .. }
+            | SchedulerEvent::GateRemoved { .. }
+            | SchedulerEvent::GateTaskPending { .. }
+            | SchedulerEvent::GateTaskEnded { .. } => {}
             SchedulerEvent::LeaseInherited(saved) => self.inherit_lease(saved, now),
             SchedulerEvent::MachineDiscarded {
                 machine,

@@ -26,7 +26,10 @@ pub(super) const fn get_work_policy(kind: TaskKind) -> WorkPolicy {
             execution_count: 1,
             is_preemptible: false,
         },
-        TaskKind::Shrink => WorkPolicy {
+        TaskKind::Shrink
+        | TaskKind::CheckFiles(_)
+        | TaskKind::Judge(_)
+        | TaskKind::JudgeThoroughly(_) => WorkPolicy {
             index: 1,
             execution_count: 50,
             is_preemptible: true,

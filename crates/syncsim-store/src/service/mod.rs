@@ -163,7 +163,15 @@ impl RequestContext<'_> {
             Request::SubmitCampaign {
                 idempotency_key,
                 spec,
+                gate: None,
             } => self.submit_campaign(idempotency_key, *spec).await,
+            Request::SubmitCampaign { .. }
+            | Request::AddGate { .. }
+            | Request::GetGate { .. }
+            | Request::GetGateData { .. }
+            | Request::ListJudgements { .. } => {
+                Err(FarmError::Refused("this store runs no gate".to_owned()))
+            }
             Request::GetCampaign {
                 campaign,
                 wait_millis,

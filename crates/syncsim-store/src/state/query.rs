@@ -70,6 +70,7 @@ impl Rows {
             coverage: self.get_coverage(id)?,
             scheduling: None,
             has_provenance: campaign.has_provenance,
+            gates: Vec::new(),
         })
     }
 

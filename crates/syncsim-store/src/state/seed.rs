@@ -336,6 +336,8 @@ impl SeedState {
         let is_pending = match attempt.task {
             TaskKind::Execute => self.slot.verdict.is_none(),
             TaskKind::Shrink => detail.shrink == ShrinkState::Pending,
+            // A gate's tasks have rows of their own.
+            TaskKind::CheckFiles(_) | TaskKind::Judge(_) | TaskKind::JudgeThoroughly(_) => false,
         };
         let is_resend = |known: &AttemptRecord| {
             (known.task, known.execution_id) == (attempt.task, attempt.execution_id)

@@ -121,6 +121,7 @@ fn add_record(batch: &mut RecordBatch, seed: Seed, kind: u8, number: u8) {
         location: None,
     };
     let create_shrink = |result| ShrinkRecord {
+        helper_machines: Vec::new(),
         seed,
         execution_id,
         result,

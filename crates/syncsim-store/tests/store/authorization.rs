@@ -14,6 +14,7 @@ async fn roles_and_teams_are_enforced() {
     let campaign = farm.submit_campaign("key", 0, 1).await;
     let other_client = create_client(&farm.get_team_access("second"));
     let submission = Request::SubmitCampaign {
+        gate: None,
         idempotency_key: "other".into(),
         spec: Box::new(farm.create_spec(0, 1).await),
     };

@@ -61,6 +61,7 @@ async fn collect_answers(client: &FarmClient, build: &[Blob]) -> Vec<String> {
             Request::SaveBlob(manifest.clone()),
             Request::CommitBuild(manifest),
             Request::SubmitCampaign {
+                gate: None,
                 idempotency_key: "key".into(),
                 spec: Box::new(create_spec(build, 0, 1)),
             },

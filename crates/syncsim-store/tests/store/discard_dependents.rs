@@ -21,6 +21,7 @@ async fn discard_machine(farm: &TestFarm, name: &str) {
 
 async fn save_shrink(farm: &TestFarm, campaign: CampaignId, seed: u64, result: ShrinkResult) {
     let record = ShrinkRecord {
+        helper_machines: Vec::new(),
         seed: Seed(seed),
         execution_id: ExecutionId(100),
         result,

@@ -40,6 +40,7 @@ pub fn create_attempt(seed: u64, execution_id: u64, task: TaskKind) -> AttemptRe
 
 async fn save_shrink(farm: &TestFarm, campaign: CampaignId, seed: u64, result: ShrinkResult) {
     let record = ShrinkRecord {
+        helper_machines: Vec::new(),
         seed: Seed(seed),
         execution_id: ExecutionId(100),
         result,

@@ -341,8 +341,8 @@ fn call_executor(
                 .map(TaskOutcome::Attempt);
         }
         Task::Shrink { .. } => shrink_host.run_shrink(executor, job, source)?,
-        Task::Batch => {
-            let message = "the lease of a queue's task has no input";
+        Task::Batch | Task::CheckFiles { .. } | Task::Judge { .. } => {
+            let message = "the lease of a queue's or gate's task has no input";
             return Err(ExecutorError::Host(message.to_owned()));
         }
         Task::ShrinkHang => shrink_hang(&mut executor.lock_executor(), source, job.limits)?,

@@ -249,6 +249,7 @@ fn add_shrink(
         return add_attempt(batch, lease, seed, attempt);
     }
     batch.shrinks.push(ShrinkRecord {
+        helper_machines: Vec::new(),
         seed,
         execution_id,
         result,

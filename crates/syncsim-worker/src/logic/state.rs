@@ -193,6 +193,7 @@ impl WorkerLogic {
         });
         self.sent_shortage_count = self.memory_shortages.len().min(MAX_HELD_LEASE_COUNT);
         let mut worker = WorkerState {
+            triage_version: 0,
             id: self.id,
             sequence: self.sequence,
             machine: self.options.machine,

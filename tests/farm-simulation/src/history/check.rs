@@ -33,6 +33,7 @@ impl Record {
                 Request::SubmitCampaign {
                     idempotency_key,
                     spec,
+                    ..
                 },
                 Ok(Response::Campaign(status)),
             ) => {

@@ -82,6 +82,7 @@ impl IdleFarm {
         let request = Request::SubmitCampaign {
             idempotency_key: "race".into(),
             spec: Box::new(self.spec.clone()),
+            gate: None,
         };
         match self.client.call_store(store_id, &request).await? {
             Response::Campaign(status) => Ok(status.overview.id),

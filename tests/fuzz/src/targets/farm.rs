@@ -140,6 +140,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::CommitBuild(manifest),
         Request::SubmitCampaign {
             idempotency_key: "key".into(),
+gate: None,
             spec: Box::new(CampaignSpec {
                 build,
                 ..create_spec()
@@ -340,6 +341,7 @@ fn create_batch() -> RecordBatch {
         checkpoints: Default::default(),
     });
     batch.shrinks.push(ShrinkRecord {
+helper_machines: Vec::new(),
         seed: failure.seed,
         execution_id: Default::default(),
         result: ShrinkResult::Shrunk {

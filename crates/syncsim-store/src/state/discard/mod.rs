@@ -61,6 +61,17 @@ impl Rows {
         )
     }
 
+    /// Returns whether `campaign` accepts no work of `machine`, which has helped another one.
+    pub(super) fn is_machine_discarded(
+        &self,
+        campaign: CampaignId,
+        machine: MachineId,
+    ) -> Result<bool, StoreError> {
+        let mut batch = RecordBatch::new(campaign, machine);
+        batch.machine_name = self.get(&key::encode_machine(key::MACHINE_NAMES, machine))?;
+        self.is_discarded(&batch)
+    }
+
     pub fn has_pending_discard(&self) -> Result<bool, StoreError> {
         Ok(self.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?.is_some())
     }
