@@ -72,8 +72,15 @@ One seed each of the probes, Yjs and Hocuspocus kept its trace hash on Node 20, 
 An object of Node to which no export, no class in a module's scope and no listed instance leads is not guarded. Neither is the content of a `Map` or a closure inside Node.
 The test `write_of_a_node_reaches_no_other_node` has 76 signals, the marking of about 4,500 objects, and random writes between collections.
 
-### Open leak
+### Asynchronous contexts
 
-Node 20 keeps one list of all enabled `AsyncLocalStorage` instances, and copies the store of each to every new asynchronous resource. A store that `enterWith` sets at a node's start outlives that handler, probably on the resource of the
-host's request loop. Another node then finds it among the symbol-keyed properties of its own resources, although no `getStore` of that node returns it. The known issue is `javascript_async_store_reaches_other_node`.
-A fix could skip `_propagate` for the instances of other processes. Node 24 has another implementation, which was not examined.
+Node 20 keeps one list of all enabled `AsyncLocalStorage` instances, and copies the store of each to every new asynchronous resource. The task that first loaded `node:async_hooks` ran on the resource of the
+host's request loop, so a store of `enterWith` stayed there, and other nodes found it among the symbol-keyed properties of their resources. Each instance's symbol and one counter of IDs were shared too.
+
+| Option | Result |
+| --- | --- |
+| Skip `_propagate` for the instances of other processes | Not built. It depends on internals that Node 24 has replaced. |
+| An implementation on `v8.promiseHooks` alone | Not built. Node's HTTP parser and agent restore a context through Node's own resources. |
+| The host's own classes over one instance of Node's, whose store is an opaque key | Chosen. Each task starts without stores, and the counter of IDs is a `Setting`. |
+
+A node can still see, from the symbols of a promise, whether any node has set a store, but no value and no count.

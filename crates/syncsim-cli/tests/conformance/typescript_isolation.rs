@@ -95,6 +95,13 @@ fn write_of_a_node_reaches_no_other_node() {
 }
 
 #[test]
+fn async_stores_and_ids_reach_no_other_node() {
+    for time in ["start", "later"] {
+        assert_private_signals(CodeSharing::Never, "async_hooks", time, 4);
+    }
+}
+
+#[test]
 fn freezing_a_class_of_node_is_unsupported() {
     let options = [("signal", "host_freeze")];
     let mut executor = SIGNALS.start_executor(&options).unwrap();

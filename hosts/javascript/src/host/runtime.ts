@@ -5,7 +5,7 @@ import { constants } from "node:os";
 import { format } from "node:util";
 
 import type { Contract } from "../contract.js";
-import { bindAsyncContext } from "./async-context.js";
+import { bindAsyncContext, clearAsyncStores } from "./async-context.js";
 import type { Platform } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { channel } from "./channel.js";
@@ -117,6 +117,8 @@ export class Runtime implements Handler {
   isDetached = false;
   /** The permissions that a new file or directory does not get. */
   umask = 0o22;
+  /** The ID of this process's newest `AsyncResource`. */
+  lastAsyncId = 1;
 
   #startMicros: number | undefined;
   #requestId = 0;
@@ -205,6 +207,7 @@ export class Runtime implements Handler {
       enterRealm(task.global ?? this.pageGlobal);
       try {
         // `AsyncLocalStorage.enterWith` must not affect later tasks.
+        clearAsyncStores();
         bindAsyncContext(task.run)();
       } catch (error) {
         this.reportException(error);

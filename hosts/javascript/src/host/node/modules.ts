@@ -17,6 +17,7 @@ import type { Runtime } from "../runtime.js";
 import { ignoreComparedRealms } from "../shared-classes.js";
 import { adoptResults } from "../web/language.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
+import { AsyncLocalStorage, AsyncResource } from "./async-hooks.js";
 import { createCryptoExports } from "./crypto.js";
 import { createDiagnosticsExports } from "./diagnostics-channel.js";
 import { loadZlib } from "./lazy-zlib.js";
@@ -30,7 +31,6 @@ const PURE_MODULES = new Set([
 ]);
 /** In the other modules, the functions whose results depend on their arguments only. */
 const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
-  async_hooks: /^Async/,
   buffer: /^(?!resolveObjectURL$)/,
   crypto:
     /^(create(Hash|Hmac|Cipheriv|Decipheriv|Verify|(Secret|Public|Private)Key)|Hash|Hmac|KeyObject|hash|getHashes|timingSafeEqual|(pbkdf2|scrypt|hkdf)Sync)$/,
@@ -115,6 +115,7 @@ const styleTextForLog: typeof styleText = (format, text, options) => {
 
 /** The exports that the simulation provides in place of Node's. */
 const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object>> = {
+  async_hooks: () => ({ AsyncLocalStorage, AsyncResource }),
   buffer: () => ({ Blob, Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
   crypto: createCryptoExports,
   diagnostics_channel: createDiagnosticsExports,
@@ -213,7 +214,7 @@ export function getGuardedModule(name: string): object {
 
 function createModule(realm: RealmServices, name: string): object {
   if (name === "process" || name === "console") return realm.global[name];
-  if (name === "async_hooks") enableAsyncContexts();
+  if (name === "async_hooks") changeHostObjects(enableAsyncContexts);
   const exports = getGuardedModule(name);
   if (PURE_MODULES.has(name)) return exports;
   const [parent = "", child] = name.split("/");

@@ -1,5 +1,6 @@
 // Each client writes the signals in turn, and logs whether it has seen another's or lost its own.
 
+import { checkAsyncSignals, enterBackendStore } from "./async-hooks.js";
 import { checkFirstUseSignals, startHttpServer } from "./first-use.js";
 import { markReachableObjects } from "./reachable-objects.js";
 import { writeRandomly } from "./random-writes.js";
@@ -48,6 +49,7 @@ export default {
   contract: { editKinds: ["add"], acknowledgementLevels: [], survivedFaults: [] },
   startBackend(node) {
     if (node.options.signal === "first_use") startHttpServer();
+    if (node.options.signal === "async_hooks") enterBackendStore();
   },
   startClient(node) {
     const { signal, time } = node.options;
@@ -57,6 +59,8 @@ export default {
       runInTurn(() => checkReachableObjects(node));
     } else if (signal === "first_use") {
       runInTurn(() => checkFirstUseSignals(node));
+    } else if (signal === "async_hooks") {
+      runInTurn(() => checkAsyncSignals(node));
     } else if (signal === "reflection") {
       runInTurn(() => describeReflection().forEach((line) => console.log(JSON.stringify(line))));
     } else if (signal === "visible_sharing") {
