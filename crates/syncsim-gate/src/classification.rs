@@ -72,7 +72,7 @@ impl VariantCounts {
         }
         let other_build = match build {
             BuildRole::Current => BuildRole::Baseline,
-            BuildRole::Baseline => BuildRole::Current,
+            BuildRole::Baseline | BuildRole::Fixed => BuildRole::Current,
         };
         let other = executor.execute_plan(other_build, plan, None)?;
         match (build, compare_result(other.as_ref(), violation)) {

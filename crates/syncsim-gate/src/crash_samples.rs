@@ -12,7 +12,7 @@ use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
-use syncsim_shrink::Recording;
+use syncsim_shrink::{EngineHost, Recording, hash_plan};
 
 use crate::conclusion::CheckedEdits;
 use crate::execution::{BuildRole, GateError, PlanExecutor};
@@ -65,11 +65,15 @@ pub(crate) fn has_similar_words(first: &CrashMessage, second: &CrashMessage) -> 
         })
 }
 
-/// An executor that keeps the message of every crash.
+/// An executor that keeps the message of every crash, and executes no plan twice on the baseline or the fixed build.
 pub(crate) struct CrashRecorder<'a> {
     executor: &'a mut dyn PlanExecutor,
     /// By [`BuildRole`].
-    samples: [BTreeMap<CallSite, SiteSamples>; 2],
+    samples: [BTreeMap<CallSite, SiteSamples>; 3],
+    /// By the plan's hash. The current build has none, because a shrink verifies its result by executing it twice.
+    results: BTreeMap<(BuildRole, u128), Option<ExecutionResult>>,
+    /// The hashes of the plans whose crash on the current build is in `samples`.
+    sampled_plans: BTreeSet<u128>,
 }
 
 impl<'a> CrashRecorder<'a> {
@@ -77,7 +81,15 @@ impl<'a> CrashRecorder<'a> {
         Self {
             executor,
             samples: Default::default(),
+            results: BTreeMap::new(),
+            sampled_plans: BTreeSet::new(),
         }
+    }
+
+    /// Takes a result of the current build from the campaign, so that no search for a message repeats it.
+    pub fn add_current_failure(&mut self, plan: &Plan, violation: &Violation) {
+        self.add_sample(BuildRole::Current, plan, violation);
+        self.sampled_plans.insert(hash_plan(plan));
     }
 
     fn add_sample(&mut self, build: BuildRole, plan: &Plan, violation: &Violation) {
@@ -176,13 +188,15 @@ impl<'a> CrashRecorder<'a> {
         builds: &[BuildRole],
         is_found: impl Fn(&Self, bool) -> bool,
     ) -> Result<bool, GateError> {
-        self.add_sample(BuildRole::Current, plans[0], violation);
+        self.add_current_failure(plans[0], violation);
         for &build in builds {
             for plan in plans {
                 if is_found(self, false) {
                     return Ok(true);
                 }
-                self.execute_plan(build, plan, None)?;
+                if build != BuildRole::Current || self.sampled_plans.insert(hash_plan(plan)) {
+                    self.execute_plan(build, plan, None)?;
+                }
             }
         }
         let mut has_variants = false;
@@ -209,7 +223,13 @@ impl PlanExecutor for CrashRecorder<'_> {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
+        let key =
+            (build != BuildRole::Current && recording.is_none()).then(|| (build, hash_plan(plan)));
+        if let Some(result) = key.and_then(|key| self.results.get(&key)) {
+            return Ok(result.clone());
+        }
         let result = self.executor.execute_plan(build, plan, recording)?;
+        self.results.extend(key.map(|key| (key, result.clone())));
         if let Some(Outcome::Fail(violation)) = result.as_ref().map(|result| &result.outcome) {
             self.add_sample(build, plan, violation);
         }
@@ -220,8 +240,16 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.get_contract()
     }
 
-    fn has_baseline(&self) -> bool {
-        self.executor.has_baseline()
+    fn get_host(&self) -> EngineHost {
+        self.executor.get_host()
+    }
+
+    fn has_build(&self, build: BuildRole) -> bool {
+        self.executor.has_build(build)
+    }
+
+    fn has_checked_edits(&self, edits: CheckedEdits) -> bool {
+        self.executor.has_checked_edits(edits)
     }
 
     fn set_last_stage(&mut self, stage: Option<Stage>) {

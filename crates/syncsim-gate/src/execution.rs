@@ -1,4 +1,4 @@
-//! What the gate needs from a machine or a farm: results of plans on two builds.
+//! What the gate needs from a machine or a farm: results of plans on up to three builds.
 
 use syncsim_core::contract::Contract;
 use syncsim_core::id::NodeId;
@@ -8,19 +8,18 @@ use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
-use syncsim_shrink::Recording;
+use syncsim_shrink::{EngineHost, Recording};
 
 use crate::conclusion::CheckedEdits;
 
-/// The fixed cost of an execution, in events.
-const WORK_PER_EXECUTION: u64 = 2_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BuildRole {
     /// The build of the campaign.
     Current,
     /// The last build that the team accepted.
     Baseline,
+    /// The current build with the known bugs fixed.
+    Fixed,
 }
 
 /// Why a seed has no conclusion. It says nothing about the seed's failure.
@@ -34,6 +33,16 @@ pub enum GateError {
     Runner(#[from] RunnerError),
 }
 
+impl GateError {
+    /// Returns true if another machine or a later attempt may have a result.
+    pub fn is_host_fault(&self) -> bool {
+        !matches!(
+            self,
+            Self::Nondeterministic(_) | Self::Runner(RunnerError::InvalidInput(_))
+        )
+    }
+}
+
 /// Executes plans. A result is `None` only if the build's contract or release excludes the plan. A failed attempt
 /// must be retried or become an error. The result of a plan that hangs or exceeds its memory limit
 /// repeatedly has that harness error, and no events.
@@ -41,7 +50,27 @@ pub trait PlanExecutor {
     /// Returns the contract of the current build.
     fn get_contract(&self) -> Contract;
 
-    fn has_baseline(&self) -> bool;
+    /// Returns the host of the current build.
+    fn get_host(&self) -> EngineHost {
+        EngineHost::Linked
+    }
+
+    fn has_build(&self, build: BuildRole) -> bool;
+
+    fn has_baseline(&self) -> bool {
+        self.has_build(BuildRole::Baseline)
+    }
+
+    /// Returns true if an oracle of the current build would have noticed the loss of one of `edits`.
+    fn has_checked_edits(&self, edits: CheckedEdits) -> bool {
+        edits.checked_edit_count > 0
+    }
+
+    /// Returns the cost of an execution in events, with its fixed cost. It is the unit of the budgets.
+    fn compute_work(&self, plan: &Plan, result: Option<&ExecutionResult>) -> u64 {
+        let event_count = result.map_or(0, |result| result.event_count);
+        self.get_host().compute_work(plan, event_count)
+    }
 
     /// Later executions on the current build end after `stage`, or have all stages if it is `None`.
     fn set_last_stage(&mut self, stage: Option<Stage>);
@@ -82,9 +111,16 @@ pub trait PlanExecutor {
     fn replace_predictions(&mut self, _predictions: &[Plan]) {}
 }
 
-/// Returns the cost of an execution in events, the unit of every budget.
-pub(crate) fn compute_work(result: Option<&ExecutionResult>) -> u64 {
-    WORK_PER_EXECUTION + result.map_or(0, |result| result.event_count)
+/// Returns true if `result` is a pass, or if it is vacuous because `plan` has no edit.
+pub(crate) fn is_pass(plan: &Plan, result: Option<&ExecutionResult>) -> bool {
+    match result.map(|result| &result.outcome) {
+        Some(Outcome::Pass) => true,
+        Some(Outcome::HarnessError(error)) => {
+            error.reason == HarnessErrorReason::VacuousExecution
+                && plan.steps.iter().all(|it| it.action.get_edit().is_none())
+        }
+        _ => false,
+    }
 }
 
 /// How the result of a plan compares with a failure that it had on another build.

@@ -14,7 +14,7 @@ use syncsim_runner::failure::{
 use crate::crash_samples::{CrashRecorder, has_similar_words};
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
-    has_same_symptom,
+    has_same_symptom, is_pass,
 };
 use crate::variants::VariantSearch;
 
@@ -41,7 +41,7 @@ impl From<&Failure> for SeedKey {
 }
 
 /// A committed file.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedFailure {
     /// Relative to the directory of known failures.
     pub name: String,
@@ -109,8 +109,40 @@ fn is_similar_failure(first: &Violation, second: &Violation) -> bool {
         && messages.is_none_or(|(first, second)| has_similar_words(&first, &second))
 }
 
-/// Executes the plan of `file` on the current build. It is a known failure if the status is `Failing`.
+/// What a committed file does on the builds of a gate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCheck {
+    pub status: SavedPlanStatus,
+    /// It is present if `status` is `Failing`.
+    pub known_failure: Option<KnownFailure>,
+    /// There is a fixed build, and it does not pass the file's plan or the variant that stands for it.
+    pub fails_with_fix: bool,
+}
+
 pub fn check_saved_failure(
+    executor: &mut dyn PlanExecutor,
+    file: &SavedFailure,
+) -> Result<FileCheck, GateError> {
+    let (status, known_failure) = find_known_failure(executor, file)?;
+    let mut fails_with_fix = false;
+    if executor.has_build(BuildRole::Fixed) {
+        let mut plans = vec![&file.failure.plan];
+        plans.extend(known_failure.as_ref().map(|known| &known.failure.plan));
+        plans.dedup();
+        for plan in plans {
+            let result = executor.execute_plan(BuildRole::Fixed, plan, None)?;
+            fails_with_fix |= !is_pass(plan, result.as_ref());
+        }
+    }
+    Ok(FileCheck {
+        status,
+        known_failure,
+        fails_with_fix,
+    })
+}
+
+/// Executes the plan of `file` on the current build. It is a known failure if the status is `Failing`.
+fn find_known_failure(
     executor: &mut dyn PlanExecutor,
     file: &SavedFailure,
 ) -> Result<(SavedPlanStatus, Option<KnownFailure>), GateError> {

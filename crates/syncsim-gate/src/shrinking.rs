@@ -7,12 +7,13 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_runner::failure::{CallSite, CrashMessage, ShrinkStatus, ShrunkFailure};
-use syncsim_shrink::Recording;
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{
+    CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, ShrinkState, resume_shrink,
+};
 
 use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
-    find_harness_error, find_violation,
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_harness_error,
+    find_violation,
 };
 
 /// Ends the details of a failure whose plan a shrink without the baseline could turn into that of a known bug.
@@ -31,6 +32,7 @@ pub fn is_shrunk_against_baseline(failure: &ShrunkFailure) -> bool {
 
 struct Candidates<'a> {
     executor: &'a mut dyn PlanExecutor,
+    build: BuildRole,
     absent_on_baseline: Option<&'a Violation>,
     /// Returns false for a failure that a candidate must not have.
     is_allowed: &'a dyn Fn(&Violation) -> bool,
@@ -46,7 +48,9 @@ impl CandidateExecutor for Candidates<'_> {
     }
 
     fn set_last_stage(&mut self, stage: Stage) {
-        self.executor.set_last_stage(Some(stage));
+        if self.build == BuildRole::Current {
+            self.executor.set_last_stage(Some(stage));
+        }
     }
 
     fn execute_candidate(
@@ -57,10 +61,10 @@ impl CandidateExecutor for Candidates<'_> {
         if self.remaining_work == 0 {
             return Ok(None);
         }
-        let mut result = (self.executor).execute_plan(BuildRole::Current, plan, recording)?;
+        let mut result = self.executor.execute_plan(self.build, plan, recording)?;
         self.remaining_work = self
             .remaining_work
-            .saturating_sub(compute_work(result.as_ref()));
+            .saturating_sub(self.executor.compute_work(plan, result.as_ref()));
         if let Some(result) = &mut result
             && find_violation(Some(result)).is_some_and(|it| !(self.is_allowed)(it))
         {
@@ -84,14 +88,14 @@ impl CandidateExecutor for Candidates<'_> {
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
         self.executor.set_last_stage(None);
-        self.executor.execute_plan(BuildRole::Current, plan, None)
+        self.executor.execute_plan(self.build, plan, None)
     }
 
     fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
-        match self.remaining_work {
-            0 => 0,
-            _ => self.executor.count_predictions(plan),
+        if self.remaining_work == 0 || self.build != BuildRole::Current {
+            return 0;
         }
+        self.executor.count_predictions(plan)
     }
 
     fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
@@ -99,19 +103,23 @@ impl CandidateExecutor for Candidates<'_> {
     }
 }
 
-/// Shrinks `plan`, which fails on the current build.
+/// Shrinks `plan`, which fails on `build` with `result`.
 pub(crate) fn shrink_failure(
     executor: &mut dyn PlanExecutor,
+    build: BuildRole,
     plan: &Plan,
+    result: &ExecutionResult,
 ) -> Result<ShrunkFailure, GateError> {
     run_shrinker(
         &mut Candidates {
             executor,
+            build,
             absent_on_baseline: None,
             is_allowed: &|_| true,
             remaining_work: u64::MAX,
         },
         plan,
+        ShrinkState::from_original_result(plan, result),
     )
 }
 
@@ -125,11 +133,12 @@ pub(crate) fn shrink_difference(
 ) -> Result<ShrunkFailure, GateError> {
     let mut candidates = Candidates {
         executor,
+        build: BuildRole::Current,
         absent_on_baseline: Some(violation),
         is_allowed: &|_| true,
         remaining_work: budget,
     };
-    let mut failure = run_shrinker(&mut candidates, plan)?;
+    let mut failure = run_shrinker(&mut candidates, plan, ShrinkState::default())?;
     if candidates.remaining_work == 0 {
         failure.status = ShrinkStatus::Partial;
     }
@@ -153,17 +162,26 @@ pub(crate) fn shrink_crash(
     };
     let mut candidates = Candidates {
         executor,
+        build: BuildRole::Current,
         absent_on_baseline: None,
         is_allowed,
         remaining_work: u64::MAX,
     };
-    let mut failure = run_shrinker(&mut candidates, plan)?;
+    let mut failure = run_shrinker(&mut candidates, plan, ShrinkState::default())?;
     failure.violation.details.push(CALL_SITE_NOTE.to_owned());
     Ok(failure)
 }
 
-fn run_shrinker(candidates: &mut Candidates<'_>, plan: &Plan) -> Result<ShrunkFailure, GateError> {
-    match shrink_plan(candidates, plan, ShrinkOptions::default())? {
+fn run_shrinker(
+    candidates: &mut Candidates<'_>,
+    plan: &Plan,
+    state: ShrinkState,
+) -> Result<ShrunkFailure, GateError> {
+    let options = ShrinkOptions {
+        host: candidates.executor.get_host(),
+        ..ShrinkOptions::default()
+    };
+    match resume_shrink(candidates, plan, options, state)? {
         ShrinkOutcome::Shrunk(failure) => Ok(*failure),
         ShrinkOutcome::Nondeterministic { message } => Err(GateError::Nondeterministic(message)),
     }

@@ -2,11 +2,31 @@
 //!
 //! The shrinker renumbers, weakens and adds steps, so they are matched by kind and not by ID.
 
+use std::collections::BTreeSet;
+
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::Witness;
 
 /// Ten minutes, in which heartbeat timeouts and retries still happen.
 const MAX_GAP_MICROS: u64 = 600_000_000;
+/// A plan that passes with less than this share of its edits has shown too little.
+const MIN_REMAINING_EDIT_PERCENT: usize = 25;
+
+/// Returns true if `plan` has kept enough edits of `whole_plan` for a pass to count.
+pub(crate) fn has_enough_edits(plan: &Plan, whole_plan: &Plan) -> bool {
+    let count_edits = |plan: &Plan| {
+        let steps = plan.steps.iter();
+        steps.filter_map(|step| step.action.get_edit()).count()
+    };
+    count_edits(plan) * 100 >= count_edits(whole_plan) * MIN_REMAINING_EDIT_PERCENT
+}
+
+/// Removes the faults whose kind is in `kind_names`, and those that the shrinker weakens to one.
+pub(crate) fn remove_fault_kinds(plan: &mut Plan, kind_names: &BTreeSet<String>) {
+    plan.steps.retain(|step| {
+        !list_weakened_faults(step).any(|action| kind_names.contains(action.get_kind_name()))
+    });
+}
 
 /// Removes the edit that `witness` names, and for each action of `trigger` the similar step that is closest to the
 /// witness. Other steps of those kinds stay, because another bug may need them.
@@ -83,12 +103,17 @@ fn find_witness_index(plan: &Plan, witness: &Witness) -> Option<usize> {
 /// Returns true if `step` is a fault of the same kind, or one that the shrinker weakens to it.
 fn can_cause_fault(step: &Step, fault: &Action) -> bool {
     let message_fault_kind = fault.as_kind().find_message_fault_kind();
-    let find_weaker = |action: &Action| Some(action.as_kind().find_weaker_fault(step.at)?.action);
-    std::iter::successors(Some(step.action.clone()), find_weaker).any(|action| {
+    list_weakened_faults(step).any(|action| {
         action.get_kind_name() == fault.get_kind_name()
             || message_fault_kind.is_some()
                 && action.as_kind().find_message_fault_kind() == message_fault_kind
     })
+}
+
+/// Returns the action of `step`, and then its ever weaker forms.
+fn list_weakened_faults(step: &Step) -> impl Iterator<Item = Action> {
+    let find_weaker = |action: &Action| Some(action.as_kind().find_weaker_fault(step.at)?.action);
+    std::iter::successors(Some(step.action.clone()), find_weaker)
 }
 
 fn resembles_edit(step: &Step, trigger: &EditIntent) -> bool {

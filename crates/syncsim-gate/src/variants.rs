@@ -12,10 +12,13 @@ use syncsim_runner::failure::variants::{
     create_random_variant, depends_on_event_limit, is_variant, list_random_variants, list_variants,
 };
 
-use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
+use crate::execution::{BuildRole, GateError, PlanExecutor};
 
 /// In events. It allows about 400 variants of a typical shrunk plan.
 const SEARCH_BUDGET: u64 = 1_000_000;
+/// The fixed cost of a variant, in events. It is equal on every host, because a regression needs a certain number of
+/// variants. The number of samples bounds their total.
+const WORK_PER_VARIANT: u64 = 2_000;
 /// Batches double up to this size, because the first variants are the most likely to fail.
 const MAX_BATCH_SIZE: usize = 16;
 /// Just before the handler in which the crash happened, and just after it.
@@ -131,7 +134,7 @@ impl<'a> VariantSearch<'a> {
                     plan.event_limit = self.plan.event_limit;
                     result = executor.execute_plan(build, &plan, None)?;
                 }
-                work += compute_work(result.as_ref());
+                work += WORK_PER_VARIANT + result.as_ref().map_or(0, |it| it.event_count);
                 if let Some(result) = result
                     && accept_variant(executor, &plan, &result)?
                 {
@@ -265,8 +268,8 @@ mod tests {
             Contract::default()
         }
 
-        fn has_baseline(&self) -> bool {
-            false
+        fn has_build(&self, build: BuildRole) -> bool {
+            build == BuildRole::Current
         }
 
         fn set_last_stage(&mut self, _: Option<Stage>) {}

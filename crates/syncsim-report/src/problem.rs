@@ -108,6 +108,10 @@ impl UndecidedFailure {
             UndecidedReason::NoBaseline => {
                 "another build made its known failure; pass --baseline with the last accepted build"
             }
+            UndecidedReason::FixedBuildFails => "the build with the fix does not pass its plans",
+            UndecidedReason::NotSampled => {
+                "the baseline does not fail alike; other seeds with this symptom and these faults have run variants"
+            }
             UndecidedReason::BaselineCannotRun => "the baseline cannot run its plan",
             UndecidedReason::OtherMessage => "the baseline crashes there only with other messages",
             UndecidedReason::MovedTrigger => {
@@ -209,7 +213,7 @@ impl KnownFailures {
             notes.push(format!(
                 "The campaign tested too little: {} of {} pass without the triggers of known failures, \
                  and half must.",
-                format_count(pass_count + tally.cleared_seed_count),
+                format_count(pass_count + tally.count_tested_seeds()),
                 format_quantity(seed_count, "seed"),
             ));
         }

@@ -237,7 +237,7 @@ impl Summary {
         if let Some(known) = self
             .known_failures
             .as_ref()
-            .filter(|known| known.tally.cleared_seed_count > 0)
+            .filter(|known| known.tally.count_tested_seeds() > 0)
         {
             let edits = known.tally.cleared_edits?;
             coverage.required_edit_count += edits.required_edit_count;

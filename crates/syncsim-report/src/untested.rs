@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
 use syncsim_core::result::{
     Coverage, SETTLED_INVARIANTS_CHECK, UNDECODED_VALUES_COUNTER, UNJUDGED_CREATIONS_COUNTER,
@@ -184,27 +183,14 @@ pub fn has_checked_nothing(engine: &EngineDescription, coverage: &Coverage) -> b
     if *coverage == Coverage::default() {
         return false;
     }
-    // Another model need not count its checked edits.
-    let is_built_in_model = !list_model_kinds(engine).is_empty();
-    match is_built_in_model && !engine.checks_convergence_only {
-        true => coverage.checked_edit_count == 0,
-        false => coverage.required_edit_count == 0,
+    if engine.counts_checked_edits() {
+        coverage.checked_edit_count == 0
+    } else {
+        coverage.required_edit_count == 0
     }
 }
 
 /// Returns every edit kind that the engine's model offers, unless that model is its own.
-fn list_model_kinds(engine: &EngineDescription) -> BTreeSet<EditKind> {
-    let mut kinds = EditKind::list_model_kinds(&engine.model_name);
-    kinds.extend(
-        engine
-            .contract
-            .schema
-            .iter()
-            .flat_map(Schema::list_edit_kinds),
-    );
-    kinds
-}
-
 fn is_counted(counts: &BTreeMap<String, u64>, name: &str) -> bool {
     counts.get(name).is_some_and(|&count| count > 0)
 }
@@ -303,7 +289,7 @@ fn list_fault_points(engine: &EngineDescription, coverage: &Coverage) -> Entries
 fn list_edit_kinds(engine: &EngineDescription, coverage: &Coverage) -> Entries {
     let declared_kinds = &engine.contract.edit_kinds;
     let counts_edits = !engine.unknown_members.contains("Coverage", "edit_counts");
-    let kinds: BTreeSet<_> = &list_model_kinds(engine) | declared_kinds;
+    let kinds: BTreeSet<_> = &engine.list_model_kinds() | declared_kinds;
     let find_reason = |kind: &EditKind| {
         if !declared_kinds.contains(kind) {
             return Some(NOT_DECLARED);
@@ -331,7 +317,7 @@ fn list_scenario_keys(scenario: &Scenario, engine: &EngineDescription) -> Entrie
     .map(|index| (format!("phases.{index}"), "reached by no plan"));
     let keys = engine.unknown_members.list_ignored_scenario_keys(scenario);
     // The category of edit kinds has those that the model knows.
-    let model_kinds = list_model_kinds(engine);
+    let model_kinds = engine.list_model_kinds();
     let weights = (list_disabled_features(scenario, &engine.contract)
         .edit_kinds
         .into_iter())

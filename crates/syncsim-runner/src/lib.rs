@@ -24,10 +24,12 @@ pub mod termination;
 pub mod text_file;
 pub mod watchdog;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::contract::Contract;
+use syncsim_core::contract::schema::Schema;
+use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::trace::Checkpoints;
 
@@ -63,6 +65,25 @@ pub struct EngineDescription {
     /// What the build's version of syncsim lacks. Every output lists it as untested.
     #[serde(default, skip_serializing_if = "UnknownMembers::is_empty")]
     pub unknown_members: UnknownMembers,
+}
+
+impl EngineDescription {
+    /// Returns the kinds of edit of a built-in model, and none for another model.
+    pub fn list_model_kinds(&self) -> BTreeSet<EditKind> {
+        let mut kinds = EditKind::list_model_kinds(&self.model_name);
+        kinds.extend(
+            self.contract
+                .schema
+                .iter()
+                .flat_map(Schema::list_edit_kinds),
+        );
+        kinds
+    }
+
+    /// Returns false if `checked_edit_count` may be 0 although edits were required, as with a model that is not built in.
+    pub fn counts_checked_edits(&self) -> bool {
+        !self.list_model_kinds().is_empty() && !self.checks_convergence_only
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

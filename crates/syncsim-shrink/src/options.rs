@@ -1,5 +1,7 @@
 //! What a caller chooses about a search. The outcome is a function of it.
 
+use syncsim_runner::ContainmentLevel;
+
 /// How far a search goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ShrinkDepth {
@@ -21,6 +23,17 @@ pub enum EngineHost {
     Linked,
     /// A runtime or a program, and an instance of the engine in it for each client.
     Processes,
+}
+
+impl From<ContainmentLevel> for EngineHost {
+    fn from(level: ContainmentLevel) -> Self {
+        // Only an engine that runs in processes of its own has this level.
+        if level == ContainmentLevel::Sdk {
+            Self::Processes
+        } else {
+            Self::Linked
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -153,7 +153,7 @@ impl<'a, 'e> Search<'a, 'e> {
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
                 * (BASE_WORK_BUDGET
-                    + WORK_BUDGET_FACTOR * compute_work(origin.options.host, plan, *event_count)),
+                    + WORK_BUDGET_FACTOR * origin.options.host.compute_work(plan, *event_count)),
             reserved_work: 0,
             execution_count: 1,
         }
@@ -193,7 +193,8 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     pub fn compute_best_work(&self) -> u64 {
-        compute_work(self.host, &self.best.plan, self.best.event_count)
+        self.host
+            .compute_work(&self.best.plan, self.best.event_count)
     }
 
     pub fn get_remaining_work(&self) -> u64 {
@@ -420,7 +421,7 @@ impl<'a, 'e> Search<'a, 'e> {
         // An execution without a result has used a whole timeout.
         let work = (execution.event_count)
             .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |count| {
-                compute_work(self.host, plan, count)
+                self.host.compute_work(plan, count)
             });
         self.remaining_work = self.remaining_work.saturating_sub(work);
         Ok(execution)
@@ -436,12 +437,15 @@ fn find_unused_step_id(plan: &Plan) -> u32 {
     ids.max().unwrap_or(0)
 }
 
-fn compute_work(host: EngineHost, plan: &Plan, event_count: u64) -> u64 {
-    let fixed_work = match host {
-        EngineHost::Linked => WORK_PER_EXECUTION,
-        EngineHost::Processes => {
-            WORK_PER_HOST_START + WORK_PER_CLIENT_START * plan.clients.len() as u64
-        }
-    };
-    fixed_work + WORK_PER_STEP * plan.steps.len() as u64 + event_count
+impl EngineHost {
+    /// Returns the cost in events of an execution of `plan` that has `event_count` events.
+    pub fn compute_work(self, plan: &Plan, event_count: u64) -> u64 {
+        let fixed_work = match self {
+            Self::Linked => WORK_PER_EXECUTION,
+            Self::Processes => {
+                WORK_PER_HOST_START + WORK_PER_CLIENT_START * plan.clients.len() as u64
+            }
+        };
+        (fixed_work + WORK_PER_STEP * plan.steps.len() as u64).saturating_add(event_count)
+    }
 }

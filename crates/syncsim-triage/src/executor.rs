@@ -1,4 +1,4 @@
-//! Executes the gate's plans as tasks of two queues.
+//! Executes the gate's plans as tasks of one queue for each build.
 
 use std::ops::ControlFlow;
 
@@ -13,70 +13,107 @@ use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor};
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
-use syncsim_runner::{Attempt, ExecutionLimits, create_error_result};
-use syncsim_shrink::Recording;
+use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
+use syncsim_shrink::{EngineHost, Recording};
 use syncsim_task::{CandidateRunner, JobCounts, RetryOutcome, TaskPurpose, TaskQueue};
 
+use crate::inputs::{GateBuild, GateInputs};
+
+/// One queue for each build of a [`GateInputs`].
+pub struct GateQueues {
+    pub current: TaskQueue,
+    pub baseline: Option<TaskQueue>,
+    pub fixed: Option<TaskQueue>,
+}
+
+struct BuildRunner {
+    runner: CandidateRunner,
+    description: EngineDescription,
+}
+
+impl BuildRunner {
+    fn create_sibling(&self) -> Self {
+        Self {
+            runner: CandidateRunner::new(&self.runner.queue, self.runner.limits),
+            description: self.description.clone(),
+        }
+    }
+}
+
 pub struct QueueExecutor {
-    contract: Contract,
-    current: CandidateRunner,
-    baseline: Option<(CandidateRunner, Contract)>,
+    current: BuildRunner,
+    baseline: Option<BuildRunner>,
+    fixed: Option<BuildRunner>,
     /// Those of the current build. A baseline or a worker of an earlier release has none.
     checkout_paths: CheckoutPaths,
 }
 
 impl QueueExecutor {
-    /// Each queue comes with the contract of its build.
+    /// Each queue comes with the description of its build.
     pub fn new(
         limits: ExecutionLimits,
-        current: (TaskQueue, Contract),
-        baseline: Option<(TaskQueue, Contract)>,
+        current: (TaskQueue, EngineDescription),
+        baseline: Option<(TaskQueue, EngineDescription)>,
+        fixed: Option<(TaskQueue, EngineDescription)>,
     ) -> Self {
+        let create_runner = |(queue, description): (TaskQueue, _), purpose| BuildRunner {
+            runner: CandidateRunner::new(&queue.with_purpose(purpose), limits),
+            description,
+        };
+        let checkout_paths = current.0.get_build().load_checkout_paths();
         Self {
-            checkout_paths: current
-                .0
-                .get_build()
-                .load_checkout_paths()
-                .unwrap_or_default(),
-            contract: current.1,
-            current: CandidateRunner::new(&current.0.with_purpose(TaskPurpose::Gate), limits),
-            baseline: baseline.map(|(queue, contract)| {
-                let queue = queue.with_purpose(TaskPurpose::Baseline);
-                (CandidateRunner::new(&queue, limits), contract)
-            }),
+            checkout_paths: checkout_paths.unwrap_or_default(),
+            current: create_runner(current, TaskPurpose::Gate),
+            baseline: baseline.map(|build| create_runner(build, TaskPurpose::Baseline)),
+            fixed: fixed.map(|build| create_runner(build, TaskPurpose::Baseline)),
         }
+    }
+
+    /// # Panics
+    ///
+    /// If `queues` lacks a build of `inputs`, because a judgement without it would be another one.
+    pub fn for_gate(limits: ExecutionLimits, inputs: &GateInputs, queues: GateQueues) -> Self {
+        let add_description = |queue: Option<TaskQueue>, build: &Option<GateBuild>| {
+            let description = build.as_ref()?.description.clone();
+            Some((
+                queue.expect("each build of the gate has a queue"),
+                description,
+            ))
+        };
+        Self::new(
+            limits,
+            (queues.current, inputs.current.description.clone()),
+            add_description(queues.baseline, &inputs.baseline),
+            add_description(queues.fixed, &inputs.fixed),
+        )
     }
 
     /// Returns an executor on the same queues, for another thread.
     pub fn create_sibling(&self) -> Self {
-        Self::new(
-            self.current.limits,
-            (self.current.queue.clone(), self.contract.clone()),
-            self.baseline
-                .as_ref()
-                .map(|(runner, contract)| (runner.queue.clone(), contract.clone())),
-        )
+        Self {
+            current: self.current.create_sibling(),
+            baseline: self.baseline.as_ref().map(BuildRunner::create_sibling),
+            fixed: self.fixed.as_ref().map(BuildRunner::create_sibling),
+            checkout_paths: self.checkout_paths.clone(),
+        }
     }
 
     pub fn count_jobs(&self) -> JobCounts {
-        self.current.queue.count_jobs()
+        self.get_current_queue().count_jobs()
     }
 
-    pub(crate) fn resolve_plan(&self, source: PlanSource<'_>) -> Result<Plan, GateError> {
-        Ok(self.current.queue.resolve_plan(source)?)
+    pub(crate) fn get_current_queue(&self) -> &TaskQueue {
+        &self.current.runner.queue
     }
 
     fn get_runner(&mut self, role: BuildRole) -> (&mut CandidateRunner, &Contract) {
-        match role {
-            BuildRole::Current => (&mut self.current, &self.contract),
-            BuildRole::Baseline => {
-                let (runner, contract) = self
-                    .baseline
-                    .as_mut()
-                    .expect("the gate has checked `has_baseline`");
-                (runner, contract)
-            }
-        }
+        let build = match role {
+            BuildRole::Current => Some(&mut self.current),
+            BuildRole::Baseline => self.baseline.as_mut(),
+            BuildRole::Fixed => self.fixed.as_mut(),
+        };
+        let build = build.expect("the gate has checked `has_build`");
+        (&mut build.runner, &build.description.contract)
     }
 }
 
@@ -97,15 +134,31 @@ fn require_result(outcome: RetryOutcome) -> Result<ExecutionResult, GateError> {
 
 impl PlanExecutor for QueueExecutor {
     fn get_contract(&self) -> Contract {
-        self.contract.clone()
+        self.current.description.contract.clone()
     }
 
-    fn has_baseline(&self) -> bool {
-        self.baseline.is_some()
+    fn get_host(&self) -> EngineHost {
+        self.current.description.containment_level.into()
+    }
+
+    fn has_build(&self, role: BuildRole) -> bool {
+        match role {
+            BuildRole::Current => true,
+            BuildRole::Baseline => self.baseline.is_some(),
+            BuildRole::Fixed => self.fixed.is_some(),
+        }
+    }
+
+    fn has_checked_edits(&self, edits: CheckedEdits) -> bool {
+        if self.current.description.counts_checked_edits() {
+            edits.checked_edit_count > 0
+        } else {
+            edits.required_edit_count > 0
+        }
     }
 
     fn set_last_stage(&mut self, stage: Option<Stage>) {
-        self.current.set_last_stage(stage);
+        self.current.runner.set_last_stage(stage);
     }
 
     fn execute_plan(
@@ -127,7 +180,7 @@ impl PlanExecutor for QueueExecutor {
     }
 
     fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-        let CandidateRunner { queue, limits, .. } = &self.current;
+        let CandidateRunner { queue, limits, .. } = &self.current.runner;
         let mut crashes = Vec::new();
         let mut add_record = |record: TraceRecord<'_>| {
             if record.time > plan.barrier {
@@ -145,7 +198,7 @@ impl PlanExecutor for QueueExecutor {
     }
 
     fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
-        let CandidateRunner { queue, limits, .. } = &self.current;
+        let CandidateRunner { queue, limits, .. } = &self.current.runner;
         let outcome = queue.find_outcome(PlanSource::Plan(plan), *limits)?;
         Ok((&require_result(outcome)?.coverage).into())
     }
@@ -165,10 +218,10 @@ impl PlanExecutor for QueueExecutor {
     }
 
     fn count_predictions(&mut self, next_plan: &Plan) -> usize {
-        self.current.count_predictions(next_plan)
+        self.current.runner.count_predictions(next_plan)
     }
 
     fn replace_predictions(&mut self, predictions: &[Plan]) {
-        self.current.replace_predictions(predictions);
+        self.current.runner.replace_predictions(predictions);
     }
 }

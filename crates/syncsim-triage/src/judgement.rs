@@ -2,31 +2,34 @@
 
 use syncsim_executor::PlanSource;
 use syncsim_gate::{
-    Conclusion, FailingSeed, GateError, KnownFailure, SavedFailure, SavedPlanStatus,
-    check_saved_failure, judge_seed,
+    FailingSeed, GateError, Judgement, KnownFailure, SavedFailure, check_saved_failure, judge_seed,
 };
 use syncsim_runner::failure::Failure;
 use syncsim_task::map_concurrently;
 
 use crate::executor::QueueExecutor;
+use crate::inputs::FileChecks;
 
 /// How many committed files are checked at once.
 const FILE_BATCH_COUNT: usize = 256;
 
-/// The status of a committed file, and the known failure that it stands for if it still fails.
-pub type FileCheck = Result<(SavedPlanStatus, Option<KnownFailure>), GateError>;
-
-/// Returns one check for each of `saved_failures`, in their order.
+/// The error is a fault of a host. Any other error is the check of its file.
 pub fn check_saved_failures(
     executor: &QueueExecutor,
     saved_failures: &[SavedFailure],
-) -> Vec<FileCheck> {
+) -> Result<FileChecks, GateError> {
     let check_file =
         |saved: &SavedFailure| check_saved_failure(&mut executor.create_sibling(), saved);
-    saved_failures
-        .chunks(FILE_BATCH_COUNT)
-        .flat_map(|batch| map_concurrently(batch, check_file))
-        .collect()
+    let mut checks = Vec::new();
+    for batch in saved_failures.chunks(FILE_BATCH_COUNT) {
+        for result in map_concurrently(batch, check_file) {
+            match result {
+                Err(error) if error.is_host_fault() => return Err(error),
+                result => checks.push(result.map_err(|error| error.to_string())),
+            }
+        }
+    }
+    Ok(FileChecks { checks })
 }
 
 /// Regenerates the plan of `failure` on the current build, and judges it.
@@ -35,13 +38,15 @@ pub fn judge_failure(
     failure: &Failure,
     is_thorough: bool,
     known_failures: &[KnownFailure],
-) -> Result<Conclusion, GateError> {
-    let source = PlanSource::Seed(&failure.scenario, failure.seed);
+) -> Result<Judgement, GateError> {
+    let queue = executor.get_current_queue().clone();
+    let generate_plan = |seed| Ok(queue.resolve_plan(PlanSource::Seed(&failure.scenario, seed))?);
     let seed = FailingSeed {
         key: failure.into(),
-        plan: &executor.resolve_plan(source)?,
+        plan: &generate_plan(failure.seed)?,
         violation: &failure.violation,
         shrunk_failure: failure.shrunk_failure.as_ref(),
+        generate_plan: &generate_plan,
         is_thorough,
     };
     judge_seed(executor, &seed, known_failures)

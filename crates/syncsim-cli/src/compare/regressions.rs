@@ -27,8 +27,9 @@ pub fn create_executor(
     Ok(queues.map(|(new_queue, old_queue)| {
         QueueExecutor::new(
             new.record.limits,
-            (new_queue.clone(), new.summary.engine.contract.clone()),
-            Some((old_queue.clone(), old.summary.engine.contract.clone())),
+            (new_queue.clone(), new.summary.engine.clone()),
+            Some((old_queue.clone(), old.summary.engine.clone())),
+            None,
         )
     }))
 }

@@ -2,10 +2,9 @@
 
 use std::path::Path;
 
-use syncsim_core::contract::Contract;
 use syncsim_executor::{Build, ExecutorError};
 use syncsim_project::CargoOptions;
-use syncsim_runner::{BuildDigest, ContainmentLevel};
+use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription};
 use syncsim_task::start_executor;
 
 use crate::campaign::CampaignInput;
@@ -16,7 +15,7 @@ use crate::terminal::print_warning;
 
 pub struct Baseline {
     pub build: Build,
-    pub contract: Contract,
+    pub description: EngineDescription,
     /// That of the campaign, unless only one of the two builds is wasm.
     pub containment_level: ContainmentLevel,
 }
@@ -75,7 +74,7 @@ impl Baseline {
         let executor = start_executor(&build, containment_level)?;
         Ok(Self {
             build,
-            contract: executor.get_description().contract.clone(),
+            description: executor.get_description().clone(),
             containment_level: executor.get_description().containment_level,
         })
     }

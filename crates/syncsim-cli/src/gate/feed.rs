@@ -6,9 +6,8 @@ use std::time::Instant;
 use syncsim_core::id::Seed;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::message::CampaignStatus;
-use syncsim_gate::{THOROUGH_PREFIX_LENGTH, is_thorough_seed};
 
-use super::run::GateRun;
+use super::run::{GateRun, THOROUGH_PREFIX_LENGTH};
 use crate::campaign::{CampaignInput, parse_failure};
 use crate::error::CliResult;
 
@@ -56,7 +55,7 @@ impl FailureFeed {
                 self.failing_seeds.insert(entry.seed);
                 let lower_seeds = self.failing_seeds.range(..entry.seed);
                 let index = lower_seeds.take(THOROUGH_PREFIX_LENGTH).count();
-                let is_thorough = is_thorough_seed(entry.seed, index);
+                let is_thorough = index < THOROUGH_PREFIX_LENGTH;
                 if entry.is_shrunk() && self.submitted_seeds.insert((entry.seed, is_thorough)) {
                     gate.submit_failure(parse_failure(entry, input)?, is_thorough, page.revision);
                 }

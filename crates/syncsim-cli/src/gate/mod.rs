@@ -85,12 +85,13 @@ impl Gate {
             input.spec.limits,
             (
                 create_queue(&input.build, input.spec.environment.containment_level),
-                input.description.contract.clone(),
+                input.description.clone(),
             ),
             self.baseline.as_ref().map(|baseline| {
                 let queue = create_queue(&baseline.build, baseline.containment_level);
-                (queue, baseline.contract.clone())
+                (queue, baseline.description.clone())
             }),
+            None,
         );
         let known_failures = KnownFailures {
             digest: self.digest.clone(),

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
 use syncsim_farm::id::Digest;
-use syncsim_gate::{Conclusion, KnownFailure, SavedFailure, is_thorough_seed};
+use syncsim_gate::{Conclusion, Finding, GateError, KnownFailure, SavedFailure, apply_samples};
 use syncsim_report::problem::{KnownFailureFile, KnownFailures};
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 use syncsim_runner::failure::Failure;
 use syncsim_task::Dispatcher;
-use syncsim_triage::{FileCheck, QueueExecutor};
+use syncsim_triage::QueueExecutor;
 
 use super::farm_conclusions::FarmConclusions;
 use super::progress_file::compute_digest;
@@ -22,9 +22,12 @@ use crate::campaign::{InterruptiblePhase, ProgressLine};
 use crate::error::CliResult;
 use crate::input::visit_failure_files;
 
+pub const THOROUGH_PREFIX_LENGTH: usize = 32;
 /// The errors of later seeds are only counted.
 const MAX_PRINTED_ERROR_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub type FileCheck = Result<syncsim_gate::FileCheck, GateError>;
 
 pub struct GateResult {
     /// It lists no undecided failure or harness error yet, and its files have no `problem`.
@@ -107,7 +110,7 @@ impl GateRun {
             is_thorough,
         ));
         match failure.shrunk_failure {
-            None => drop(self.conclusions.insert(key, Conclusion::Unshrunk)),
+            None => drop(self.conclusions.insert(key, Finding::Unshrunk.into())),
             Some(_) => self.threads.submit_seed(SeedJob {
                 key,
                 failure,
@@ -142,7 +145,7 @@ impl GateRun {
         self.update_revision(revision);
         let mut seeds = Vec::new();
         visit_failure_files(paths, |failure| {
-            let (seed, is_thorough) = (failure.seed, is_thorough_seed(failure.seed, seeds.len()));
+            let (seed, is_thorough) = (failure.seed, seeds.len() < THOROUGH_PREFIX_LENGTH);
             seeds.push((self.submit_failure(failure, is_thorough, revision), seed));
         })?;
         self.wait_for_conclusions(&seeds);
@@ -153,8 +156,14 @@ impl GateRun {
         };
         let KnownFailures { files, tally, .. } = &mut result.known_failures;
         let checks = std::iter::zip(&*self.saved_failures, self.file_checks.unwrap_or_default());
-        for (saved, (status, known)) in
-            checks.filter_map(|(saved, check)| Some((saved, check.ok()?)))
+        for (
+            saved,
+            syncsim_gate::FileCheck {
+                status,
+                known_failure: known,
+                ..
+            },
+        ) in checks.filter_map(|(saved, check)| Some((saved, check.ok()?)))
         {
             (result.failing_files).extend(known.map(|known| (files.len(), known)));
             files.push(KnownFailureFile {
@@ -165,9 +174,13 @@ impl GateRun {
         }
         tally.pending_file_count = (self.saved_failures.len() - files.len()) as u64;
         for (key, seed) in seeds {
-            let conclusion = self.conclusions.remove(&key);
+            result
+                .conclusions
+                .insert(seed, self.conclusions.remove(&key));
+        }
+        apply_samples(result.conclusions.values_mut().flatten());
+        for conclusion in result.conclusions.values() {
             tally.add_seed(conclusion.as_ref());
-            result.conclusions.insert(seed, conclusion);
         }
         Ok(result)
     }

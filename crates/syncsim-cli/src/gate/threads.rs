@@ -9,10 +9,11 @@ use syncsim_core::id::Seed;
 use syncsim_farm::id::Digest;
 use syncsim_gate::{Conclusion, GateError, KnownFailure, SavedFailure};
 use syncsim_runner::failure::Failure;
-use syncsim_triage::{FileCheck, QueueExecutor, check_saved_failures, judge_failure};
+use syncsim_triage::{QueueExecutor, check_saved_failures, judge_failure};
 
 use super::farm_conclusions::FarmConclusions;
 use super::progress_file::ProgressFile;
+use super::run::FileCheck;
 use crate::error::CliResult;
 
 /// A judgement has one task at a time, mostly. With two for each job slot, no slot waits for a round trip.
@@ -154,9 +155,14 @@ impl Coordinator {
     }
 
     fn check_files(&self, saved_failures: &[SavedFailure]) -> Option<Arc<[KnownFailure]>> {
-        let checks = check_saved_failures(&self.executor, saved_failures);
+        let checks: Vec<FileCheck> = match check_saved_failures(&self.executor, saved_failures) {
+            Ok(checks) => (checks.checks.into_iter())
+                .map(|check| check.map_err(|message| create_host_error(&message)))
+                .collect(),
+            Err(error) => vec![Err(error)],
+        };
         let known_failures = (checks.iter())
-            .filter_map(|check| check.clone().map(|(_, known)| known).transpose())
+            .filter_map(|check| check.clone().map(|it| it.known_failure).transpose())
             .collect::<Result<_, _>>();
         _ = self.event_sender.send(GateEvent::FilesChecked(checks));
         known_failures.ok()
@@ -168,12 +174,15 @@ impl Coordinator {
         let seed = job.failure.seed;
         let key = job.key;
         let judge_job = move || {
-            judge_failure(
-                &mut executor,
-                &job.failure,
-                job.is_thorough,
-                &known_failures,
-            )
+            let mut judge = |is_thorough| {
+                judge_failure(&mut executor, &job.failure, is_thorough, &known_failures)
+            };
+            // Until the store selects the samples, every seed that differs from the baseline is one.
+            let conclusion = judge(job.is_thorough)?.conclusion;
+            if conclusion.is_thorough || conclusion.list_undecided_failures().is_empty() {
+                return Ok(conclusion);
+            }
+            Ok(judge(true)?.conclusion)
         };
         let thread = std::thread::Builder::new().spawn(move || {
             let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(judge_job));

@@ -47,7 +47,7 @@ pub struct ProblemAnalysis {
     /// The first elements of `problems`, which are those with a shrunk failure.
     found: Vec<(FailureStatus, FoundProblem)>,
     /// The masked failures that `known_failures` names.
-    masked_examples: Vec<(Seed, ShrunkFailure)>,
+    masked_examples: Vec<(Seed, String, ShrunkFailure)>,
 }
 
 impl ProblemAnalysis {
@@ -64,9 +64,8 @@ impl ProblemAnalysis {
             file.write_bytes(failure.to_json().as_bytes())?;
             file.commit()
         };
-        for (seed, failure) in &self.masked_examples {
-            let path = get_relative_masked_path(*seed, 1);
-            write_file(*seed, &path, failure, [failure.get_signature()].into())?;
+        for (seed, path, failure) in &self.masked_examples {
+            write_file(*seed, path, failure, [failure.get_signature()].into())?;
         }
         (self.found.par_iter().zip(&self.problems)).try_for_each(|((_, found), problem)| {
             write_file(
@@ -94,42 +93,47 @@ fn group_rejections(
     known_failures: &mut KnownFailures,
     conclusions: &BTreeMap<Seed, Option<Conclusion>>,
     directory: &Path,
-) -> CliResult<Vec<(Seed, ShrunkFailure)>> {
+) -> CliResult<Vec<(Seed, String, ShrunkFailure)>> {
     let mut undecided_groups = BTreeMap::new();
     let mut error_groups = BTreeMap::new();
     let mut examples = Vec::new();
     for (&seed, conclusion) in conclusions {
-        let mut add_example = |failure: &ShrunkFailure| {
-            examples.push((seed, failure.clone()));
-            get_relative_masked_path(seed, 1)
+        let Some(conclusion) = conclusion else {
+            continue;
         };
-        match conclusion {
-            Some(Conclusion::Undecided(reason, masked_failure)) => {
-                let own_file = get_relative_failure_path(seed);
-                let Violation { oracle, kind, .. } = match masked_failure {
-                    Some(failure) => failure.violation.clone(),
-                    None => load_failure(&directory.join(&own_file))?.violation,
-                };
-                let group = undecided_groups.entry((*reason, oracle, kind.clone()));
-                let group = group.or_insert_with(|| UndecidedFailure {
-                    reason: *reason,
-                    oracle,
-                    kind,
-                    seeds: Vec::new(),
-                    failure_file: masked_failure.as_deref().map_or(own_file, add_example),
-                });
+        let mut add_example = |(number, failure): (usize, &ShrunkFailure)| {
+            let path = get_relative_masked_path(seed, number);
+            examples.push((seed, path.clone(), failure.clone()));
+            path
+        };
+        for (reason, masked_failure) in conclusion.list_undecided_failures() {
+            let own_file = get_relative_failure_path(seed);
+            let Violation { oracle, kind, .. } = match masked_failure {
+                Some((_, failure)) => failure.violation.clone(),
+                None => load_failure(&directory.join(&own_file))?.violation,
+            };
+            let group = undecided_groups.entry((reason, oracle, kind.clone()));
+            let group = group.or_insert_with(|| UndecidedFailure {
+                reason,
+                oracle,
+                kind,
+                seeds: Vec::new(),
+                failure_file: masked_failure.map_or(own_file, &mut add_example),
+            });
+            if group.seeds.last() != Some(&seed) {
                 group.seeds.push(seed);
             }
-            Some(Conclusion::MaskedHarnessError(reason, failure)) => {
-                let group = (error_groups.entry(*reason)).or_insert_with(|| MaskedHarnessError {
-                    reason: *reason,
+        }
+        if let Some((reason, failure)) = conclusion.find_masked_error() {
+            let group = error_groups
+                .entry(reason)
+                .or_insert_with(|| MaskedHarnessError {
+                    reason,
                     message: failure.violation.message.clone(),
                     seeds: Vec::new(),
-                    failure_file: add_example(failure),
+                    failure_file: add_example((1, failure)),
                 });
-                group.seeds.push(seed);
-            }
-            _ => {}
+            group.seeds.push(seed);
         }
     }
     known_failures.undecided_failures = undecided_groups.into_values().collect();

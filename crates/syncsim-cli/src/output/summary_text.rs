@@ -103,6 +103,8 @@ fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String 
     let label = match problem.status.unwrap_or_default() {
         FailureStatus::Regression => "Regression",
         FailureStatus::New => "Problem",
+        FailureStatus::Review => "Problem to review",
+        FailureStatus::Explained => "Explained problem",
         FailureStatus::Known => "Known problem",
     };
     let title = format!("{label} {}: {}", index + 1, problem.title);

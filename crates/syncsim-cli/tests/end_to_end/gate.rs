@@ -46,7 +46,7 @@ fn new_bug_with_a_known_symptom_is_a_regression() {
     std::fs::create_dir(workspace.get_path("empty")).unwrap();
     let summary =
         workspace.run_json_command(&format!("{run} --known-failures empty --baseline both"), 1);
-    assert_eq!(list_statuses(&summary), ["new"].into());
+    assert_eq!(list_statuses(&summary), ["review"].into());
 }
 
 #[test]
@@ -268,7 +268,7 @@ fn signal_during_the_gate_writes_the_results() {
 }
 
 #[test]
-fn masked_assertion_of_an_old_bug_is_new() {
+fn masked_assertion_of_an_old_bug_needs_review() {
     let workspace = Workspace::new();
     workspace.run_command(&format_run("stale_connection_state", "first"), 1);
     // The second bug needs only kinds of steps that trigger the first one too.
@@ -280,7 +280,7 @@ fn masked_assertion_of_an_old_bug_is_new() {
     );
     let summary =
         workspace.run_json_command(&format!("{run} --known-failures first --baseline both"), 1);
-    assert_eq!(summary["problems"][0]["status"], "new");
+    assert_eq!(summary["problems"][0]["status"], "review");
     assert_eq!(summary["problems"][0]["oracle"], "engine_error");
 }
 

@@ -1,52 +1,35 @@
 //! The judgement of one failing seed.
 //!
-//! An execution ends at its first violation, and shrinking can move from one bug to another. So a known seed's whole
-//! plan is compared with the baseline too, and then runs without its trigger until it passes. It then gets
-//! the removed steps back, as far as it keeps passing.
+//! | Module | Question |
+//! | --- | --- |
+//! | `evidence` | Does the baseline have this failure? A shrink can move from one bug to another, so the whole plan counts too. |
+//! | `fixed_build` | Does it remain once the known bugs are fixed? |
+//! | `extra_plans` | What would the seed have found without the known bug? An execution ends at its first violation. |
+//! | `remainders` | The same for the seed's own steps, which costs ten times as much. Mostly samples ask it. |
 //!
-//! The committed files do not affect which plans those are. So committing the failures of one judgement ends the next.
+//! A finding that fails the campaign ends the judgement. One that needs review does not, because a regression may follow.
+//!
+//! Files of other symptoms do not affect which plans run. So committing the masked failures of one judgement ends the next.
 
+mod evidence;
+mod extra_plans;
+mod fixed_build;
 mod remainders;
 
-use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
-use syncsim_core::result::{
-    ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
-};
-use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure, Symptom, is_same_failure};
+use syncsim_core::result::{ExecutionResult, Violation};
+use syncsim_runner::failure::{ShrunkFailure, Symptom};
 
-use crate::classification::{
-    BaselineEvidence, MOVED_TRIGGER, find_failing_prefix, has_protocol_changed,
-    has_regressed_timings, has_same_history, is_plain_regression, search_baseline,
+use self::extra_plans::PlanGenerator;
+use crate::conclusion::{
+    CheckedEdits, Conclusion, FailureStatus, Finding, MaskedFailure, SampleKey,
 };
-use crate::conclusion::{CheckedEdits, Conclusion, UndecidedReason};
 use crate::crash_samples::CrashRecorder;
-use crate::execution::{
-    BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
-    find_harness_error, find_violation, has_same_symptom, restore_texts,
-};
-use crate::known::{KnownFailure, SeedKey, is_covered, is_same_call};
-use crate::shrinking::{add_difference_note, shrink_crash, shrink_difference, shrink_failure};
-use crate::variants::VariantSearch;
+use crate::execution::{BuildRole, GateError, PlanExecutor, restore_texts};
+use crate::known::{KnownFailure, SeedKey, is_covered};
+use crate::samples::{MAX_SAMPLE_KEY_COUNT, create_known_key};
 
-/// The executions of a seed's plan and its remainders may take this multiple of the longest one's events, plus
-/// `BASE_BUDGET`. If a fifth of the seeds fail and each is executed twice, that is at most half of the verdicts' cost.
-const BUDGET_FACTOR: u64 = 5;
-const BASE_BUDGET: u64 = 100_000;
-const THOROUGH_BUDGET_FACTOR: u64 = 4;
-/// Like `BASE_BUDGET`, for shrinking among the plans that the baseline passes.
-const DIFFERENCE_BUDGET: u64 = 300_000;
-/// How many variants of its known shrunk plan a thorough seed tries.
-const TRIGGER_VARIANT_COUNT: usize = 8;
-pub const THOROUGH_PREFIX_LENGTH: usize = 32;
-const THOROUGH_INTERVAL: u64 = 16;
-
-/// Returns whether `seed` is worth a thorough judgement. `index` counts the lower failing seeds, and matters only up to
-/// [`THOROUGH_PREFIX_LENGTH`], so that a seed can be judged before all lower ones have a verdict.
-pub fn is_thorough_seed(seed: Seed, index: usize) -> bool {
-    index < THOROUGH_PREFIX_LENGTH || seed.0.is_multiple_of(THOROUGH_INTERVAL)
-}
-
+#[derive(Clone)]
 pub struct FailingSeed<'a> {
     pub key: SeedKey,
     /// The plan that the seed generates on the current build.
@@ -54,57 +37,77 @@ pub struct FailingSeed<'a> {
     /// The violation of `plan`.
     pub violation: &'a Violation,
     pub shrunk_failure: Option<&'a ShrunkFailure>,
-    /// Whether to execute more plans in search of masked failures.
+    /// Generates the plans of other seeds of the same scenario.
+    pub generate_plan: PlanGenerator<'a>,
+    /// Whether the seed is a sample, which runs variants and remainders.
     pub is_thorough: bool,
 }
 
-/// The conclusion depends only on `seed`, `known_failures` and the builds of `executor`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Judgement {
+    pub conclusion: Conclusion,
+    /// The sets in which the seed competes for a thorough judgement. It is empty for a thorough one.
+    pub sample_keys: Vec<SampleKey>,
+}
+
+/// The result depends only on `seed`, `known_failures` and the builds of `executor`.
 pub fn judge_seed(
     executor: &mut dyn PlanExecutor,
     seed: &FailingSeed<'_>,
     known_failures: &[KnownFailure],
-) -> Result<Conclusion, GateError> {
+) -> Result<Judgement, GateError> {
     let Some(failure) = seed.shrunk_failure else {
-        return Ok(Conclusion::Unshrunk);
+        return Ok(Judgement {
+            conclusion: Finding::Unshrunk.into(),
+            sample_keys: Vec::new(),
+        });
     };
     let failure = &ShrunkFailure {
         violation: restore_texts(executor, &failure.plan, &failure.violation)?,
         ..failure.clone()
     };
     let seed = &FailingSeed {
-        key: seed.key.clone(),
         violation: &restore_texts(executor, seed.plan, seed.violation)?,
-        shrunk_failure: Some(failure),
-        ..*seed
+        ..seed.clone()
     };
-    let mut judgement = Judgement {
-        executor: &mut CrashRecorder::new(executor),
+    let executor = &mut CrashRecorder::new(executor);
+    executor.add_current_failure(&failure.plan, &failure.violation);
+    executor.add_current_failure(seed.plan, seed.violation);
+    let mut judge = Judge {
+        executor,
         known_failures,
         seed,
+        failure,
+        conclusion: Conclusion {
+            is_thorough: seed.is_thorough,
+            ..Finding::Known.into()
+        },
+        sample_keys: Vec::new(),
+        is_explained: false,
+        has_difference: false,
         has_equal_traces: false,
-        trigger: list_actions(failure),
-        removed_edit_count: 0,
-        uncovered_failures: Vec::new(),
-        trigger_shrink_count: 0,
         used_work: 0,
         max_execution_work: 0,
-        remainder_event_limit: None,
     };
-    judgement.prefetch_on_baseline(seed.plan);
-    match judgement.judge_failures(failure) {
-        Ok(_) if !judgement.uncovered_failures.is_empty() => {
-            Ok(Conclusion::MaskedNew(judgement.uncovered_failures))
-        }
-        Ok(edits) => Ok(edits.map_or(Conclusion::Untested, Conclusion::Cleared)),
-        Err(Interruption::Rejection(conclusion)) => Ok(conclusion),
-        Err(Interruption::Error(error)) => Err(error),
+    if let Err(Interruption::Error(error)) = judge.judge_failures() {
+        return Err(error);
     }
+    let Judge {
+        mut conclusion,
+        sample_keys,
+        ..
+    } = judge;
+    conclusion.masked_failures.sort_by_key(|it| it.finding);
+    Ok(Judgement {
+        conclusion,
+        sample_keys,
+    })
 }
 
 /// What ends a judgement early.
 enum Interruption {
-    /// A failure is not known.
-    Rejection(Conclusion),
+    /// The conclusion has a finding that fails the campaign.
+    Rejection,
     Error(GateError),
 }
 
@@ -114,382 +117,143 @@ impl From<GateError> for Interruption {
     }
 }
 
-/// Ends the judgement unless the baseline has the failure, which is the seed's own if `masked_failure` is `None`.
-fn require_evidence(
-    evidence: BaselineEvidence,
-    masked_failure: Option<&ShrunkFailure>,
-) -> Result<(), Interruption> {
-    let masked_failure = masked_failure.map(|failure| Box::new(failure.clone()));
-    Err(Interruption::Rejection(match evidence {
-        BaselineEvidence::Present => return Ok(()),
-        BaselineEvidence::Absent => Conclusion::Regression(masked_failure),
-        BaselineEvidence::Undecided(reason) => Conclusion::Undecided(reason, masked_failure),
-    }))
-}
-
-struct Judgement<'a, 'b> {
+struct Judge<'a, 'b> {
     executor: &'a mut CrashRecorder<'b>,
     known_failures: &'a [KnownFailure],
     seed: &'a FailingSeed<'a>,
+    /// The seed's shrunk failure.
+    failure: &'a ShrunkFailure,
+    conclusion: Conclusion,
+    sample_keys: Vec<SampleKey>,
+    /// The fixed build passes the seed's whole and shrunk plan.
+    is_explained: bool,
+    /// The current search has had a plan with a covered symptom that differs from the baseline. It judges no second one:
+    /// the seed needs review already, and a harmless change makes such plans frequent.
+    has_difference: bool,
     /// A shrunk plan has had one trace on both builds. Another result of a plan is then rarely a matter of timing.
     has_equal_traces: bool,
-    /// The actions of the shrunk plan whose like are being removed.
-    trigger: Vec<Action>,
-    /// The edits that were removed because no step resembled a trigger.
-    removed_edit_count: usize,
-    /// The masked failures that the baseline has too and that no file covers, one for each symptom.
-    uncovered_failures: Vec<ShrunkFailure>,
-    trigger_shrink_count: u32,
+    /// Like `max_execution_work`, of the whole plans. Shrinks and variants have their own budgets.
     used_work: u64,
     max_execution_work: u64,
-    /// `None` until a remainder has a long gap, because it takes an execution of the seed's plan.
-    remainder_event_limit: Option<u64>,
 }
 
-impl Judgement<'_, '_> {
-    /// Returns what the seed checks without the triggers of its failures, or `None` if it does not pass without them.
-    fn judge_failures(
-        &mut self,
-        failure: &ShrunkFailure,
-    ) -> Result<Option<CheckedEdits>, Interruption> {
-        require_evidence(self.find_evidence(failure)?, None)?;
-        require_evidence(
-            self.find_message_evidence(&failure.plan, &failure.violation)?,
-            None,
-        )?;
-        if !is_covered(self.known_failures, &failure.violation) {
-            return Err(Interruption::Rejection(Conclusion::New));
+impl Judge<'_, '_> {
+    fn judge_failures(&mut self) -> Result<(), Interruption> {
+        for build in [BuildRole::Baseline, BuildRole::Fixed] {
+            self.prefetch_plan(build, self.seed.plan);
         }
-        if self.executor.has_baseline() {
-            self.judge_whole_plan()?;
-            if self.seed.is_thorough {
-                self.vary_trigger(failure)?;
-            }
-        } else if !is_same_call(&failure.violation, self.seed.violation) {
-            let FailingSeed {
-                plan, violation, ..
-            } = *self.seed;
-            let evidence = self.find_evidence_in_files(plan, violation);
-            self.require_crash_evidence(evidence, plan, violation)?;
-        }
-        let Some((remainder, edits)) = self.find_passing_remainder()? else {
-            return Ok(None);
-        };
-        self.restore_steps(&remainder)?;
-        Ok(Some(edits))
-    }
-
-    /// Without a baseline, a failure that no file covers is `Present`, because it is new whatever the evidence.
-    fn find_evidence_in_files(&self, plan: &Plan, violation: &Violation) -> BaselineEvidence {
-        let has_evidence =
-            |known: &KnownFailure| known.covers_without_baseline(&self.seed.key, plan, violation);
-        let files = self.known_failures;
-        match files.iter().any(has_evidence) || !is_covered(files, violation) {
-            true => BaselineEvidence::Present,
-            false => BaselineEvidence::Undecided(UndecidedReason::NoBaseline),
-        }
-    }
-
-    fn find_evidence(&mut self, failure: &ShrunkFailure) -> Result<BaselineEvidence, GateError> {
-        let (plan, violation) = (&failure.plan, &failure.violation);
-        if !self.executor.has_baseline() {
-            return Ok(self.find_evidence_in_files(plan, violation));
-        }
-        let result = (self.executor).execute_plan(BuildRole::Baseline, plan, None)?;
-        self.has_equal_traces |=
-            (result.as_ref()).is_some_and(|result| result.trace_hash == failure.trace_hash);
-        Ok(match compare_result(result.as_ref(), violation) {
-            Comparison::SameFailure => BaselineEvidence::Present,
-            Comparison::NoResult => BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
-            Comparison::OtherFailure | Comparison::NoFailure => self.search_variants(failure)?,
-        })
-    }
-
-    /// A failure without a file is not known whatever the evidence, so a few timings may show that it is a regression.
-    fn search_variants(&mut self, failure: &ShrunkFailure) -> Result<BaselineEvidence, GateError> {
-        let (plan, violation) = (&failure.plan, &failure.violation);
-        if !is_covered(self.known_failures, violation)
-            && is_plain_regression(self.executor, plan, violation)?
+        let remaining_failure = self.execute_on_fixed_build()?;
+        let own_result = self.judge_own_failure();
+        if let Some(remaining_failure) = remaining_failure
+            && self.conclusion.finding != Finding::Regression
+            && !matches!(own_result, Err(Interruption::Error(_)))
         {
-            return Ok(BaselineEvidence::Absent);
+            self.judge_remaining_failure(remaining_failure)?;
         }
-        search_baseline(self.executor, plan, violation)
-    }
-
-    /// The campaign's shrink may have moved from a new bug to a known one.
-    fn judge_whole_plan(&mut self) -> Result<(), Interruption> {
-        let FailingSeed {
-            plan, violation, ..
-        } = *self.seed;
-        let result = self.execute_counted(BuildRole::Baseline, plan)?;
-        match compare_result(result.as_ref(), violation) {
-            Comparison::SameFailure | Comparison::OtherFailure => {
-                if let Some(result) = &result
-                    && self.may_fail_earlier(result)?
-                    && let Some((prefix, violation)) =
-                        find_failing_prefix(self.executor, plan, violation)?
-                {
-                    self.judge_difference(&prefix, &violation)?;
-                }
-            }
-            Comparison::NoFailure => self.judge_difference(plan, violation)?,
-            Comparison::NoResult => require_evidence(
-                BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun),
-                None,
-            )?,
-        }
-        self.judge_message(plan, violation)
-    }
-
-    /// Returns true if `baseline_result`, a failure of the seed's plan, may come after a new one. After a change of the
-    /// protocol, a known failure is expected at another event.
-    fn may_fail_earlier(&mut self, baseline_result: &ExecutionResult) -> Result<bool, GateError> {
-        let FailingSeed {
-            plan, violation, ..
-        } = *self.seed;
-        match find_violation(Some(baseline_result)) {
-            Some(other) if other == violation => Ok(false),
-            Some(other) if has_same_symptom(other, violation) => {
-                if has_protocol_changed(self.executor, plan)? {
-                    return Ok(false);
-                }
-                let result = (self.executor).execute_plan(BuildRole::Current, plan, None)?;
-                Ok(result.is_some_and(|it| it.event_count != baseline_result.event_count))
-            }
-            _ => Ok(true),
-        }
-    }
-
-    /// The baseline has the symptom of `violation`. For a crash it must have the message too.
-    fn find_message_evidence(
-        &mut self,
-        plan: &Plan,
-        violation: &Violation,
-    ) -> Result<BaselineEvidence, GateError> {
-        let files = self.known_failures.iter().map(|known| &known.failure);
-        let files = files.filter(|known| has_same_symptom(&known.violation, violation));
-        let mut plans = vec![plan, self.seed.plan];
-        plans.extend(
-            self.seed
-                .shrunk_failure
-                .into_iter()
-                .chain(files)
-                .map(|it| &it.plan),
-        );
-        plans.dedup();
-        let executor = &mut *self.executor;
-        Ok(
-            if !executor.has_baseline() || executor.find_message_on_baseline(violation, &plans)? {
-                BaselineEvidence::Present
-            } else if has_protocol_changed(executor, plan)? {
-                BaselineEvidence::Undecided(UndecidedReason::OtherMessage)
-            } else {
-                BaselineEvidence::Absent
-            },
-        )
-    }
-
-    fn judge_message(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
-        let evidence = self.find_message_evidence(plan, violation)?;
-        self.require_crash_evidence(evidence, plan, violation)
-    }
-
-    fn require_crash_evidence(
-        &mut self,
-        evidence: BaselineEvidence,
-        plan: &Plan,
-        violation: &Violation,
-    ) -> Result<(), Interruption> {
-        if evidence == BaselineEvidence::Present {
+        own_result?;
+        if self.is_explained && !self.executor.has_baseline() {
+            // The fixed build has shown what the seed masks. A further plan could only be explained as well.
             return Ok(());
         }
-        let known_messages = self.executor.list_baseline_messages();
-        let failure = shrink_crash(self.executor, plan, violation, &known_messages)?;
-        require_evidence(evidence, Some(&failure))
-    }
-
-    /// A remainder cannot show a new bug that needs the trigger of the known `failure`. Another timing of that trigger can.
-    fn vary_trigger(&mut self, failure: &ShrunkFailure) -> Result<(), Interruption> {
-        let (files, has_equal_traces) = (self.known_failures, self.has_equal_traces);
-        let is_suspect = |executor: &mut dyn PlanExecutor,
-                          plan: &Plan,
-                          result: &ExecutionResult| {
-            match &result.outcome {
-                Outcome::Fail(violation) if has_equal_traces || !is_covered(files, violation) => {
-                    let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
-                    Ok(match find_violation(result.as_ref()) {
-                        Some(other) => !is_same_failure(other, violation),
-                        None => compare_result(result.as_ref(), violation) == Comparison::NoFailure,
-                    })
-                }
-                // A variant has the gate's own event limit, and may lose its few edits.
-                Outcome::HarnessError(error) => Ok(![
-                    HarnessErrorReason::EventLimit,
-                    HarnessErrorReason::VacuousExecution,
-                ]
-                .contains(&error.reason)),
-                _ => Ok(false),
-            }
-        };
-        let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
-        match search.find_variant(
-            self.executor,
-            BuildRole::Current,
-            &failure.violation,
-            is_suspect,
-        )? {
-            Some((plan, result)) => self.judge_result(&plan, &result),
-            None => Ok(()),
+        let is_in_baseline = !self.has_difference;
+        if is_in_baseline {
+            self.add_sample_key(create_known_key(self.seed.key.0));
         }
-    }
-
-    /// Judges the `result` of a plan that the gate has derived from the seed's.
-    fn judge_result(&mut self, plan: &Plan, result: &ExecutionResult) -> Result<(), Interruption> {
-        match &result.outcome {
-            Outcome::Pass => Ok(()),
-            Outcome::Fail(violation) => {
-                self.judge_masked_failure(plan, violation)?;
-                self.judge_message(plan, violation)
-            }
-            Outcome::HarnessError(error) => self.judge_harness_error(plan, error),
+        let has_remainders = self.seed.is_thorough && is_in_baseline;
+        if has_remainders {
+            self.vary_trigger()?;
+            self.search_remainders()?;
         }
-    }
-
-    fn judge_masked_failure(
-        &mut self,
-        plan: &Plan,
-        violation: &Violation,
-    ) -> Result<(), Interruption> {
-        // `None` if only the shrunk plan can have evidence.
-        let evidence = if self.executor.has_baseline() {
-            let result = self.execute_counted(BuildRole::Baseline, plan)?;
-            match compare_result(result.as_ref(), violation) {
-                Comparison::NoFailure => return self.judge_difference(plan, violation),
-                Comparison::SameFailure => Some(BaselineEvidence::Present),
-                Comparison::OtherFailure => None,
-                Comparison::NoResult => Some(BaselineEvidence::Undecided(
-                    UndecidedReason::BaselineCannotRun,
-                )),
-            }
-        } else {
-            Some(self.find_evidence_in_files(plan, violation))
-        };
-        if evidence == Some(BaselineEvidence::Present) && self.is_covered_or_listed(violation) {
-            return Ok(());
+        self.has_difference = false;
+        // Without a baseline, a file of another build is no evidence for the plan of another seed.
+        let is_own_baseline = |known: &KnownFailure| known.is_from_current_build;
+        if self.executor.has_baseline() || self.known_failures.iter().all(is_own_baseline) {
+            self.search_extra_plans()?;
         }
-        let failure = shrink_failure(self.executor, plan)?;
-        let evidence = match evidence {
-            Some(evidence) => evidence,
-            None => self.find_evidence(&failure)?,
-        };
-        self.record_masked_failure(failure, evidence)
-    }
-
-    /// Ends the judgement with `plan`, which fails with `violation` and which the baseline passes.
-    fn judge_difference(&mut self, plan: &Plan, violation: &Violation) -> Result<(), Interruption> {
-        // Without a file the failure is reported whatever the evidence, and a report needs a short plan.
-        if !self.is_covered_or_listed(violation) {
-            let failure = shrink_difference(self.executor, plan, violation, u64::MAX)?;
-            return require_evidence(self.search_variants(&failure)?, Some(&failure));
-        }
-        let is_regression = has_regressed_timings(self.executor, plan, violation)?;
-        let budget = DIFFERENCE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
-        let mut failure = shrink_difference(self.executor, plan, violation, budget)?;
-        let evidence = match is_regression {
-            true => BaselineEvidence::Absent,
-            false => match self.search_variants(&failure)? {
-                MOVED_TRIGGER if has_same_history(self.executor, plan)? => {
-                    BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
-                }
-                evidence => evidence,
-            },
-        };
-        // A change of timing moves the trigger in many seeds, and a complete shrink of each would dominate the gate's cost.
-        if evidence != MOVED_TRIGGER && failure.status == ShrinkStatus::Partial {
-            failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
-        }
-        add_difference_note(&mut failure);
-        require_evidence(evidence, Some(&failure))
-    }
-
-    fn is_covered_or_listed(&self, violation: &Violation) -> bool {
-        let symptom = Symptom::from(violation);
-        is_covered(self.known_failures, violation)
-            || (self.uncovered_failures.iter())
-                .any(|other| Symptom::from(&other.violation) == symptom)
-    }
-
-    fn record_masked_failure(
-        &mut self,
-        failure: ShrunkFailure,
-        evidence: BaselineEvidence,
-    ) -> Result<(), Interruption> {
-        require_evidence(evidence, Some(&failure))?;
-        if !self.is_covered_or_listed(&failure.violation) {
-            self.uncovered_failures.push(failure);
+        // A seed counts as not tested only if no plan of either search passes.
+        if !has_remainders && self.conclusion.cleared_edits.is_none() {
+            self.search_remainders()?;
         }
         Ok(())
     }
 
-    /// Ends the judgement unless the baseline has `error` too, or the gate's own change of the plan explains it.
-    fn judge_harness_error(
+    /// Makes `finding` that of the seed's own failure, unless it has a more urgent one.
+    fn record_own_finding(&mut self, mut finding: Finding) -> Result<(), Interruption> {
+        if self.is_explained && finding != Finding::Regression {
+            finding = Finding::Explained;
+        }
+        self.conclusion.finding = self.conclusion.finding.min(finding);
+        require_no_rejection(finding)
+    }
+
+    /// `masked.failure` has been shrunk from `plan`.
+    fn record_masked_failure(
         &mut self,
         plan: &Plan,
-        error: &HarnessError,
+        masked: MaskedFailure,
     ) -> Result<(), Interruption> {
-        use HarnessErrorReason::{HandlerTimeout, InvalidPlan, MemoryLimit, VacuousExecution};
-        let has_same_error = |result: Option<&ExecutionResult>| {
-            find_harness_error(result).is_some_and(|other| other.reason == error.reason)
-        };
-        let is_explained = if error.reason == InvalidPlan {
-            true
-        } else if self.executor.has_baseline() {
-            let result = self.execute_counted(BuildRole::Baseline, plan)?;
-            let passes = (result.as_ref()).is_some_and(|result| result.outcome == Outcome::Pass);
-            has_same_error(result.as_ref()) || error.reason == VacuousExecution && !passes
-        } else {
-            let is_own_baseline = |known: &KnownFailure| {
-                known.is_from_current_build && known.covers_symptom(self.seed.violation)
-            };
-            error.reason == VacuousExecution || self.known_failures.iter().any(is_own_baseline)
-        };
-        if is_explained {
+        let finding = masked.finding;
+        let is_listed = matches!(finding, Finding::Old | Finding::New)
+            && self.is_listed(&masked.failure.violation);
+        if finding == Finding::Known
+            || is_listed
+            || finding != Finding::Regression && self.is_fixed(plan, &masked.failure.plan)?
+        {
             return Ok(());
         }
-        // A hang and a memory limit have been confirmed by a second attempt.
-        if ![HandlerTimeout, MemoryLimit].contains(&error.reason)
-            && !has_same_error(self.execute_counted(BuildRole::Current, plan)?.as_ref())
+        self.conclusion.masked_failures.push(masked);
+        // One campaign lists every masked symptom that lacks only a file.
+        if finding == Finding::New {
+            return Ok(());
+        }
+        require_no_rejection(finding)
+    }
+
+    fn add_sample_key(&mut self, key: SampleKey) {
+        if !self.seed.is_thorough
+            && !self.sample_keys.contains(&key)
+            && self.sample_keys.len() < MAX_SAMPLE_KEY_COUNT
         {
-            let message = format!("only one of two executions had `{}`", error.reason);
-            return Err(GateError::Nondeterministic(message).into());
-        }
-        let kind = error.reason.to_string();
-        let failure = ShrunkFailure {
-            status: ShrinkStatus::Partial,
-            plan: plan.clone(),
-            violation: *Violation::new(Oracle::EngineError, kind, error.message.clone()),
-            trace_hash: Default::default(),
-            execution_count: 0,
-            event_count: 0,
-        };
-        let conclusion = Conclusion::MaskedHarnessError(error.reason, Box::new(failure));
-        Err(Interruption::Rejection(conclusion))
-    }
-
-    /// The baseline's result is needed only if the plan has a known failure, so it takes only an idle job slot.
-    fn prefetch_on_baseline(&mut self, plan: &Plan) {
-        if self.executor.has_baseline() && self.executor.count_idle_jobs() > 1 {
-            (self.executor).prefetch_plans(BuildRole::Baseline, std::slice::from_ref(plan));
+            self.sample_keys.push(key);
         }
     }
 
-    fn get_budget(&self) -> u64 {
-        let factor = if self.seed.is_thorough {
-            THOROUGH_BUDGET_FACTOR
-        } else {
-            1
-        };
-        factor * (BASE_BUDGET + BUDGET_FACTOR * self.max_execution_work)
+    /// Counts `result`, with which `plan` passes on the current build.
+    fn add_cleared_edits(
+        &mut self,
+        plan: &Plan,
+        result: &ExecutionResult,
+    ) -> Result<(), GateError> {
+        let mut edits = CheckedEdits::from(&result.coverage);
+        if edits == CheckedEdits::default() {
+            edits = self.executor.count_checked_edits(plan)?;
+        }
+        let sums = self.conclusion.cleared_edits.get_or_insert_default();
+        sums.add_counts(edits);
+        Ok(())
+    }
+
+    /// Returns true if the conclusion has a failure with the symptom of `violation`.
+    fn is_listed(&self, violation: &Violation) -> bool {
+        let symptom = Symptom::from(violation);
+        let masked_failures = self.conclusion.masked_failures.iter();
+        masked_failures
+            .map(|masked| (masked.finding, &masked.failure))
+            .chain([(self.conclusion.finding, self.failure)])
+            .filter(|(finding, _)| *finding != Finding::Known)
+            .any(|(_, failure)| Symptom::from(&failure.violation) == symptom)
+    }
+
+    fn is_covered_or_listed(&self, violation: &Violation) -> bool {
+        is_covered(self.known_failures, violation) || self.is_listed(violation)
+    }
+
+    /// The result may not be needed, so it takes only an idle job slot.
+    fn prefetch_plan(&mut self, build: BuildRole, plan: &Plan) {
+        if self.executor.has_build(build) && self.executor.count_idle_jobs() > 1 {
+            self.executor
+                .prefetch_plans(build, std::slice::from_ref(plan));
+        }
     }
 
     fn execute_counted(
@@ -498,19 +262,25 @@ impl Judgement<'_, '_> {
         plan: &Plan,
     ) -> Result<Option<ExecutionResult>, GateError> {
         let result = self.executor.execute_plan(build, plan, None)?;
-        self.count_work(result.as_ref());
+        self.count_work(plan, result.as_ref());
         Ok(result)
     }
 
-    fn count_work(&mut self, result: Option<&ExecutionResult>) {
-        let work = compute_work(result);
+    fn count_work(&mut self, plan: &Plan, result: Option<&ExecutionResult>) {
+        let work = self.executor.compute_work(plan, result);
         self.used_work += work;
         self.max_execution_work = self.max_execution_work.max(work);
     }
 }
 
+fn require_no_rejection(finding: Finding) -> Result<(), Interruption> {
+    if finding.get_status() <= FailureStatus::New {
+        return Err(Interruption::Rejection);
+    }
+    Ok(())
+}
+
 fn list_actions(failure: &ShrunkFailure) -> Vec<Action> {
-    (failure.plan.steps.iter())
-        .map(|step| step.action.clone())
-        .collect()
+    let steps = failure.plan.steps.iter();
+    steps.map(|step| step.action.clone()).collect()
 }

@@ -1,16 +1,26 @@
 //! Runs a known seed without its triggers until it passes, and then returns the removed steps.
 
-use syncsim_core::plan::Plan;
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
+use syncsim_runner::failure::is_same_failure;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
-use super::{Interruption, Judgement, list_actions};
-use crate::conclusion::CheckedEdits;
-use crate::execution::{BuildRole, GateError, PlanExecutor};
+use super::{Interruption, Judge, list_actions};
+use crate::execution::{
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
+};
+use crate::known::is_covered;
 use crate::restoration::Restoration;
 use crate::shrinking::shrink_failure;
-use crate::trigger::{remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps};
+use crate::trigger::{
+    has_enough_edits, remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps,
+};
+use crate::variants::VariantSearch;
 
+/// The executions of a seed's plan and its remainders may take this multiple of the longest one's work, plus `BASE_BUDGET`.
+const BUDGET_FACTOR: u64 = 5;
+const BASE_BUDGET: u64 = 100_000;
+const THOROUGH_BUDGET_FACTOR: u64 = 4;
 /// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
 /// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
 const REMAINDER_EVENT_FACTOR: u64 = 10;
@@ -20,36 +30,104 @@ const RESTORED_PLAN_COUNT: u64 = 2;
 const THOROUGH_RESTORED_PLAN_COUNT: u64 = 16;
 /// The most shrinks of one seed that look for a further trigger.
 const MAX_TRIGGER_SHRINK_COUNT: u32 = 4;
-/// A plan that passes with less than this share of its edits has shown too little.
-const MIN_REMAINING_EDIT_PERCENT: usize = 25;
+/// How many variants of its known shrunk plan a thorough seed tries.
+const TRIGGER_VARIANT_COUNT: usize = 8;
 
-impl Judgement<'_, '_> {
+struct RemainderSearch {
+    /// The actions of the shrunk plan whose like are being removed.
+    trigger: Vec<Action>,
+    /// The edits that were removed because no step resembled a trigger.
+    removed_edit_count: usize,
+    trigger_shrink_count: u32,
+    /// `None` until a remainder has a long gap, because it may take an execution of the seed's plan.
+    event_limit: Option<u64>,
+    /// The work of the judgement before the search.
+    initial_work: u64,
+}
+
+impl Judge<'_, '_> {
+    pub(super) fn search_remainders(&mut self) -> Result<(), Interruption> {
+        let search = &mut RemainderSearch {
+            trigger: list_actions(self.failure),
+            removed_edit_count: 0,
+            trigger_shrink_count: 0,
+            event_limit: None,
+            // Extra plans must not use up the budget.
+            initial_work: if self.seed.is_thorough {
+                0
+            } else {
+                self.used_work
+            },
+        };
+        match self.find_passing_remainder(search)? {
+            Some(remainder) => self.restore_steps(search, &remainder),
+            None => Ok(()),
+        }
+    }
+
+    /// A remainder cannot show a new bug that needs the trigger of the known failure. Another timing of that trigger can.
+    pub(super) fn vary_trigger(&mut self) -> Result<(), Interruption> {
+        if !self.executor.has_baseline() {
+            return Ok(());
+        }
+        let (files, has_equal_traces) = (self.known_failures, self.has_equal_traces);
+        let is_suspect = |executor: &mut dyn PlanExecutor,
+                          plan: &Plan,
+                          result: &ExecutionResult| {
+            match &result.outcome {
+                Outcome::Fail(violation) if has_equal_traces || !is_covered(files, violation) => {
+                    let result = executor.execute_plan(BuildRole::Baseline, plan, None)?;
+                    Ok(match find_violation(result.as_ref()) {
+                        Some(other) => !is_same_failure(other, violation),
+                        None => compare_result(result.as_ref(), violation) == Comparison::NoFailure,
+                    })
+                }
+                // A variant has the gate's own event limit, and may lose its few edits.
+                Outcome::HarnessError(error) => Ok(![
+                    HarnessErrorReason::EventLimit,
+                    HarnessErrorReason::VacuousExecution,
+                ]
+                .contains(&error.reason)),
+                _ => Ok(false),
+            }
+        };
+        let failure = self.failure;
+        let mut search = VariantSearch::with_random_variants(&failure.plan, TRIGGER_VARIANT_COUNT);
+        match search.find_variant(
+            self.executor,
+            BuildRole::Current,
+            &failure.violation,
+            is_suspect,
+        )? {
+            Some((plan, result)) => self.judge_result(&plan, &result),
+            None => Ok(()),
+        }
+    }
+
     /// Returns `None` if the budget ends or too few edits remain.
-    pub(super) fn find_passing_remainder(
+    fn find_passing_remainder(
         &mut self,
-    ) -> Result<Option<(Plan, CheckedEdits)>, Interruption> {
+        search: &mut RemainderSearch,
+    ) -> Result<Option<Plan>, Interruption> {
         let mut plan = self.seed.plan.clone();
-        let mut violation = self.seed.violation.clone();
-        let min_edit_count = (count_edits(&plan) * MIN_REMAINING_EDIT_PERCENT).div_ceil(100);
-        while self.used_work < self.get_budget() {
+        // `None` for the seed's own plan.
+        let mut latest_result = None;
+        while self.used_work - search.initial_work < self.get_budget() {
             let step_count = plan.steps.len();
-            self.remove_trigger(&mut plan, &violation)?;
-            if plan.steps.len() == step_count || count_edits(&plan) < min_edit_count {
+            self.remove_trigger(search, &mut plan, latest_result.as_ref())?;
+            if plan.steps.len() == step_count || !has_enough_edits(&plan, self.seed.plan) {
                 break;
             }
-            let Some(result) = self.execute_remainder(&mut plan)? else {
+            let Some(result) = self.execute_remainder(search, &mut plan)? else {
                 break;
             };
             self.judge_result(&plan, &result)?;
             match result.outcome {
                 Outcome::Pass => {
-                    let mut edits = CheckedEdits::from(&result.coverage);
-                    if edits == CheckedEdits::default() {
-                        edits = self.executor.count_checked_edits(&plan)?;
-                    }
-                    return Ok(Some((plan, edits)));
+                    self.add_cleared_edits(&plan, &result)?;
+                    return Ok(Some(plan));
                 }
-                Outcome::Fail(next_violation) => violation = *next_violation,
+                Outcome::Fail(_) => latest_result = Some(result),
                 Outcome::HarnessError(_) => break,
             }
         }
@@ -57,18 +135,23 @@ impl Judgement<'_, '_> {
     }
 
     /// A rare bug seldom survives the changes that have led to `remainder`, so further plans make up for those.
-    pub(super) fn restore_steps(&mut self, remainder: &Plan) -> Result<(), Interruption> {
+    fn restore_steps(
+        &mut self,
+        search: &mut RemainderSearch,
+        remainder: &Plan,
+    ) -> Result<(), Interruption> {
         let mut restoration = Restoration::new(self.seed.plan, remainder);
-        let plan_count = match self.seed.is_thorough {
-            true => THOROUGH_RESTORED_PLAN_COUNT,
-            false => RESTORED_PLAN_COUNT,
+        let plan_count = if self.seed.is_thorough {
+            THOROUGH_RESTORED_PLAN_COUNT
+        } else {
+            RESTORED_PLAN_COUNT
         };
         for index in 0..plan_count {
-            if self.used_work >= self.get_budget() {
+            if self.used_work - search.initial_work >= self.get_budget() {
                 break;
             }
             let mut plan = restoration.create_plan(index);
-            let result = self.execute_remainder(&mut plan)?;
+            let result = self.execute_remainder(search, &mut plan)?;
             if let Some(result) = &result {
                 self.judge_result(&plan, result)?;
             }
@@ -77,15 +160,21 @@ impl Judgement<'_, '_> {
         Ok(())
     }
 
-    /// Executes `plan` on the current build. If it has long gaps and exceeds `remainder_event_limit`, it is replaced
-    /// by the plan with shortened gaps.
-    fn execute_remainder(&mut self, plan: &mut Plan) -> Result<Option<ExecutionResult>, GateError> {
+    /// Executes `plan` on the current build. If it has long gaps and exceeds the search's event limit, it is replaced by the
+    /// plan with shortened gaps.
+    fn execute_remainder(
+        &mut self,
+        search: &mut RemainderSearch,
+        plan: &mut Plan,
+    ) -> Result<Option<ExecutionResult>, GateError> {
         if let Some(shortened_plan) = shorten_gaps(plan) {
             let bounded_plan = Plan {
-                event_limit: self.get_remainder_event_limit()?.min(plan.event_limit),
+                event_limit: self.get_event_limit(search)?.min(plan.event_limit),
                 ..plan.clone()
             };
-            let result = (self.executor).execute_plan(BuildRole::Current, &bounded_plan, None)?;
+            let result = self
+                .executor
+                .execute_plan(BuildRole::Current, &bounded_plan, None)?;
             match result.as_ref().map(|result| &result.outcome) {
                 Some(Outcome::HarnessError(error))
                     if error.reason == HarnessErrorReason::EventLimit =>
@@ -93,65 +182,83 @@ impl Judgement<'_, '_> {
                     *plan = shortened_plan;
                 }
                 Some(Outcome::Fail(violation)) if !depends_on_event_limit(&violation.kind) => {
-                    self.count_work(result.as_ref());
+                    self.count_work(plan, result.as_ref());
                     return Ok(result);
                 }
                 // The lower limit may have added or hidden a leak.
                 _ => {}
             }
         }
-        self.prefetch_on_baseline(plan);
+        self.prefetch_plan(BuildRole::Baseline, plan);
         self.execute_counted(BuildRole::Current, plan)
     }
 
-    fn get_remainder_event_limit(&mut self) -> Result<u64, GateError> {
-        if let Some(event_limit) = self.remainder_event_limit {
+    fn get_event_limit(&mut self, search: &mut RemainderSearch) -> Result<u64, GateError> {
+        if let Some(event_limit) = search.event_limit {
             return Ok(event_limit);
         }
-        let result = (self.executor).execute_plan(BuildRole::Current, self.seed.plan, None)?;
+        // The recorder has the baseline's result already.
+        let build = if self.executor.has_baseline() {
+            BuildRole::Baseline
+        } else {
+            BuildRole::Current
+        };
+        let result = self.executor.execute_plan(build, self.seed.plan, None)?;
         let event_count = result.map_or(0, |result| result.event_count);
         let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
-        Ok(*self.remainder_event_limit.insert(event_limit))
+        Ok(*search.event_limit.insert(event_limit))
     }
 
     /// Applies the first of these that removes a step. The first two use at most half of the budget.
     ///
-    /// 1. The single steps of `trigger`.
-    /// 2. Their kinds, on the clients that `violation` names.
+    /// 1. The single steps of the search's trigger.
+    /// 2. Their kinds, on the clients that the violation of `plan` names.
     /// 3. Their kinds.
-    /// 4. The kinds of what `plan` shrinks to, which becomes `trigger`.
+    /// 4. The kinds of what `plan` shrinks to, which becomes the trigger.
     /// 5. One more edit than this has removed so far.
-    fn remove_trigger(&mut self, plan: &mut Plan, violation: &Violation) -> Result<(), GateError> {
+    ///
+    /// `result` is that of `plan`, or `None` if it is the seed's own.
+    fn remove_trigger(
+        &mut self,
+        search: &mut RemainderSearch,
+        plan: &mut Plan,
+        result: Option<&ExecutionResult>,
+    ) -> Result<(), GateError> {
         let step_count = plan.steps.len();
-        let witness = &violation.witness;
-        if (self.used_work + self.max_execution_work) * 2 <= self.get_budget() {
-            remove_single_steps(plan, &self.trigger, witness);
+        let Violation { witness, .. } = find_violation(result).unwrap_or(self.seed.violation);
+        let next_work = self.used_work - search.initial_work + self.max_execution_work;
+        if next_work * 2 <= self.get_budget() {
+            remove_single_steps(plan, &search.trigger, witness);
             if plan.steps.len() == step_count {
-                remove_step_kinds(plan, &self.trigger, Some(witness));
+                remove_step_kinds(plan, &search.trigger, Some(witness));
             }
         }
         if plan.steps.len() == step_count {
-            remove_step_kinds(plan, &self.trigger, None);
+            remove_step_kinds(plan, &search.trigger, None);
         }
-        if plan.steps.len() == step_count
-            && plan != self.seed.plan
-            && self.removed_edit_count == 0
-            && self.trigger_shrink_count < MAX_TRIGGER_SHRINK_COUNT
+        if let Some(result) = result
+            && plan.steps.len() == step_count
+            && search.removed_edit_count == 0
+            && search.trigger_shrink_count < MAX_TRIGGER_SHRINK_COUNT
         {
-            self.trigger_shrink_count += 1;
-            self.trigger = list_actions(&shrink_failure(self.executor, plan)?);
-            remove_step_kinds(plan, &self.trigger, None);
+            search.trigger_shrink_count += 1;
+            let failure = shrink_failure(self.executor, BuildRole::Current, plan, result)?;
+            search.trigger = list_actions(&failure);
+            remove_step_kinds(plan, &search.trigger, None);
         }
         if plan.steps.len() == step_count {
-            remove_edits(plan, witness, self.removed_edit_count + 1);
-            self.removed_edit_count += step_count - plan.steps.len();
+            remove_edits(plan, witness, search.removed_edit_count + 1);
+            search.removed_edit_count += step_count - plan.steps.len();
         }
         Ok(())
     }
-}
 
-fn count_edits(plan: &Plan) -> usize {
-    (plan.steps.iter())
-        .filter_map(|step| step.action.get_edit())
-        .count()
+    fn get_budget(&self) -> u64 {
+        let factor = if self.seed.is_thorough {
+            THOROUGH_BUDGET_FACTOR
+        } else {
+            1
+        };
+        factor * (BASE_BUDGET + BUDGET_FACTOR * self.max_execution_work)
+    }
 }

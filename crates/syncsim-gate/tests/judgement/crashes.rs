@@ -1,6 +1,6 @@
 //! Crashes that share a function, and differ in their message or caller.
 
-use syncsim_gate::{SavedFailure, SavedPlanStatus, check_saved_failure};
+use syncsim_gate::{ConclusionClass, SavedFailure, SavedPlanStatus, check_saved_failure};
 
 use super::*;
 
@@ -38,9 +38,9 @@ fn crash_is_known_only_if_its_message_differs_in_tokens_that_vary() {
             crash_after_reset!("7|reading 'LETTERS'"),
         ),
     ] {
-        assert_eq!(judge(engines, false), Conclusion::Regression(None));
-        let undecided = Conclusion::Undecided(UndecidedReason::OtherMessage, None);
-        assert_eq!(judge(engines, true), undecided);
+        assert_eq!(get_only_finding(judge(engines, false)), Finding::Regression);
+        let undecided = Finding::Undecided(UndecidedReason::OtherMessage);
+        assert_eq!(judge(engines, true).finding, undecided);
     }
     for engines in [
         (
@@ -52,7 +52,7 @@ fn crash_is_known_only_if_its_message_differs_in_tokens_that_vary() {
             crash_after_reset!("7|no lock 'LETTERS'"),
         ),
     ] {
-        assert_eq!(judge(engines, true), CLEARED);
+        assert_cleared(judge(engines, true));
     }
 }
 
@@ -76,9 +76,7 @@ fn new_assertion_is_a_regression_although_the_seed_shrinks_to_a_known_one() {
                 &create_plan(&[EDIT, SUSPEND, RESET]),
                 create_plan(&[EDIT, RESET]),
             );
-        let Conclusion::Regression(Some(failure)) = conclusion else {
-            panic!("expected a masked regression, not {conclusion:?}");
-        };
+        let failure = get_masked_regression(conclusion);
         assert_eq!(failure.violation.details[1], "at apply (a.ts:9)");
         assert!(is_shrunk_against_baseline(&failure));
     }
@@ -118,7 +116,7 @@ fn file_without_a_baseline_covers_only_its_own_message() {
             is_from_current_build: false,
         };
         assert_eq!(
-            check_saved_failure(&mut executor, &file).unwrap().0,
+            check_saved_failure(&mut executor, &file).unwrap().status,
             expected,
             "{saved}"
         );
@@ -140,9 +138,7 @@ fn further_code_of_a_line_that_throws_several_is_a_regression() {
             &create_plan(&[EDIT, SUSPEND, RESET]),
             create_plan(&[EDIT, RESET]),
         );
-    let Conclusion::Regression(Some(failure)) = conclusion else {
-        panic!("expected a masked regression, not {conclusion:?}");
-    };
+    let failure = get_masked_regression(conclusion);
     assert!(failure.violation.message.ends_with("HTTP 500"));
 }
 
@@ -161,8 +157,5 @@ fn further_code_is_a_regression_although_the_next_line_has_a_value() {
             &create_plan(&[EDIT, SUSPEND, RESET]),
             create_plan(&[EDIT, RESET]),
         );
-    assert!(
-        matches!(conclusion, Conclusion::Regression(_)),
-        "{conclusion:?}"
-    );
+    assert_eq!(conclusion.get_class(), ConclusionClass::Regression);
 }

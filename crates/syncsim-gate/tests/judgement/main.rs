@@ -10,12 +10,12 @@ use syncsim_core::plan::{
     Action, ClientPlan, EditIntent, PLAN_VERSION, Plan, SettlementPlan, Step,
 };
 use syncsim_core::result::{
-    ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
+    Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
 use syncsim_core::stage::Stage;
 use syncsim_core::time::{ClockOffset, VirtualDuration, VirtualTime};
 use syncsim_gate::{
-    BuildRole, CheckedEdits, Conclusion, FailingSeed, FailureStatus, GateError, KnownFailure,
+    BuildRole, Conclusion, FailingSeed, FailureStatus, Finding, GateError, Judgement, KnownFailure,
     PlanExecutor, SeedKey, UndecidedReason, is_shrunk_against_baseline, judge_seed,
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
@@ -46,15 +46,13 @@ const SUSPEND: Action = Action::Suspend(Suspend {
     duration: VirtualDuration::from_secs(1),
 });
 const JUDGED_SEED: SeedKey = SeedKey(Seed(0), [0; 32]);
-const CLEARED: Conclusion = Conclusion::Cleared(CheckedEdits {
-    required_edit_count: 1,
-    checked_edit_count: 1,
-});
 const KNOWN_KIND: &str = "known";
 const OTHER_KIND: &str = "other";
 /// The result of an engine that cannot execute a plan.
 const UNSUPPORTED: &str = "unsupported";
 
+/// The result of an engine that passes a plan without checking an edit.
+const UNCHECKED: &str = "unchecked";
 /// The result of an engine that does not return.
 const HANG: &str = "hang";
 
@@ -65,6 +63,10 @@ type Engine = fn(&Plan) -> Option<&'static str>;
 struct ScriptedExecutor {
     current: Engine,
     baseline: Option<Engine>,
+    fixed: Option<Engine>,
+    /// Returns the plan of another seed. Without it, every seed has the judged seed's plan.
+    generate_plan: Option<fn(Seed) -> Plan>,
+    executions: Vec<(BuildRole, Plan)>,
     known_failures: Vec<KnownFailure>,
     max_event_count: u64,
     /// Whether every plan has another trace on the baseline.
@@ -76,8 +78,8 @@ impl PlanExecutor for ScriptedExecutor {
         Contract::default()
     }
 
-    fn has_baseline(&self) -> bool {
-        self.baseline.is_some()
+    fn has_build(&self, build: BuildRole) -> bool {
+        self.find_engine(build).is_some()
     }
 
     fn set_last_stage(&mut self, _: Option<Stage>) {}
@@ -88,10 +90,8 @@ impl PlanExecutor for ScriptedExecutor {
         plan: &Plan,
         _: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
-        let engine = match build {
-            BuildRole::Current => self.current,
-            BuildRole::Baseline => self.baseline.unwrap(),
-        };
+        let engine = self.find_engine(build).unwrap();
+        self.executions.push((build, plan.clone()));
         let event_count = match has_action(plan, &SUSPEND) {
             true => 1,
             false => (plan.barrier.0 / 1_000_000).min(plan.event_limit),
@@ -106,6 +106,7 @@ impl PlanExecutor for ScriptedExecutor {
                 reason: HarnessErrorReason::HandlerTimeout,
                 message: String::new(),
             }),
+            Some(UNCHECKED) => Outcome::Pass,
             Some(UNSUPPORTED) => return Ok(None),
             Some(kind) => {
                 let offset = u64::from(self.has_protocol_changed && build == BuildRole::Baseline);
@@ -113,6 +114,7 @@ impl PlanExecutor for ScriptedExecutor {
             }
             None => Outcome::Pass,
         };
+        let checked_edit_count = u64::from(engine(plan).is_none());
         Ok(Some(ExecutionResult {
             outcome,
             trace_hash: TraceHash(
@@ -121,16 +123,12 @@ impl PlanExecutor for ScriptedExecutor {
             client_count: 1,
             edit_count: 1,
             event_count,
-            coverage: Default::default(),
+            coverage: Coverage {
+                required_edit_count: 1,
+                checked_edit_count,
+                ..Coverage::default()
+            },
         }))
-    }
-
-    /// Like those of a worker of 0.2.0, the results of `execute_plan` have no counts.
-    fn count_checked_edits(&mut self, _: &Plan) -> Result<CheckedEdits, GateError> {
-        Ok(CheckedEdits {
-            required_edit_count: 1,
-            checked_edit_count: 1,
-        })
     }
 
     fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
@@ -139,12 +137,23 @@ impl PlanExecutor for ScriptedExecutor {
 }
 
 impl ScriptedExecutor {
+    fn find_engine(&self, build: BuildRole) -> Option<Engine> {
+        match build {
+            BuildRole::Current => Some(self.current),
+            BuildRole::Baseline => self.baseline,
+            BuildRole::Fixed => self.fixed,
+        }
+    }
+
     /// The only known failure is an edit and a reset that fail with `KNOWN_KIND`. Another build and seed made it.
     fn new(current: Engine, baseline: Engine) -> Self {
         let failure = create_failure(create_plan(&[EDIT, RESET]), KNOWN_KIND);
         Self {
             current,
             baseline: Some(baseline),
+            fixed: None,
+            generate_plan: None,
+            executions: Vec::new(),
             known_failures: vec![create_known_failure(failure)],
             max_event_count: 0,
             has_protocol_changed: false,
@@ -168,6 +177,11 @@ impl ScriptedExecutor {
     }
 
     fn judge_shrunk_plan(&mut self, seed_plan: &Plan, plan: Plan) -> Conclusion {
+        self.run_judgement(seed_plan, plan, true).conclusion
+    }
+
+    fn run_judgement(&mut self, seed_plan: &Plan, plan: Plan, is_thorough: bool) -> Judgement {
+        let generate_plan = self.generate_plan;
         let kind = (self.current)(&plan).unwrap();
         let failure = create_failure(plan, kind);
         let seed_kind = (self.current)(seed_plan).unwrap();
@@ -176,10 +190,33 @@ impl ScriptedExecutor {
             plan: seed_plan,
             violation: &create_violation(seed_kind, seed_plan.seed.0),
             shrunk_failure: Some(&failure),
-            is_thorough: true,
+            generate_plan: &|seed| Ok(generate_plan.map_or(seed_plan.clone(), |it| it(seed))),
+            is_thorough,
         };
         let known_failures = self.known_failures.clone();
         judge_seed(self, &seed, &known_failures).unwrap()
+    }
+}
+
+/// Returns the finding of the seed's own failure, after checking that it masks no other.
+#[track_caller]
+fn get_only_finding(conclusion: Conclusion) -> Finding {
+    assert_eq!(conclusion.masked_failures, []);
+    assert_eq!(conclusion.masked_error, None);
+    conclusion.finding
+}
+
+#[track_caller]
+fn assert_cleared(conclusion: Conclusion) {
+    assert!(conclusion.cleared_edits.is_some(), "{conclusion:?}");
+    assert_eq!(get_only_finding(conclusion), Finding::Known);
+}
+
+#[track_caller]
+fn get_masked_regression(conclusion: Conclusion) -> ShrunkFailure {
+    match &conclusion.list_masked_failures()[..] {
+        [(FailureStatus::Regression, failure)] => (*failure).clone(),
+        _ => panic!("expected one masked regression, not {conclusion:?}"),
     }
 }
 
@@ -260,7 +297,7 @@ fn fail_after_reset(plan: &Plan) -> Option<&'static str> {
 fn new_bug_that_shares_the_known_trigger_is_a_regression() {
     let plan = create_plan(&[EDIT, RESET]);
     let mut unchanged = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
-    assert_eq!(unchanged.judge_plan(plan.clone()), CLEARED);
+    assert_cleared(unchanged.judge_plan(plan.clone()));
 
     // The known bug wins the race with the latencies of seed 0.
     let with_both_bugs: Engine = |plan| match plan.seed {
@@ -268,26 +305,28 @@ fn new_bug_that_shares_the_known_trigger_is_a_regression() {
         _ => has_action(plan, &RESET).then_some(OTHER_KIND),
     };
     let conclusion = ScriptedExecutor::new(with_both_bugs, fail_after_reset).judge_plan(plan);
-    let Conclusion::Regression(Some(failure)) = conclusion else {
-        panic!("expected a masked regression, not {conclusion:?}");
-    };
+    let failure = get_masked_regression(conclusion);
     assert_eq!(failure.violation.kind, OTHER_KIND);
 }
 
 #[test]
-fn symptom_without_a_file_is_new_although_its_plan_contains_a_known_failure() {
+fn symptom_without_a_file_is_not_known_although_its_plan_contains_a_known_failure() {
     let with_other_symptom: Engine = |plan| match has_action(plan, &SUSPEND) {
         true => has_action(plan, &RESET).then_some(OTHER_KIND),
         false => fail_after_reset(plan),
     };
     let plan = create_plan(&[EDIT, RESET, SUSPEND, SUSPEND]);
     assert_eq!(
-        ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone()),
-        Conclusion::New
+        get_only_finding(
+            ScriptedExecutor::new(with_other_symptom, with_other_symptom).judge_plan(plan.clone())
+        ),
+        Finding::Old
     );
     assert_eq!(
-        ScriptedExecutor::new(with_other_symptom, fail_after_reset).judge_plan(plan),
-        Conclusion::Regression(None)
+        get_only_finding(
+            ScriptedExecutor::new(with_other_symptom, fail_after_reset).judge_plan(plan)
+        ),
+        Finding::Regression
     );
 }
 
@@ -297,20 +336,23 @@ fn without_a_baseline_a_file_of_another_build_covers_only_its_own_seed_or_plan()
         let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
         executor.baseline = None;
         change_file(&mut executor.known_failures[0]);
-        executor.judge_plan(create_plan(actions))
+        get_only_finding(executor.judge_plan(create_plan(actions)))
     };
-    let undecided = Conclusion::Undecided(UndecidedReason::NoBaseline, None);
+    let undecided = Finding::Undecided(UndecidedReason::NoBaseline);
     let actions = [EDIT, EDIT, RESET];
     assert_eq!(judge(&actions, |_| {}), undecided);
-    assert_eq!(judge(&[EDIT, RESET], |_| {}), CLEARED);
-    assert_eq!(judge(&actions, |file| file.seed_key = JUDGED_SEED), CLEARED);
+    assert_eq!(judge(&[EDIT, RESET], |_| {}), Finding::Known);
+    assert_eq!(
+        judge(&actions, |file| file.seed_key = JUDGED_SEED),
+        Finding::Known
+    );
     assert_eq!(
         judge(&actions, |file| file.seed_key = SeedKey(Seed(0), [1; 32])),
         undecided
     );
     assert_eq!(
         judge(&actions, |file| file.is_from_current_build = true),
-        CLEARED
+        Finding::Known
     );
 }
 
@@ -326,9 +368,15 @@ fn committing_the_masked_failures_of_one_judgement_clears_the_seed() {
         executor.baseline = baseline;
         let shrunk_plan = create_plan(&[EDIT, RESET]);
         let conclusion = executor.judge_shrunk_plan(&plan, shrunk_plan.clone());
-        let Conclusion::MaskedNew(failures) = conclusion else {
-            panic!("expected masked failures, not {conclusion:?}");
+        let expected = if baseline.is_some() {
+            Finding::Old
+        } else {
+            Finding::New
         };
+        let masked_failures = conclusion.masked_failures.into_iter();
+        let (findings, failures): (Vec<_>, Vec<_>) =
+            masked_failures.map(|it| (it.finding, it.failure)).unzip();
+        assert_eq!(findings, [expected; 2]);
         let kinds = Vec::from_iter(failures.iter().map(|failure| &failure.violation.kind));
         assert_eq!(kinds, [OTHER_KIND, "third"]);
         let create_file = |failure| KnownFailure {
@@ -337,7 +385,7 @@ fn committing_the_masked_failures_of_one_judgement_clears_the_seed() {
         };
         executor.known_failures[0].is_from_current_build = true;
         (executor.known_failures).extend(failures.into_iter().map(create_file));
-        assert_eq!(executor.judge_shrunk_plan(&plan, shrunk_plan), CLEARED);
+        assert_cleared(executor.judge_shrunk_plan(&plan, shrunk_plan));
     }
 }
 
@@ -353,15 +401,12 @@ fn masked_hang_fails_the_gate_unless_the_baseline_has_it() {
     };
     for baseline in [Some(fail_after_reset as Engine), None] {
         let conclusion = judge(baseline);
-        assert!(
-            matches!(
-                conclusion,
-                Conclusion::MaskedHarnessError(HarnessErrorReason::HandlerTimeout, _)
-            ),
-            "{conclusion:?}"
-        );
+        let reason = conclusion.find_masked_error().map(|error| error.0);
+        assert_eq!(reason, Some(HarnessErrorReason::HandlerTimeout));
     }
-    assert_eq!(judge(Some(with_hang)), Conclusion::Untested);
+    let conclusion = judge(Some(with_hang));
+    assert_eq!(conclusion.cleared_edits, None);
+    assert_eq!(get_only_finding(conclusion), Finding::Known);
 }
 
 #[test]
@@ -373,9 +418,7 @@ fn plan_that_the_baseline_passes_is_a_regression_although_it_shrinks_to_a_known_
         let mut executor = ScriptedExecutor::new(fail_after_reset, baseline);
         executor.has_protocol_changed = has_protocol_changed;
         let conclusion = executor.judge_shrunk_plan(&plan, create_plan(&[EDIT, RESET]));
-        let Conclusion::Regression(Some(failure)) = conclusion else {
-            panic!("expected a masked regression, not {conclusion:?}");
-        };
+        let failure = get_masked_regression(conclusion);
         assert_eq!(baseline(&failure.plan), None);
         assert!(is_shrunk_against_baseline(&failure));
     }
@@ -418,11 +461,12 @@ fn plan_that_the_baseline_passes_is_not_known_although_the_trigger_has_moved() {
         for shrunk_plan in [plan.clone(), create_plan(&[RESET])] {
             let is_masked = shrunk_plan != plan;
             let conclusion = executor.judge_shrunk_plan(&plan, shrunk_plan);
-            let Conclusion::Undecided(reason, masked_failure) = conclusion else {
+            let Some(&(reason, masked_failure)) = conclusion.list_undecided_failures().first()
+            else {
                 panic!("expected an undecided failure, not {conclusion:?}");
             };
             assert_eq!(reason, expected);
-            let baseline_result = masked_failure.map(|failure| baseline(&failure.plan));
+            let baseline_result = masked_failure.map(|(_, failure)| baseline(&failure.plan));
             assert_eq!(baseline_result, is_masked.then_some(None));
         }
     }
@@ -432,7 +476,7 @@ fn plan_that_the_baseline_passes_is_not_known_although_the_trigger_has_moved() {
 fn plan_that_fails_on_both_builds_stays_known_after_a_change_of_the_protocol() {
     let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
     executor.has_protocol_changed = true;
-    assert_eq!(executor.judge_plan(create_plan(&[EDIT, RESET])), CLEARED);
+    assert_cleared(executor.judge_plan(create_plan(&[EDIT, RESET])));
 }
 
 #[test]
@@ -443,7 +487,7 @@ fn months_of_heartbeats_do_not_make_an_execution_long() {
         barrier: VirtualDuration::from_secs(15_000_000).into(),
         ..create_plan(&[EDIT, SUSPEND])
     };
-    assert_eq!(executor.judge_plan(plan), CLEARED);
+    assert_cleared(executor.judge_plan(plan));
     assert!(executor.max_event_count < 30_000);
 }
 
@@ -464,12 +508,9 @@ fn removed_steps_that_the_known_bug_does_not_need_are_tested() {
     };
     let plan = create_plan(&[EDIT, RESET, RESET, RESET, RESET, RESET, RESET, RESET]);
     let mut unchanged = ScriptedExecutor::new(fail_at_known_step, fail_at_known_step);
-    assert_eq!(unchanged.judge_plan(plan.clone()), CLEARED);
+    assert_cleared(unchanged.judge_plan(plan.clone()));
     let conclusion = ScriptedExecutor::new(with_both_bugs, fail_at_known_step).judge_plan(plan);
-    assert!(
-        matches!(conclusion, Conclusion::Regression(Some(_))),
-        "{conclusion:?}"
-    );
+    assert_eq!(get_masked_regression(conclusion).violation.kind, OTHER_KIND);
 }
 
 #[test]
@@ -483,11 +524,11 @@ fn search_without_an_answer_is_undecided() {
     let judge_with_baseline = |current, baseline| {
         let mut executor = ScriptedExecutor::new(current, baseline);
         executor.has_protocol_changed = true;
-        executor.judge_plan(create_plan(&[EDIT, RESET]))
+        executor.judge_plan(create_plan(&[EDIT, RESET])).finding
     };
     let needs_exact_time: Engine =
         |plan| (*plan == create_plan(&[EDIT, RESET])).then_some(KNOWN_KIND);
-    let undecided = Conclusion::Undecided(UndecidedReason::ExactTiming, None);
+    let undecided = Finding::Undecided(UndecidedReason::ExactTiming);
     assert_eq!(judge_with_baseline(needs_exact_time, |_| None), undecided);
     // One variant shifts the reset by less than 40 s.
     let conclusion = judge_with_baseline(
@@ -506,8 +547,11 @@ fn plan_that_the_baseline_cannot_execute_is_undecided() {
     let plan = create_plan(&[EDIT, RESET, SUSPEND]);
     for shrunk_plan in [plan.clone(), create_plan(&[EDIT, RESET])] {
         assert_eq!(
-            ScriptedExecutor::new(fail_after_reset, baseline).judge_shrunk_plan(&plan, shrunk_plan),
-            Conclusion::Undecided(UndecidedReason::BaselineCannotRun, None)
+            get_only_finding(
+                ScriptedExecutor::new(fail_after_reset, baseline)
+                    .judge_shrunk_plan(&plan, shrunk_plan)
+            ),
+            Finding::Undecided(UndecidedReason::BaselineCannotRun)
         );
     }
 }

@@ -7,11 +7,9 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::Stage;
 use syncsim_executor::PlanSource;
+use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::RetryScope;
-use syncsim_runner::{ContainmentLevel, ExecutionLimits};
-use syncsim_shrink::{
-    CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
-};
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkDepth, ShrinkOptions, ShrinkState};
 
 use super::result::{ShrinkError, ShrinkResult, convert_result};
 use crate::candidates::CandidateRunner;
@@ -47,12 +45,7 @@ pub fn resume_shrink(
 ) -> ShrinkResult {
     let queue = queue.with_purpose(TaskPurpose::Shrink);
     let description = queue.describe_engine()?;
-    // Only an engine that runs in processes of its own has this level.
-    let host = if description.containment_level == ContainmentLevel::Sdk {
-        EngineHost::Processes
-    } else {
-        EngineHost::Linked
-    };
+    let host = description.containment_level.into();
     let options = ShrinkOptions { depth, host };
     let mut candidates = Candidates {
         contract: description.contract,

@@ -9,7 +9,7 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
-use syncsim_gate::Conclusion;
+use syncsim_gate::{Conclusion, Finding, MaskedFailure, SampleKey};
 use syncsim_reference::ReferenceEngine;
 use syncsim_shrink::{
     CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
@@ -118,10 +118,21 @@ pub fn list_conclusions() -> Vec<Vec<u8>> {
         "KeyError",
     ];
     error.violation.details = details.map(String::from).into();
+    let create_conclusion = |finding, failure| Conclusion {
+        masked_failures: vec![MaskedFailure {
+            finding,
+            failure,
+            difference: Some(SampleKey([7; 32])),
+        }],
+        ..Finding::Known.into()
+    };
     let conclusions = [
-        Conclusion::Cleared(Default::default()),
-        Conclusion::MaskedNew(Vec::from_iter(failure.map(|failure| *failure))),
-        Conclusion::Regression(Some(error)),
+        Conclusion {
+            cleared_edits: Some(Default::default()),
+            ..Finding::Known.into()
+        },
+        create_conclusion(Finding::Old, *failure.expect("the sample is shrunk")),
+        create_conclusion(Finding::Regression, *error),
     ];
     conclusions.iter().map(samples::encode_json).collect()
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_executor::{Executor, ExecutorError};
-use syncsim_gate::{BuildRole, Conclusion, PlanExecutor, SavedFailure};
+use syncsim_gate::{BuildRole, Finding, PlanExecutor, SavedFailure};
 use syncsim_runner::AttemptFailureCause::{self, CpuTimeout, HandlerTimeout, Killed};
 use syncsim_runner::ContainmentLevel::Full;
 use syncsim_runner::failure::{Failure, ShrunkFailure};
@@ -140,9 +140,9 @@ fn failed_attempts_of_the_gate_end_in_an_error_unless_a_hang_is_confirmed() {
     ] {
         let (queue, backend) = create_faulty_queue(0, &[fault; 100]);
         let plan = queue.resolve_plan(get_source(1)).unwrap();
-        let contract = queue.describe_engine().unwrap().contract;
+        let description = queue.describe_engine().unwrap();
         let (queue, events) = record_events(&queue);
-        let mut executor = QueueExecutor::new(Default::default(), (queue, contract), None);
+        let mut executor = QueueExecutor::new(Default::default(), (queue, description), None, None);
         let result = executor.execute_plan(BuildRole::Current, &plan, None);
         assert_eq!(result.is_err(), is_error, "{fault:?}");
         assert_eq!(*backend.timeout_factors.lock().unwrap(), expected_factors);
@@ -233,8 +233,8 @@ fn aborting_an_inline_executor_ends_a_task_on_a_spare_job() {
 fn seed_is_shrunk_and_judged_on_the_executors_of_two_builds() {
     let start_queue = |options| {
         let queue = TaskQueue::from(start_executor(options, Full));
-        let contract = queue.describe_engine().unwrap().contract;
-        (queue, contract)
+        let description = queue.describe_engine().unwrap();
+        (queue, description)
     };
     let current = start_queue(BUG_OPTION);
     let mut failure = find_failure();
@@ -251,13 +251,14 @@ fn seed_is_shrunk_and_judged_on_the_executors_of_two_builds() {
         [("", &[][..], true), (BUG_OPTION, &saved_failures, false)]
     {
         let baseline = Some(start_queue(baseline_options));
-        let mut executor = QueueExecutor::new(Default::default(), current.clone(), baseline);
-        let checks = check_saved_failures(&executor, saved_failures);
-        let known = Vec::from_iter(checks.into_iter().filter_map(|check| check.unwrap().1));
+        let mut executor = QueueExecutor::new(Default::default(), current.clone(), baseline, None);
+        let checks = check_saved_failures(&executor, saved_failures).unwrap();
+        let known = checks.list_known_failures().unwrap();
         assert_eq!(known.len(), saved_failures.len());
-        let conclusion = judge_failure(&mut executor, &failure, false, &known).unwrap();
+        let judgement = judge_failure(&mut executor, &failure, true, &known).unwrap();
+        let conclusion = judgement.conclusion;
         assert_eq!(
-            matches!(conclusion, Conclusion::Regression(_)),
+            conclusion.finding == Finding::Regression,
             is_regression,
             "{conclusion:?}"
         );
