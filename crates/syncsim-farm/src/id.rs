@@ -87,11 +87,25 @@ impl CampaignId {
     const KEY_COUNT: u64 = 1_000_000_000;
 
     const QUEUE_BIT: u64 = 1 << 63;
+    const SPECULATIVE_BIT: u64 = 1 << 62;
+
+    /// The IDs of speculative queues follow all others.
+    pub const FIRST_SPECULATIVE_QUEUE: Self = Self(Self::QUEUE_BIT | Self::SPECULATIVE_BIT);
 
     /// Returns the ID under which the scheduler and the workers know a task queue.
     pub fn from_queue_digest(digest: Digest) -> Self {
         let (prefix, _) = digest.0.split_first_chunk().expect("a digest has 32 bytes");
-        Self(u64::from_le_bytes(*prefix) | Self::QUEUE_BIT)
+        Self(u64::from_le_bytes(*prefix) & !Self::SPECULATIVE_BIT | Self::QUEUE_BIT)
+    }
+
+    /// Like [`Self::from_queue_digest`], for the queue of a worker's search.
+    pub fn from_speculative_queue_digest(digest: Digest) -> Self {
+        Self(Self::from_queue_digest(digest).0 | Self::SPECULATIVE_BIT)
+    }
+
+    /// The owner of such a queue waits for none of its tasks, so they get only idle job slots.
+    pub fn is_speculative_queue(self) -> bool {
+        self >= Self::FIRST_SPECULATIVE_QUEUE
     }
 
     pub fn is_queue(self) -> bool {

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::recording::Recording;
 
 /// Rises when the encoding of [`ShrinkState`] changes.
-const STATE_VERSION: u32 = 2;
+const STATE_VERSION: u32 = 3;
 /// A runner may report any count. No execution reaches this one, and no budget or limit overflows with it.
 const MAX_EVENT_COUNT: u64 = 1 << 48;
 
@@ -89,6 +89,8 @@ pub struct OriginalFailure<'a> {
 pub struct ShrinkState {
     /// Each execution with the hash of its plan.
     executions: Vec<(u128, Execution)>,
+    /// The IDs of the machines that have made the executions, if the caller records them. No search reads them.
+    pub machine_ids: Vec<u64>,
 }
 
 impl ShrinkState {
@@ -96,6 +98,7 @@ impl ShrinkState {
     pub fn from_original_result(plan: &Plan, result: &ExecutionResult) -> Self {
         Self {
             executions: vec![(hash_plan(plan), Execution::new(Some(result), None))],
+            machine_ids: Vec::new(),
         }
     }
 
@@ -109,6 +112,7 @@ impl ShrinkState {
         };
         Self {
             executions: vec![(hash_plan(plan), execution)],
+            machine_ids: Vec::new(),
         }
     }
 
@@ -118,7 +122,7 @@ impl ShrinkState {
 
     /// Returns a versioned encoding with a checksum. It is valid only for the same build and limits.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(&(STATE_VERSION, &self.executions))
+        let mut bytes = postcard::to_stdvec(&(STATE_VERSION, &self.executions, &self.machine_ids))
             .expect("a state has a postcard encoding");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
@@ -133,10 +137,14 @@ impl ShrinkState {
         let (STATE_VERSION, content) = postcard::take_from_bytes(content).ok()? else {
             return None;
         };
-        let executions: Vec<(u128, Execution)> = postcard::from_bytes(content).ok()?;
+        let (executions, machine_ids): (Vec<(u128, Execution)>, _) =
+            postcard::from_bytes(content).ok()?;
         let is_valid = (executions.iter())
             .all(|(_, execution)| execution.event_count <= Some(MAX_EVENT_COUNT));
-        is_valid.then_some(Self { executions })
+        is_valid.then_some(Self {
+            executions,
+            machine_ids,
+        })
     }
 
     pub(crate) fn get_execution(&self, index: usize) -> &Execution {
@@ -169,6 +177,7 @@ mod tests {
             };
             let state = ShrinkState {
                 executions: vec![(0, execution)],
+                machine_ids: vec![7],
             };
             assert_eq!(
                 ShrinkState::from_bytes(&state.to_bytes()),

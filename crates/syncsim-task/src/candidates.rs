@@ -1,5 +1,7 @@
 //! Executes the plans of a search, some of them before the search asks for them.
 
+use std::time::Duration;
+
 use syncsim_core::plan::Plan;
 use syncsim_core::stage::Stage;
 use syncsim_executor::{ExecutorError, PlanSource};
@@ -13,8 +15,12 @@ use crate::task::TaskOperation;
 /// A shrink is predicted only while its candidates take this long on average. A prediction and the
 /// start of further runners cost more than faster ones (journal/parallel-shrinking.md).
 const MIN_PREDICTION_CPU_MICROS: u64 = 10_000;
+/// A search that has used this much has repaid the start of further runners, and probably samples,
+/// where a prediction only builds each plan once more. So it is predicted for faster candidates too.
+const LONG_SEARCH_CPU_MICROS: u64 = 400_000;
+const MIN_LONG_SEARCH_PREDICTION_CPU_MICROS: u64 = 1_500;
 /// Further candidates are too improbable to gain anything.
-const MAX_PREDICTION_COUNT: usize = 64;
+const MAX_PREDICTION_COUNT: usize = 128;
 
 pub struct CandidateRunner {
     /// It repeats the attempts that exceed a limit, as a campaign does.
@@ -29,6 +35,7 @@ pub struct CandidateRunner {
     prediction_count: usize,
     /// Of the latest attempts.
     mean_cpu_micros: u64,
+    total_cpu_micros: u64,
 }
 
 impl CandidateRunner {
@@ -41,6 +48,7 @@ impl CandidateRunner {
             next_plan: None,
             prediction_count: 0,
             mean_cpu_micros: 0,
+            total_cpu_micros: 0,
         }
     }
 
@@ -54,6 +62,8 @@ impl CandidateRunner {
                 self.prefetched_tasks.push(task);
             }
         }
+        self.queue
+            .flush_tasks(Duration::from_micros(self.mean_cpu_micros));
     }
 
     /// Later executions end after `stage`, or have all stages if it is `None`. It cancels the
@@ -69,7 +79,12 @@ impl CandidateRunner {
 
     /// Returns how many candidates a shrink should predict while it waits for `next_plan`.
     pub fn count_predictions(&mut self, next_plan: &Plan) -> usize {
-        if self.mean_cpu_micros < MIN_PREDICTION_CPU_MICROS {
+        let min_cpu_micros = if self.total_cpu_micros < LONG_SEARCH_CPU_MICROS {
+            MIN_PREDICTION_CPU_MICROS
+        } else {
+            MIN_LONG_SEARCH_PREDICTION_CPU_MICROS
+        };
+        if self.mean_cpu_micros < min_cpu_micros {
             return 0;
         }
         let is_on_predicted_path = self.find_task(next_plan).is_some();
@@ -118,6 +133,7 @@ impl CandidateRunner {
             return Ok(None);
         };
         if matches!(outcome, RetryOutcome::Completed(_)) {
+            self.total_cpu_micros += cpu_micros;
             self.mean_cpu_micros = (3 * self.mean_cpu_micros + cpu_micros) / 4;
         }
         Ok(Some(outcome))

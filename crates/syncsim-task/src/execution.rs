@@ -9,26 +9,58 @@ use syncsim_core::stage::Stage;
 use syncsim_executor::{
     Build, CandidateSettings, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
 };
-use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
+use syncsim_runner::{
+    Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits, ExecutionReport,
+};
 use syncsim_shrink::Recording;
 
 use crate::shrink::hang::shrink_hang;
+use crate::spread::batch::Candidate;
 use crate::task::{PlanTask, TaskOperation, TaskOutput, TaskResult};
 
 /// A page of a trace ends after this much JSON. A worker shortens one that does not compress to a farm's limit.
 const TRACE_PAGE_BYTES: usize = 10 << 20;
 
 pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
-    let PlanTask::RunPlan {
-        plan,
-        limits,
-        operation,
-    } = task
-    else {
-        let description = executor.get_description().clone();
-        return Ok(TaskOutput::Description(Box::new(description)));
-    };
-    let (source, limits) = (plan.as_source(), *limits);
+    match task {
+        PlanTask::DescribeEngine => {
+            let description = executor.get_description().clone();
+            Ok(TaskOutput::Description(Box::new(description)))
+        }
+        PlanTask::RunPlan {
+            plan,
+            limits,
+            operation,
+        } => run_operation(executor, plan.as_source(), *limits, operation),
+        PlanTask::RunCandidates(batch) => batch
+            .execute_candidates(executor, report_candidate)
+            .map(TaskOutput::Candidates),
+    }
+}
+
+fn report_candidate(
+    executor: &mut Executor,
+    candidate: Candidate<'_>,
+) -> Result<Option<ExecutionReport>, ExecutorError> {
+    let source = PlanSource::Plan(candidate.plan);
+    match execute_candidate(
+        executor,
+        source,
+        candidate.limits,
+        candidate.last_stage,
+        None,
+    )? {
+        TaskOutput::Candidate(Attempt::Completed(report), _) => Ok(Some(*report)),
+        _ => Ok(None),
+    }
+}
+
+fn run_operation(
+    executor: &mut Executor,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+    operation: &TaskOperation,
+) -> TaskResult {
     Ok(match operation {
         TaskOperation::GeneratePlan => TaskOutput::Plan(Box::new(executor.resolve_plan(source)?)),
         TaskOperation::Execute => {

@@ -7,6 +7,7 @@
 //! | Backend | Runs a task |
 //! | --- | --- |
 //! | [`InlineBackend`] | On the calling thread if it is awaited at once, and otherwise on spare cores |
+//! | That of a [`LeasedSearch`] | Likewise, and a prefetched candidate also on an idle worker |
 //! | [`LocalPool`] | On a thread of this process |
 //! | A farm, through a [`Dispatcher`] | On a worker |
 //!
@@ -19,6 +20,7 @@ mod event;
 mod execution;
 mod queue;
 mod shrink;
+mod spread;
 mod task;
 mod trace;
 
@@ -35,4 +37,6 @@ pub use self::shrink::failure::{ProgressObserver, resume_shrink, shrink_plan};
 pub use self::shrink::hang::shrink_hang;
 pub use self::shrink::result::ShrinkResult;
 pub use self::shrink::state_file::ShrinkStateFile;
+pub use self::spread::batch::CandidateBatch;
+pub use self::spread::search::{Fleet, HelperMachines, LeasedSearch};
 pub use self::task::{PlanTask, TaskOperation, TaskOutput, TaskPlan, TaskResult};

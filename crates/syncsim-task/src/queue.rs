@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, MutexGuard, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
@@ -324,6 +324,10 @@ impl TaskQueue {
 
     pub fn count_jobs(&self) -> JobCounts {
         self.shared.backend.count_jobs()
+    }
+
+    pub(crate) fn flush_tasks(&self, candidate_duration: Duration) {
+        self.shared.backend.flush_rounds(candidate_duration);
     }
 
     pub fn count_tasks(&self) -> TaskCounts {

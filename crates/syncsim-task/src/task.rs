@@ -8,10 +8,12 @@ use syncsim_core::stage::Stage;
 use syncsim_executor::{ExecutedLines, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{
-    Attempt, AttemptFailureCause, Divergence, EngineDescription, ExecutionLimits, FailedAttempt,
-    HashSeedSensitivity,
+    Attempt, AttemptFailureCause, Divergence, EngineDescription, ExecutionLimits, ExecutionReport,
+    FailedAttempt, HashSeedSensitivity,
 };
 use syncsim_shrink::{Recording, ShrinkOutcome};
+
+use crate::spread::batch::{Candidate, CandidateBatch};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,6 +25,8 @@ pub enum PlanTask {
         limits: ExecutionLimits,
         operation: TaskOperation,
     },
+    /// Output: `Candidates`.
+    RunCandidates(CandidateBatch),
 }
 
 impl PlanTask {
@@ -37,9 +41,29 @@ impl PlanTask {
         }
     }
 
+    /// Returns `None` unless the task can be part of a batch.
+    pub(crate) fn find_candidate(&self) -> Option<Candidate<'_>> {
+        match self {
+            Self::RunPlan {
+                plan: TaskPlan::Plan(plan),
+                limits,
+                operation:
+                    TaskOperation::ExecuteCandidate {
+                        last_stage,
+                        recording: None,
+                    },
+            } => Some(Candidate {
+                plan,
+                limits: *limits,
+                last_stage: *last_stage,
+            }),
+            _ => None,
+        }
+    }
+
     pub(crate) fn get_limits(&self) -> ExecutionLimits {
         match self {
-            Self::DescribeEngine => ExecutionLimits::default(),
+            Self::DescribeEngine | Self::RunCandidates(_) => ExecutionLimits::default(),
             Self::RunPlan { limits, .. } => *limits,
         }
     }
@@ -108,6 +132,8 @@ pub enum TaskOutput {
     Plan(Box<Plan>),
     Attempt(Attempt),
     Candidate(Attempt, Option<Recording>),
+    /// Those of a batch's first candidates. The others have no result on this machine.
+    Candidates(Vec<ExecutionReport>),
     /// The build's version of syncsim lacks a step of the plan.
     UnsupportedPlan,
     Coverage(Attempt, ExecutedLines),

@@ -6,10 +6,13 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::client::BoxFuture;
-use syncsim_farm::id::{LogId, SeedRange};
-use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Payload, Task};
+use syncsim_farm::id::{LogId, MachineId, SeedRange};
+use syncsim_farm::message::{
+    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Payload, QueueOwner, Task,
+};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_task::HelperMachines;
 
 use crate::build_error::BuildError;
 
@@ -39,6 +42,9 @@ pub trait Backend: Send + Sync {
         Box::pin(std::future::ready(None))
     }
 
+    /// Is told after each exchange whether the leader knows a worker that waits for work.
+    fn observe_fleet(&self, _has_idle_worker: bool) {}
+
     /// Is told what the worker sends and what the farm confirms.
     fn observe_exchange(&self, _event: ExchangeEvent<'_>) {}
 }
@@ -64,6 +70,11 @@ pub struct Job {
     /// The input of the task `Batch`, or the state of an interrupted shrink task.
     pub input: Option<Payload>,
     pub progress: JobProgress,
+    pub machine: MachineId,
+    /// It lets the job's search open speculative queues.
+    pub owner: QueueOwner,
+    /// A search adds the machines whose results it uses. They are reported with its outcome.
+    pub helpers: HelperMachines,
 }
 
 /// The latest state of a running shrink task that the leader has not been sent.

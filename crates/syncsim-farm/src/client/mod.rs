@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::campaign::CampaignExport;
 pub use self::gate::GateExport;
-pub use self::task::{PendingOutput, QueueClient, QueueError};
+pub use self::task::{AttributedOutput, PendingOutput, QueueClient, QueueError};
 use self::watermark::Watermark;
 use crate::config::{ClientConfig, ConfigError};
 use crate::http::{HttpTransport, TlsContext};

@@ -9,10 +9,11 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use super::{ClientError, FarmClient, create_mismatch_error};
-use crate::limits::MAX_PAYLOAD_BYTES;
+use crate::id::MachineId;
+use crate::limits::{MAX_PAYLOAD_BYTES, MAX_SPECULATIVE_JOB_COUNT};
 use crate::message::{
-    BuildKey, FarmError, Payload, QueueStatus, Request, Response, TaskIndex, TaskRequest,
-    TaskResponse,
+    BuildKey, FarmError, Payload, QueueOwner, QueueStatus, Request, Response, TaskIndex,
+    TaskRequest, TaskResponse,
 };
 
 const POLL_WAIT: Duration = Duration::from_millis(500);
@@ -31,11 +32,14 @@ pub enum QueueError {
     Aborted(String),
 }
 
+/// An output with the machine that has computed it. A leader of protocol version 4 names none.
+pub type AttributedOutput = Result<(Payload, Option<MachineId>), QueueError>;
+
 struct Task {
     input: Payload,
     /// The generation of the queue that has confirmed the task.
     generation: Option<u64>,
-    sender: oneshot::Sender<Result<Payload, QueueError>>,
+    sender: oneshot::Sender<AttributedOutput>,
 }
 
 #[derive(Default)]
@@ -57,6 +61,7 @@ pub struct QueueClient {
     client: FarmClient,
     queue_key: u64,
     build: BuildKey,
+    owner: Option<QueueOwner>,
     state: Mutex<State>,
     has_changes: Notify,
 }
@@ -65,13 +70,22 @@ pub struct QueueClient {
 pub struct PendingOutput {
     queue: Arc<QueueClient>,
     index: TaskIndex,
-    receiver: oneshot::Receiver<Result<Payload, QueueError>>,
+    receiver: oneshot::Receiver<AttributedOutput>,
 }
 
 impl PendingOutput {
     pub async fn wait_for_output(mut self) -> Result<Payload, QueueError> {
+        Ok(self.receive_output().await?.0)
+    }
+
+    /// It may be canceled and called again, until it or [`Self::try_receive_output`] has returned the output.
+    pub async fn receive_output(&mut self) -> AttributedOutput {
         let result = (&mut self.receiver).await;
         result.expect("the queue answers each task that is not canceled")
+    }
+
+    pub fn try_receive_output(&mut self) -> Option<AttributedOutput> {
+        self.receiver.try_recv().ok()
     }
 }
 
@@ -88,10 +102,21 @@ impl Drop for PendingOutput {
 impl QueueClient {
     /// The build must be uploaded first. `queue_key` must be random.
     pub fn new(client: FarmClient, build: BuildKey, queue_key: u64) -> Arc<Self> {
+        Self::with_owner(client, build, queue_key, None)
+    }
+
+    /// With `owner`, the queue is speculative, and `client` must be that of the worker.
+    pub fn with_owner(
+        client: FarmClient,
+        build: BuildKey,
+        queue_key: u64,
+        owner: Option<QueueOwner>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             client,
             queue_key,
             build,
+            owner,
             state: Mutex::default(),
             has_changes: Notify::new(),
         })
@@ -127,6 +152,11 @@ impl QueueClient {
     /// Returns `None` until the leader has answered. The idle count is less the tasks added since.
     pub fn get_status(&self) -> Option<QueueStatus> {
         self.lock_state().status.clone()
+    }
+
+    /// Counts the tasks that have no output and are not canceled.
+    pub fn count_pending_tasks(&self) -> usize {
+        self.lock_state().tasks.len()
     }
 
     /// Returns why the farm has not created the queue: the team has too many, or the store is of a release without them.
@@ -189,11 +219,15 @@ impl QueueClient {
             };
             let mut state = self.lock_state();
             state.status = response.status.or(state.status.take());
+            let machines = BTreeMap::from_iter(response.output_machines);
             for (index, output) in response.outputs {
                 released_tasks.push(index);
                 state.unsent_tasks.remove(&index);
                 if let Some(task) = state.tasks.remove(&index) {
-                    _ = (task.sender).send(output.map_err(QueueError::AttemptsExhausted));
+                    let output = output
+                        .map(|payload| (payload, machines.get(&index).copied()))
+                        .map_err(QueueError::AttemptsExhausted);
+                    _ = task.sender.send(output);
                 }
             }
             self.observe_generation(&mut state, response.generation);
@@ -226,9 +260,13 @@ impl QueueClient {
         let mut state = self.lock_state();
         let mut request = self.create_request();
         request.released_tasks = std::mem::take(&mut state.canceled_tasks);
+        let max_task_count = match self.owner {
+            Some(_) => MAX_SPECULATIVE_JOB_COUNT,
+            None => MAX_REQUEST_TASK_COUNT,
+        };
         let mut request_bytes = 0;
         while request_bytes < MAX_PAYLOAD_BYTES
-            && request.new_tasks.len() < MAX_REQUEST_TASK_COUNT
+            && request.new_tasks.len() < max_task_count
             && let Some(index) = state.unsent_tasks.pop_first()
         {
             let input = state.tasks[&index].input.clone();
@@ -251,7 +289,7 @@ impl QueueClient {
         self.has_changes.notify_one();
     }
 
-    /// A refusal ends when other tasks do.
+    /// A refusal ends when other tasks do. Speculative tasks would be outdated by then.
     async fn exchange_tasks(
         &self,
         request: TaskRequest,
@@ -262,7 +300,7 @@ impl QueueClient {
             match self.client.call_leader(&request).await {
                 Ok(Response::Tasks(response)) => return Ok(response),
                 Ok(_) => return Err(create_mismatch_error()),
-                Err(ClientError::Farm(FarmError::Busy(message))) => {
+                Err(ClientError::Farm(FarmError::Busy(message))) if self.owner.is_none() => {
                     self.lock_state().refusal = Some(message);
                     sleep(REFUSAL_DELAY).await;
                 }
@@ -282,6 +320,7 @@ impl QueueClient {
             released_tasks: Vec::new(),
             wait_millis: 0,
             is_closing: false,
+            owner: self.owner,
         }
     }
 

@@ -321,6 +321,9 @@ pub struct ExchangeResponse {
     /// The input of each of `leases` whose task is `Batch` or that of a gate, and the state of each interrupted shrink task.
     #[serde(default, with = "since_version_3")]
     pub task_inputs: Vec<(LeaseId, Payload)>,
+    /// Whether another worker waits for work. Only then does a search open a speculative queue.
+    #[serde(default, with = "since_version_5")]
+    pub has_idle_worker: bool,
 }
 
 impl ExchangeResponse {

@@ -177,6 +177,7 @@ impl Request {
             | Self::GetGate { .. }
             | Self::GetGateData { .. }
             | Self::ListJudgements { .. } => ProtocolVersion(5),
+            Self::ExchangeTasks(request) if request.owner.is_some() => ProtocolVersion(5),
             Self::ListMachines { .. }
             | Self::SaveBlob(_)
             | Self::CommitBlobList(_)
@@ -222,6 +223,9 @@ impl Request {
     pub fn is_permitted(&self, identity: &Identity) -> bool {
         match self {
             Self::Exchange(_) => matches!(identity, Identity::Worker),
+            Self::ExchangeTasks(request) if request.owner.is_some() => {
+                matches!(identity, Identity::Worker)
+            }
             Self::DiscardResults { .. } => matches!(identity, Identity::Operator),
             Self::GetNodeStatus
             | Self::GetLogTerm { .. }

@@ -2,6 +2,9 @@
 //!
 //! A queue exists only in the leader's memory, because its outputs can be computed again. The store
 //! never decodes an input or output.
+//!
+//! A worker may open a *speculative* queue for the search of a lease that it holds. It executes each
+//! task itself if the output is late, so such a queue gets only idle job slots.
 
 use std::io::Read;
 
@@ -10,7 +13,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{BuildKey, FarmError, SchedulingStatus};
-use crate::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_CONTENT_BYTES};
+use crate::encoding::since_version_5;
+use crate::id::{LeaseId, MachineId, WorkerId};
+use crate::limits::{
+    MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_CONTENT_BYTES, MAX_SPECULATIVE_JOB_COUNT,
+    MAX_SPECULATIVE_PAYLOAD_BYTES,
+};
 
 const COMPRESSION_LEVEL: i32 = 1;
 const TOO_LARGE_PREFIX: &str = "a task's input or output has";
@@ -73,6 +81,13 @@ impl Payload {
     }
 }
 
+/// The lease for whose search a speculative queue exists. Its campaign decides the queue's team.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueueOwner {
+    pub worker: WorkerId,
+    pub lease: LeaseId,
+}
+
 /// Changes one queue of the client's team, which it creates if the leader lacks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskRequest {
@@ -87,13 +102,23 @@ pub struct TaskRequest {
     pub wait_millis: u32,
     /// Removes the queue.
     pub is_closing: bool,
+    /// A worker must set it, and a client must not.
+    #[serde(default, with = "since_version_5")]
+    pub owner: Option<QueueOwner>,
 }
 
 impl TaskRequest {
     pub fn validate(&self) -> Result<(), FarmError> {
         let sizes = self.new_tasks.iter().map(|(_, input)| input.count_bytes());
-        let message = if let Some(size) = sizes.max().filter(|&size| size > MAX_PAYLOAD_BYTES) {
-            format!("a task's input has {size} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+        let (max_bytes, max_task_count) = match self.owner {
+            Some(_) => (MAX_SPECULATIVE_PAYLOAD_BYTES, MAX_SPECULATIVE_JOB_COUNT),
+            None => (MAX_PAYLOAD_BYTES, usize::MAX),
+        };
+        let task_count = self.new_tasks.len();
+        let message = if let Some(size) = sizes.max().filter(|&size| size > max_bytes) {
+            format!("a task's input has {size} bytes; the limit is {max_bytes}")
+        } else if task_count > max_task_count {
+            format!("new_tasks has {task_count} entries; the limit is {max_task_count}")
         } else if self.build.environment.platform.len() > MAX_NAME_BYTES {
             format!("platform is longer than {MAX_NAME_BYTES} bytes")
         } else {
@@ -111,12 +136,16 @@ pub struct TaskResponse {
     pub outputs: Vec<(TaskIndex, Result<Payload, String>)>,
     /// Only a request that waits gets one, and not each of a quick succession.
     pub status: Option<QueueStatus>,
+    /// The machines that have computed the successful `outputs`.
+    #[serde(default, with = "since_version_5")]
+    pub output_machines: Vec<(TaskIndex, MachineId)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct QueueStatus {
     pub scheduling: SchedulingStatus,
-    /// The job slots of the farm, and those without a lease.
+    /// The job slots of the farm, and those without a lease. For a speculative queue, `job_count` is
+    /// how many tasks it may have pending, and the other fields are not set.
     pub job_count: u64,
     pub idle_job_count: u64,
 }

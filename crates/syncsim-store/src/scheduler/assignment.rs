@@ -57,6 +57,11 @@ impl Scheduler {
             &mut response,
             now,
         );
+        for _ in response.leases.len()..idle_job_count as usize {
+            if !self.assign_speculative_lease(&mut worker, &mut response, now) {
+                break;
+            }
+        }
         self.preempt_tasks(&mut worker, &mut response, now);
         let shared_job_count = worker.state.shared_job_count.min(job_count);
         // A prefetched lease would take the slot of a queue's task as soon as that ends.
@@ -146,6 +151,23 @@ impl Scheduler {
             self.offer_builds(worker, slot, rank, response, now);
         }
         has_granted
+    }
+
+    /// Gives a job slot that has found no other task to a speculative queue, if one can use it.
+    fn assign_speculative_lease(
+        &mut self,
+        worker: &mut Worker,
+        response: &mut ExchangeResponse,
+        now: Instant,
+    ) -> bool {
+        self.campaigns.update_backlog(now);
+        for position in self.list_speculative_positions(worker) {
+            if let Some(grant) = self.take_tasks(worker, JobSlot::Idle, position, now) {
+                self.grant_lease(worker, position.campaign, grant, response, now);
+                return true;
+            }
+        }
+        false
     }
 
     fn allows_prefetch(&self, position: Position) -> bool {

@@ -22,8 +22,13 @@ pub(super) enum Lane {
     Shortest,
     /// Both, by priority, kind of task and age.
     Oldest,
+    /// Speculative queues, by their lease counts. They are in no other lane.
+    Speculative,
 }
 
+const LANE_COUNT: usize = Lane::Speculative as usize + 1;
+
+/// The lanes that are ranked for a job slot.
 pub(super) const LANES: [Lane; 3] = [Lane::Queues, Lane::Shortest, Lane::Oldest];
 
 /// The unleased tasks of one kind in one campaign. The fields are in the order of their precedence.
@@ -50,14 +55,14 @@ pub(super) fn convert_work_to_key(work: Duration) -> i64 {
 }
 
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct Lanes([BTreeSet<Position>; LANES.len()]);
+pub(super) struct Lanes([BTreeSet<Position>; LANE_COUNT]);
 
 impl Lanes {
     pub fn get_positions(&self, lane: Lane) -> &BTreeSet<Position> {
         &self.0[lane as usize]
     }
 
-    fn list_heads(&self) -> [Option<Position>; LANES.len()] {
+    fn list_heads(&self) -> [Option<Position>; LANE_COUNT] {
         self.0.each_ref().map(|lane| lane.first().copied())
     }
 }
@@ -67,6 +72,8 @@ impl Lanes {
 pub(super) struct Group {
     pub lanes: Lanes,
     pub lease_count: u64,
+    /// The part of `lease_count` that is of speculative queues.
+    pub speculative_lease_count: u64,
     pub unleased_task_count: u64,
     campaign_count: u64,
 }
@@ -160,6 +167,18 @@ impl Backlog {
             update_count(&mut team.lease_count, summary.lease_count);
             update_count(&mut group.unleased_task_count, unleased_count);
             update_count(&mut self.unleased_task_count, unleased_count);
+            if id.is_speculative_queue() {
+                let position = Position {
+                    key: summary.lease_count as i64,
+                    kind: TaskKind::Execute,
+                    campaign: id,
+                };
+                update_count(&mut group.speculative_lease_count, summary.lease_count);
+                if unleased_count > 0 {
+                    update_set(&mut group.lanes.0[Lane::Speculative as usize], position);
+                }
+                continue;
+            }
             let work_lane = if id.is_queue() {
                 update_count(&mut self.unleased_queue_task_count, unleased_count);
                 Lane::Queues

@@ -13,8 +13,8 @@ use syncsim_farm::config::SchedulerConfig;
 use syncsim_farm::id::{CampaignId, WorkerId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    BlockedTeam, CampaignSpec, ExchangeResponse, FarmError, FleetStatus, SchedulingStatus,
-    WorkerState,
+    BlockedTeam, BuildKey, CampaignSpec, ExchangeResponse, FarmError, FleetStatus, QueueOwner,
+    SchedulingStatus, WorkerState,
 };
 use syncsim_farm::record::RecordBatch;
 use tokio::sync::{mpsc, oneshot};
@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::event::{SavedLease, SchedulerEvent};
 use super::plan_sizes::PlanSizes;
+use super::speculation::SearchAllowance;
 use super::state::Scheduler;
 
 type Call = Box<dyn FnOnce(&mut Shell, Instant) + Send>;
@@ -65,9 +66,10 @@ impl Shell {
     fn send_assignment(
         &mut self,
         id: WorkerId,
-        response: ExchangeResponse,
+        mut response: ExchangeResponse,
         sender: oneshot::Sender<Assignment>,
     ) {
+        response.has_idle_worker = self.scheduler.has_idle_worker();
         // If the request was canceled, the worker's next one releases these leases.
         if !sender.is_closed() {
             _ = sender.send(Assignment {
@@ -194,6 +196,16 @@ impl SchedulerHandle {
 
     pub async fn get_fleet_status(&self) -> Result<FleetStatus, FarmError> {
         self.run_call(|scheduler, _| scheduler.get_fleet_status())
+            .await
+    }
+
+    /// Returns `None` unless `owner` is a held lease of a search.
+    pub async fn find_search_allowance(
+        &self,
+        owner: QueueOwner,
+        build: BuildKey,
+    ) -> Result<Option<SearchAllowance>, FarmError> {
+        self.run_call(move |scheduler, _| scheduler.find_search_allowance(owner, &build))
             .await
     }
 

@@ -49,6 +49,7 @@ mod saved_leases;
 mod seed_costs;
 mod shared_slots;
 mod slot;
+mod speculation;
 mod state;
 mod status;
 mod task_table;

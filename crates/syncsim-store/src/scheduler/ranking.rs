@@ -98,7 +98,7 @@ impl TeamStanding {
             (Lane::Shortest, Some(oldest)) => {
                 convert_work_to_key(oldest.remaining_work / SHORT_WORK_FACTOR)
             }
-            (_, None) => i64::MIN,
+            (Lane::Speculative, _) | (_, None) => i64::MIN,
         };
         lanes
             .get_positions(lane)

@@ -9,6 +9,7 @@ use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::lease::ActiveLease;
+use super::speculation::MIN_REVOCATION_AGE;
 use super::state::Scheduler;
 use super::worker::Worker;
 
@@ -51,7 +52,8 @@ impl Scheduler {
         }
         // These have ended, were returned, or were granted in a reply that never arrived.
         for active in previous_leases.into_values() {
-            if active.lease.campaign.is_queue() {
+            let campaign = active.lease.campaign;
+            if campaign.is_queue() && !campaign.is_speculative_queue() {
                 worker.last_queue_lease_at = Some(now);
             }
             self.release_lease(active, now);
@@ -126,7 +128,8 @@ impl Scheduler {
         });
         lease.is_started = held.is_started;
         lease.release_reported_tasks(indexes, campaign, now);
-        if lease.is_needed(campaign) {
+        let is_spared = id.is_speculative_queue() && lease.get_age(now) < MIN_REVOCATION_AGE;
+        if is_spared || lease.is_needed(campaign) {
             return Some(lease);
         }
         lease.release(campaign, now);

@@ -11,6 +11,7 @@ pub(crate) mod plan_size_estimation;
 mod proposal;
 mod scrape;
 mod shrink_states;
+mod speculation_budget;
 mod status;
 mod task;
 mod task_queues;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use syncsim_farm::encoding::encode_canonically;
+use syncsim_farm::encoding::{ProtocolVersion, encode_canonically};
 use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_WAIT;
 use syncsim_farm::message::{
-    BuildKey, CampaignSpec, FarmError, QueueStatus, Response, TaskRequest, TaskResponse,
-    WorkerState,
+    BuildKey, CampaignSpec, FarmError, QueueOwner, QueueStatus, Response, TaskRequest,
+    TaskResponse, WorkerState,
 };
 use syncsim_farm::record::RecordBatch;
 use tokio::time::timeout;
@@ -35,6 +36,9 @@ impl Leadership {
 impl RequestContext<'_> {
     pub(super) async fn exchange_tasks(&self, request: TaskRequest) -> Result<Response, FarmError> {
         request.validate()?;
+        if let Some(owner) = request.owner {
+            return self.exchange_speculative_tasks(owner, request).await;
+        }
         // The team is part of the ID, so no request can name another team's queue.
         let identity = (self.get_team()?, request.queue_key, request.build.clone());
         let id =
@@ -48,40 +52,13 @@ impl RequestContext<'_> {
             let retention = &leadership.build_retention;
             let _guard = retention.removal_lock.read().await;
             let claim = (self.get_team()?, request.build.digest);
-            if self.create_queue(id, request.build).await? {
+            if self.create_queue(id, request.build.clone()).await? {
                 retention.release_claim(&claim);
             }
         }
-        (leadership.lock_task_queues()).change_tasks(
-            id,
-            &request.released_tasks,
-            request.new_tasks,
-        )?;
-        let wait = Duration::from_millis(request.wait_millis.into()).min(MAX_WAIT);
-        let read_queue = || {
-            let queues = leadership.lock_task_queues();
-            let queue = (queues.get_queue(id))
-                .ok_or_else(|| describe_unavailable("it has removed the task queue"))?;
-            let response = TaskResponse {
-                generation: queue.generation,
-                outputs: match wait.is_zero() {
-                    true => Vec::new(),
-                    false => queue.list_outputs(),
-                },
-                ..TaskResponse::default()
-            };
-            Ok::<_, FarmError>((response, queue.has_output.clone().notified_owned()))
-        };
-        let (mut response, new_output) = read_queue()?;
-        if wait.is_zero() {
-            return Ok(Response::Tasks(response));
-        }
-        if response.outputs.is_empty() {
-            _ = timeout(wait, new_output).await;
-            // The generation must stay that of the queue which has got the request's tasks.
-            response.outputs = read_queue()?.0.outputs;
-        }
-        if leadership.lock_task_queues().take_status_turn(id) {
+        let is_poll = request.wait_millis > 0;
+        let mut response = self.change_queue(id, request).await?;
+        if is_poll && leadership.lock_task_queues().take_status_turn(id) {
             let fleet = leadership.scheduler.get_fleet_status().await?;
             let scheduling = leadership.scheduler.get_scheduling_status(id).await?;
             response.status = Some(QueueStatus {
@@ -91,6 +68,81 @@ impl RequestContext<'_> {
             });
         }
         Ok(Response::Tasks(response))
+    }
+
+    async fn exchange_speculative_tasks(
+        &self,
+        owner: QueueOwner,
+        mut request: TaskRequest,
+    ) -> Result<Response, FarmError> {
+        let build = request.build.clone();
+        let identity = encode_canonically(&(owner, request.queue_key, build.clone()));
+        let id = CampaignId::from_speculative_queue_digest(Digest::from_content(&identity));
+        let leadership = self.leadership;
+        // The lease has mostly ended by now.
+        if request.is_closing {
+            leadership.lock_task_queues().close_speculative_queue(id);
+            return Ok(Response::Tasks(TaskResponse::default()));
+        }
+        let allowance = leadership
+            .scheduler
+            .find_search_allowance(owner, build.clone())
+            .await?;
+        let Some(allowance) = allowance else {
+            let QueueOwner { worker, lease } = owner;
+            return Err(FarmError::PermissionDenied(format!(
+                "worker {worker} holds no lease {lease} of a search"
+            )));
+        };
+        if leadership.lock_task_queues().get_queue(id).is_none() {
+            if allowance.job_count == 0 {
+                return Err(FarmError::Busy("no worker with the build is idle".into()));
+            }
+            self.create_speculative_queue(id, build, allowance.team, allowance.campaign)
+                .await?;
+            // The owner adds no task before it has its first status.
+            request.wait_millis = 0;
+        }
+        let mut response = self.change_queue(id, request).await?;
+        let mut queues = leadership.lock_task_queues();
+        response.status = Some(QueueStatus {
+            job_count: queues.share_speculative_jobs(allowance.job_count),
+            ..QueueStatus::default()
+        });
+        Ok(Response::Tasks(response))
+    }
+
+    /// Applies the changes of `request` to the queue `id`, and waits for outputs as long as it says.
+    async fn change_queue(
+        &self,
+        id: CampaignId,
+        request: TaskRequest,
+    ) -> Result<TaskResponse, FarmError> {
+        let leadership = self.leadership;
+        leadership.lock_task_queues().change_tasks(
+            id,
+            &request.released_tasks,
+            request.new_tasks,
+        )?;
+        let wait = Duration::from_millis(request.wait_millis.into()).min(MAX_WAIT);
+        let read_queue = || {
+            let queues = leadership.lock_task_queues();
+            let queue = queues
+                .get_queue(id)
+                .ok_or_else(|| describe_unavailable("it has removed the task queue"))?;
+            let response = queue.create_response(!wait.is_zero());
+            Ok::<_, FarmError>((response, queue.has_output.clone().notified_owned()))
+        };
+        let (response, new_output) = read_queue()?;
+        if wait.is_zero() || !response.outputs.is_empty() {
+            return Ok(response);
+        }
+        _ = timeout(wait, new_output).await;
+        Ok(TaskResponse {
+            // It must stay that of the queue which has got the request's tasks.
+            generation: response.generation,
+            ..read_queue()?.0
+        })
     }
 
     /// Saves the machines of the outputs in `batches`, so that a discard finds what rests on them.
@@ -142,5 +194,36 @@ impl RequestContext<'_> {
             manifest,
         };
         (self.leadership.lock_task_queues()).add_queue(id, definition, self.node.draw_random())
+    }
+
+    /// The queue has the discards of `campaign`, whose lease owns it.
+    async fn create_speculative_queue(
+        &self,
+        id: CampaignId,
+        build: BuildKey,
+        team: TeamName,
+        campaign: CampaignId,
+    ) -> Result<(), FarmError> {
+        let _guard = self.leadership.build_retention.removal_lock.read().await;
+        let digest = build.digest;
+        let queried_team = team.clone();
+        let query = move |rows: &Rows| rows.find_team_build(&queried_team, digest);
+        let (_, manifests) = self.node.state.read(query).await?;
+        let manifest = manifests.and_then(|manifests| manifests.into_iter().next());
+        let manifest = manifest
+            .ok_or_else(|| FarmError::NotFound(format!("build {digest} of team {team}")))?;
+        let definition = CampaignDefinition {
+            last_team_campaign: Some(campaign),
+            team,
+            spec: CampaignSpec {
+                // An earlier worker cannot decode the tasks.
+                protocol_version: ProtocolVersion(5),
+                ..CampaignSpec::for_queue(build)
+            },
+            manifest,
+        };
+        let mut queues = self.leadership.lock_task_queues();
+        queues.add_queue(id, definition, self.node.draw_random())?;
+        Ok(())
     }
 }

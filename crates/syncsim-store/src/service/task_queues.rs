@@ -3,20 +3,23 @@
 //! The scheduler knows a queue as a campaign whose seeds are task indexes. So tasks get the fair
 //! shares, the confinement, the build distribution and the reruns of any execution.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, ExecutionId, SeedRange};
+use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange};
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::limits::{MAX_ATTEMPT_COUNT, MAX_PAYLOAD_BYTES};
-use syncsim_farm::message::{ExchangeResponse, FarmError, Payload, Task, TaskIndex};
+use syncsim_farm::limits::{
+    MAX_ATTEMPT_COUNT, MAX_PAYLOAD_BYTES, MAX_SPECULATIVE_JOB_COUNT, MAX_SPECULATIVE_PAYLOAD_BYTES,
+};
+use syncsim_farm::message::{ExchangeResponse, FarmError, Payload, Task, TaskIndex, TaskResponse};
 use syncsim_farm::record::{AttemptRecord, RecordBatch};
 use syncsim_runner::BuildDigest;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::speculation_budget::SpeculationBudget;
 use crate::scheduler::{
     AttemptCounts, CampaignDefinition, SchedulerEvent, SchedulerHandle, SeedProgress,
 };
@@ -30,8 +33,14 @@ const MAX_TEAM_QUEUE_COUNT: usize = 64;
 const MAX_TEAM_BYTES: usize = 256 << 20;
 /// What a task costs besides its payload, here and in the scheduler.
 const TASK_BYTES: usize = 1 << 10;
+/// The same for a speculative queue, whose owner may have been preempted.
+const SPECULATIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// In the whole farm. More searches would each get too few job slots to gain from them.
+const MAX_OPEN_SPECULATIVE_QUEUE_COUNT: usize = 256;
+/// Like `MAX_TEAM_BYTES`, for one speculative queue.
+const MAX_SPECULATIVE_QUEUE_BYTES: usize = 1 << 20;
 
-pub(super) type TaskOutput = Result<Payload, String>;
+type TaskOutput = Result<(Payload, MachineId), String>;
 
 struct PendingTask {
     input: Payload,
@@ -53,6 +62,9 @@ pub(super) struct Queue {
 pub(crate) struct TaskQueues {
     scheduler: SchedulerHandle,
     queues: BTreeMap<CampaignId, Queue>,
+    /// The speculative queues that their owners have not closed.
+    open_searches: BTreeSet<CampaignId>,
+    speculation_budget: SpeculationBudget,
 }
 
 impl TaskQueues {
@@ -60,6 +72,8 @@ impl TaskQueues {
         Self {
             scheduler,
             queues: BTreeMap::new(),
+            open_searches: BTreeSet::new(),
+            speculation_budget: SpeculationBudget::new(Instant::now()),
         }
     }
 
@@ -89,7 +103,14 @@ impl TaskQueues {
         if self.queues.contains_key(&id) {
             return Ok(false);
         }
-        if self.list_team_queues(&team).count() >= MAX_TEAM_QUEUE_COUNT {
+        if id.is_speculative_queue() {
+            if self.open_searches.len() >= MAX_OPEN_SPECULATIVE_QUEUE_COUNT {
+                return Err(FarmError::Busy(format!(
+                    "the farm has {MAX_OPEN_SPECULATIVE_QUEUE_COUNT} speculative queues"
+                )));
+            }
+            self.open_searches.insert(id);
+        } else if self.list_team_queues(&team).count() >= MAX_TEAM_QUEUE_COUNT {
             return Err(FarmError::Busy(format!(
                 "team {team} has {MAX_TEAM_QUEUE_COUNT} task queues"
             )));
@@ -123,15 +144,45 @@ impl TaskQueues {
             .is_some()
     }
 
+    /// Returns one speculative queue's share of `job_count` slots. It falls as the budget runs out,
+    /// so that few tasks have to be refused.
+    pub(super) fn share_speculative_jobs(&mut self, job_count: u64) -> u64 {
+        let share = job_count.div_ceil(self.open_searches.len().max(1) as u64);
+        let fraction = self
+            .speculation_budget
+            .get_remaining_fraction(Instant::now());
+        (share.min(MAX_SPECULATIVE_JOB_COUNT as u64) as f64 * fraction).ceil() as u64
+    }
+
+    /// Cancels the queue's tasks. It stays until its timeout, so that its young leases may end
+    /// without an abort of their runners.
+    pub(super) fn close_speculative_queue(&mut self, id: CampaignId) {
+        self.open_searches.remove(&id);
+        if let Some(queue) = self.queues.get_mut(&id) {
+            let indexes = queue.pending_tasks.keys().chain(queue.outputs.keys());
+            let events = Vec::from_iter(indexes.copied())
+                .into_iter()
+                .filter_map(|index| queue.remove_task(id, index));
+            self.scheduler.apply_events(events);
+        }
+    }
+
     pub(super) fn remove_queue(&mut self, campaign: CampaignId) {
+        self.open_searches.remove(&campaign);
         if self.queues.remove(&campaign).is_some() {
             (self.scheduler).apply_events([SchedulerEvent::CampaignRemoved { campaign }]);
         }
     }
 
     pub(super) fn remove_abandoned_queues(&mut self) {
-        let is_abandoned = |queue: &Queue| queue.last_contact_at.elapsed() >= CLIENT_TIMEOUT;
-        let queues = self.queues.iter().filter(|(_, queue)| is_abandoned(queue));
+        let queues = self.queues.iter().filter(|(id, queue)| {
+            let timeout = if id.is_speculative_queue() {
+                SPECULATIVE_CLIENT_TIMEOUT
+            } else {
+                CLIENT_TIMEOUT
+            };
+            queue.last_contact_at.elapsed() >= timeout
+        });
         for id in Vec::from_iter(queues.map(|(&id, _)| id)) {
             self.remove_queue(id);
         }
@@ -150,8 +201,22 @@ impl TaskQueues {
         queue.last_contact_at = Instant::now();
         let events = (released_tasks.iter()).filter_map(|&index| queue.remove_task(id, index));
         self.scheduler.apply_events(Vec::from_iter(events));
+        if new_tasks.is_empty() {
+            return Ok(());
+        }
         let team = queue.build.0.clone();
-        if !new_tasks.is_empty() && self.count_team_bytes(&team) >= MAX_TEAM_BYTES {
+        if id.is_speculative_queue() {
+            let budget = &mut self.speculation_budget;
+            // Its owner executes each task that gets no output, so a refusal needs no error.
+            if queue.size_bytes >= MAX_SPECULATIVE_QUEUE_BYTES
+                || budget.get_remaining_fraction(Instant::now()) == 0.0
+            {
+                return Ok(());
+            }
+            for (_, input) in &new_tasks {
+                budget.record_input(input.count_bytes());
+            }
+        } else if self.count_team_bytes(&team) >= MAX_TEAM_BYTES {
             return Err(FarmError::Busy(format!(
                 "the task queues of team {team} hold more than {MAX_TEAM_BYTES} bytes"
             )));
@@ -167,17 +232,31 @@ impl TaskQueues {
     pub(super) fn take_batches(&mut self, batches: &mut Vec<RecordBatch>) {
         for batch in batches.extract_if(.., |batch| batch.campaign.is_queue()) {
             let id = batch.campaign;
-            let has_memory =
-                |queue: &Queue| self.count_team_bytes(&queue.build.0) < 2 * MAX_TEAM_BYTES;
+            let has_memory = |queue: &Queue| {
+                if id.is_speculative_queue() {
+                    queue.size_bytes < 2 * MAX_SPECULATIVE_QUEUE_BYTES
+                } else {
+                    self.count_team_bytes(&queue.build.0) < 2 * MAX_TEAM_BYTES
+                }
+            };
             if !self.queues.get(&id).is_some_and(has_memory) {
                 continue;
             }
             let queue = self.queues.get_mut(&id).expect("it was just found");
             let mut events = Vec::new();
             for (index, output) in batch.outputs {
-                if output.count_bytes() <= MAX_PAYLOAD_BYTES {
-                    events.extend(queue.finish_task(id, index, Ok(output)));
-                }
+                let size_bytes = output.count_bytes();
+                let output = if !id.is_speculative_queue() {
+                    (size_bytes <= MAX_PAYLOAD_BYTES).then_some(Ok((output, batch.machine)))
+                } else if size_bytes <= MAX_SPECULATIVE_PAYLOAD_BYTES {
+                    self.speculation_budget.record_output(size_bytes);
+                    Some(Ok((output, batch.machine)))
+                } else {
+                    Some(Err(format!(
+                        "the output has {size_bytes} bytes; the limit is {MAX_SPECULATIVE_PAYLOAD_BYTES}"
+                    )))
+                };
+                events.extend(output.and_then(|output| queue.finish_task(id, index, output)));
             }
             for attempt in batch.attempts {
                 events.extend(queue.add_attempt(id, attempt));
@@ -202,8 +281,12 @@ impl TaskQueues {
         response.leases = leases;
     }
 
+    /// Speculative queues have limits of their own, so that they never make a client wait.
     fn list_team_queues(&self, team: &TeamName) -> impl Iterator<Item = &Queue> {
-        self.queues.values().filter(|queue| queue.build.0 == *team)
+        self.queues
+            .range(..CampaignId::FIRST_SPECULATIVE_QUEUE)
+            .map(|(_, queue)| queue)
+            .filter(|queue| queue.build.0 == *team)
     }
 
     fn count_team_bytes(&self, team: &TeamName) -> usize {
@@ -213,17 +296,25 @@ impl TaskQueues {
 }
 
 impl Queue {
-    /// Returns as many outputs as fit into one reply.
-    pub fn list_outputs(&self) -> Vec<(TaskIndex, TaskOutput)> {
-        let mut reply_bytes = 0;
-        let fits_in_reply = |(_, output): &(&TaskIndex, &TaskOutput)| {
-            let fits = reply_bytes < MAX_PAYLOAD_BYTES;
-            reply_bytes += count_output_bytes(output);
-            fits
+    /// If `has_outputs`, the response has as many as fit into one reply.
+    pub fn create_response(&self, has_outputs: bool) -> TaskResponse {
+        let mut response = TaskResponse {
+            generation: self.generation,
+            ..TaskResponse::default()
         };
-        (self.outputs.iter().take_while(fits_in_reply))
-            .map(|(&index, output)| (index, output.clone()))
-            .collect()
+        let mut reply_bytes = 0;
+        for (&index, output) in &self.outputs {
+            if !has_outputs || reply_bytes >= MAX_PAYLOAD_BYTES {
+                break;
+            }
+            reply_bytes += count_output_bytes(output);
+            let output = output.clone().map(|(payload, machine)| {
+                response.output_machines.push((index, machine));
+                payload
+            });
+            response.outputs.push((index, output));
+        }
+        response
     }
 
     fn add_task(
@@ -291,7 +382,8 @@ impl Queue {
 }
 
 fn count_output_bytes(output: &TaskOutput) -> usize {
-    TASK_BYTES + (output.as_ref()).map_or_else(String::len, Payload::count_bytes)
+    let output = output.as_ref();
+    TASK_BYTES + output.map_or_else(String::len, |(payload, _)| payload.count_bytes())
 }
 
 fn create_pending_event(

@@ -83,7 +83,7 @@ impl Contribution {
 type OtherSlots = BTreeMap<Seed, (CampaignId, Slot)>;
 
 impl Transaction<'_> {
-    pub(super) fn save_records(&mut self, batch: RecordBatch) -> Result<(), StoreError> {
+    pub(super) fn save_records(&mut self, mut batch: RecordBatch) -> Result<(), StoreError> {
         let campaign = self.rows.get_campaign(batch.campaign)?;
         let Some(mut campaign) =
             campaign.filter(|campaign| campaign.overview.state != CampaignState::Canceled)
@@ -92,6 +92,15 @@ impl Transaction<'_> {
         };
         if self.rows.is_discarded(&batch)? {
             return Ok(());
+        }
+        // The task of an ignored shrink stays pending, and gets a new lease.
+        for shrink in std::mem::take(&mut batch.shrinks) {
+            if self
+                .rows
+                .accepts_helpers(batch.campaign, &shrink.helper_machines)?
+            {
+                batch.shrinks.push(shrink);
+            }
         }
         let coverage = match batch.coverage == Coverage::default() {
             true => ResultCoverage::Missing,
@@ -178,7 +187,7 @@ impl Transaction<'_> {
     ) -> Result<bool, StoreError> {
         let (result, coverage) = match record {
             Record::Result(result, coverage) => (result, coverage),
-            Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result, machine)),
+            Record::Shrink(shrink) => return Ok(state.add_shrink(shrink, machine)),
             Record::Attempt(attempt)
                 if self.rows.keeps_provenance() && state.is_stale_attempt(attempt) =>
             {

@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
-use syncsim_farm::encoding::{since_version_3, since_version_4};
+use syncsim_farm::encoding::{since_version_3, since_version_4, since_version_5};
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::ShrinkState;
 use syncsim_farm::record::{
-    AttemptRecord, ResultRecord, ShrinkResult, TaskKind, find_hang_attempt,
+    AttemptRecord, ResultRecord, ShrinkRecord, ShrinkResult, TaskKind, find_hang_attempt,
 };
 use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
@@ -48,6 +48,9 @@ pub(super) struct SeedDetail {
     /// before version 4, when all attempts count as successive.
     #[serde(default, with = "since_version_4")]
     pub attempt_count_at_result: Option<usize>,
+    /// The machines besides `shrink_machine` whose results the shrink has used.
+    #[serde(default, with = "since_version_5")]
+    pub shrink_helpers: Vec<MachineId>,
     /// The failure that a mismatch in `shrink` is about. It has a row of its own, from version 4 on.
     #[serde(skip)]
     pub contradicted_failure: Option<Fingerprint>,
@@ -63,6 +66,7 @@ impl Default for SeedDetail {
             origins: Vec::new(),
             attempt_machines: Vec::new(),
             shrink_machine: None,
+            shrink_helpers: Vec::new(),
             attempt_count_at_result: None,
             contradicted_failure: None,
         }
@@ -70,6 +74,16 @@ impl Default for SeedDetail {
 }
 
 impl SeedDetail {
+    pub fn list_shrink_machines(&self) -> impl Iterator<Item = &MachineId> {
+        self.shrink_machine.iter().chain(&self.shrink_helpers)
+    }
+
+    pub fn reset_shrink(&mut self) {
+        self.shrink = ShrinkState::NotRequested;
+        self.shrink_machine = None;
+        self.shrink_helpers.clear();
+    }
+
     pub fn get_violation(&self) -> Option<&Violation> {
         match &self.results.first()?.outcome {
             Outcome::Fail(violation) => Some(violation),
@@ -320,6 +334,7 @@ impl SeedState {
             self.detail.contradicted_failure = other.detail.contradicted_failure;
             self.detail.shrink = other.detail.shrink.clone();
             self.detail.shrink_machine = other.detail.shrink_machine;
+            self.detail.shrink_helpers = other.detail.shrink_helpers.clone();
         }
     }
 
@@ -354,7 +369,8 @@ impl SeedState {
     }
 
     /// Returns whether the result is kept. A mismatch is kept even after the task has ended.
-    pub fn add_shrink(&mut self, result: &ShrinkResult, machine: MachineId) -> bool {
+    pub fn add_shrink(&mut self, record: &ShrinkRecord, machine: MachineId) -> bool {
+        let result = &record.result;
         let oracle = match (self.slot.verdict, result) {
             (Some(Verdict::Fail(oracle)), _) => oracle,
             // Shrinking a hang rests on real time, so it can show no mismatch.
@@ -375,6 +391,7 @@ impl SeedState {
             result => result.clone(),
         });
         self.detail.shrink_machine = Some(machine);
+        self.detail.shrink_helpers = record.helper_machines.clone();
         self.detail.contradicted_failure = self.detail.results.first().map(Into::into);
         true
     }

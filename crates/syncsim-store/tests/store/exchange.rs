@@ -56,6 +56,7 @@ pub fn create_task_request(spec: &CampaignSpec, new_tasks: Vec<(u32, Payload)>) 
         released_tasks: Vec::new(),
         wait_millis: 0,
         is_closing: false,
+        owner: None,
     }
 }
 

@@ -14,5 +14,6 @@ mod farm;
 mod faults;
 mod metrics;
 mod restore;
+mod speculation;
 mod timeline;
 mod verdicts;

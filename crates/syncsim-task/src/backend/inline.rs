@@ -7,7 +7,7 @@ use syncsim_executor::{AbortHandle, Build, Executor};
 use syncsim_runner::ContainmentLevel;
 
 use super::interface::{JobCounts, OutputReceiver, QueueBackend};
-use super::local::LocalPool;
+use super::local::{LocalPool, Ticket};
 use crate::execution::run_task;
 use crate::task::PlanTask;
 
@@ -34,7 +34,7 @@ impl SharedExecutor {
 pub struct InlineBackend {
     executor: SharedExecutor,
     pub(crate) build: Build,
-    level: ContainmentLevel,
+    pub(crate) level: ContainmentLevel,
     abort_handle: AbortHandle,
     pool: LocalPool,
 }
@@ -59,20 +59,14 @@ impl InlineBackend {
     pub fn set_spare_job_count(&self, job_count: usize) {
         self.pool.set_job_count(job_count);
     }
-}
 
-impl Drop for InlineBackend {
-    fn drop(&mut self) {
-        let cpu_micros = self.pool.end_tasks();
-        self.executor.lock_executor().add_cpu_micros(cpu_micros);
+    /// Gives `task` to the spare cores.
+    pub(crate) fn submit_task(&self, task: Arc<PlanTask>) -> Ticket {
+        self.pool.submit_task(&self.build, Some(self.level), task)
     }
-}
 
-impl QueueBackend for InlineBackend {
-    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
-        let ticket = self
-            .pool
-            .submit_task(&self.build, Some(self.level), task.clone());
+    /// The receiver runs `task` on the calling thread if its `ticket` has not started by then.
+    pub(crate) fn create_receiver(&self, ticket: Ticket, task: Arc<PlanTask>) -> OutputReceiver {
         let executor = self.executor.clone();
         let abort_handle = self.abort_handle.clone();
         Box::new(move |deadline| {
@@ -91,6 +85,19 @@ impl QueueBackend for InlineBackend {
             }
             ticket.wait_for_output(deadline, Some(&abort_handle))
         })
+    }
+}
+
+impl Drop for InlineBackend {
+    fn drop(&mut self) {
+        let cpu_micros = self.pool.end_tasks();
+        self.executor.lock_executor().add_cpu_micros(cpu_micros);
+    }
+}
+
+impl QueueBackend for InlineBackend {
+    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
+        self.create_receiver(self.submit_task(task.clone()), task)
     }
 
     fn count_jobs(&self) -> JobCounts {

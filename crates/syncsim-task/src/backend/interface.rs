@@ -1,7 +1,7 @@
 //! What a queue needs from the machines behind it.
 
 use std::sync::{Arc, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use syncsim_executor::{Executor, ExecutorError};
 
@@ -46,6 +46,10 @@ pub struct JobCounts {
 pub trait QueueBackend: Send + Sync {
     /// Each call is a new execution.
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver;
+
+    /// Ends a series of rounds that have started together, so that the backend can combine them.
+    /// `candidate_duration` is what one has lately taken, or zero.
+    fn flush_rounds(&self, _candidate_duration: Duration) {}
 
     fn count_jobs(&self) -> JobCounts;
 

@@ -37,8 +37,10 @@ use syncsim_farm::id::{ClusterId, MachineId, generate_random_u64};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::limits::MAX_JOB_COUNT;
 use syncsim_farm::message::{FarmError, Reply, Request, Response};
+use syncsim_task::Fleet;
 use tempfile::TempDir;
 use tokio::net::UdpSocket;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use self::build_fetcher::BuildFetcher;
@@ -185,7 +187,12 @@ fn create_backend(
     let open_history =
         |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
     let state_directory = config.cache_directory.join("shrinks");
-    let shrink_host = Arc::new(ShrinkHost::new(state_directory, job_count as usize));
+    let fleet = Arc::new(Fleet::new(client.clone(), Handle::current()));
+    let shrink_host = Arc::new(ShrinkHost::new(
+        state_directory,
+        job_count as usize,
+        fleet.clone(),
+    ));
     let slots = (0..2 * job_count as usize)
         .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
@@ -202,6 +209,7 @@ fn create_backend(
             peer_address: None,
             peer_prober: Default::default(),
         },
+        fleet,
         memory: Arc::new(MemoryMeter::new(config.memory_bytes)),
         metrics,
         history: config

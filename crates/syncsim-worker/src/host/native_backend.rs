@@ -7,6 +7,7 @@ use std::time::Instant;
 use syncsim_executor::{Build, Executor};
 use syncsim_farm::client::BoxFuture;
 use syncsim_farm::message::{BuildKey, BuildOffer};
+use syncsim_task::Fleet;
 
 use super::build_fetcher::{BuildFetcher, CachedBuild};
 use super::disk_probe::DiskProbe;
@@ -21,6 +22,7 @@ use crate::build_error::BuildError;
 pub(super) struct NativeBackend {
     pub disk_probe: DiskProbe,
     pub fetcher: BuildFetcher,
+    pub fleet: Arc<Fleet>,
     pub memory: Arc<MemoryMeter>,
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
@@ -148,6 +150,10 @@ impl Backend for NativeBackend {
         let meter = self.memory.clone();
         let measurement = tokio::task::spawn_blocking(move || meter.measure_memory());
         Box::pin(async { measurement.await.ok().flatten() })
+    }
+
+    fn observe_fleet(&self, has_idle_worker: bool) {
+        self.fleet.set_has_idle_worker(has_idle_worker);
     }
 
     fn observe_exchange(&self, event: ExchangeEvent<'_>) {

@@ -1,21 +1,26 @@
-//! Runs a campaign's shrink on the worker's idle cores, and saves its state as it goes.
+//! Runs a campaign's shrink on idle cores of the worker and of its farm, and saves its state as it goes.
 //!
 //! The leader gets the state for another worker, and a file keeps it for the next start of this one.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
 use syncsim_executor::PlanSource;
+use syncsim_farm::id::MachineId;
+use syncsim_farm::limits::MAX_HELPER_MACHINE_COUNT;
 use syncsim_farm::message::Payload;
 use syncsim_farm::record::ResultRecord;
 use syncsim_runner::failure::TRUNCATION_MARKER;
 use syncsim_shrink::{OriginalFailure, ShrinkDepth, ShrinkOutcome, ShrinkState};
 use syncsim_task::{
-    InlineBackend, SharedExecutor, ShrinkResult, ShrinkStateFile, TaskQueue, resume_shrink,
+    Fleet, HelperMachines, InlineBackend, LeasedSearch, SharedExecutor, ShrinkResult,
+    ShrinkStateFile, TaskQueue, resume_shrink,
 };
 
 use crate::backend::Job;
@@ -28,6 +33,7 @@ const MAX_STATE_AGE: Duration = Duration::from_secs(7 * 24 * 3_600);
 pub(super) struct ShrinkHost {
     state_directory: PathBuf,
     core_count: usize,
+    fleet: Arc<Fleet>,
     running_job_count: AtomicUsize,
     running_shrink_count: AtomicUsize,
 }
@@ -49,7 +55,7 @@ impl Drop for CountGuard<'_> {
 }
 
 impl ShrinkHost {
-    pub fn new(state_directory: PathBuf, core_count: usize) -> Self {
+    pub fn new(state_directory: PathBuf, core_count: usize, fleet: Arc<Fleet>) -> Self {
         let entries = std::fs::read_dir(&state_directory).into_iter().flatten();
         for entry in entries.flatten() {
             let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
@@ -60,6 +66,7 @@ impl ShrinkHost {
         Self {
             state_directory,
             core_count,
+            fleet,
             running_job_count: AtomicUsize::new(0),
             running_shrink_count: AtomicUsize::new(0),
         }
@@ -68,6 +75,28 @@ impl ShrinkHost {
     /// A job of any kind must hold the result while it runs.
     pub fn occupy_core(&self) -> CountGuard<'_> {
         CountGuard::new(&self.running_job_count)
+    }
+
+    /// Returns a queue on `backend` whose prefetched candidates also run on idle workers. The
+    /// machines whose results it returns are added to `job.helpers`.
+    pub fn create_spreading_queue(
+        &self,
+        backend: Arc<InlineBackend>,
+        job: &Job,
+        source: PlanSource<'_>,
+    ) -> TaskQueue {
+        let PlanSource::Seed(scenario, seed) = source else {
+            return backend.into();
+        };
+        let search = LeasedSearch {
+            fleet: self.fleet.clone(),
+            owner: job.owner,
+            scenario: Arc::new(scenario.clone()),
+            seed,
+            helpers: job.helpers.clone(),
+            started_at: Instant::now(),
+        };
+        search.create_queue(backend)
     }
 
     pub fn run_shrink(
@@ -80,7 +109,8 @@ impl ShrinkHost {
         let started_at = Instant::now();
         let timeout = job.spec.shrink_timeout_millis.map(Duration::from_millis);
         let backend = InlineBackend::new(executor.clone(), self.count_spare_jobs());
-        let queue = TaskQueue::from(backend.clone());
+        let local_queue = TaskQueue::from(backend.clone());
+        let queue = self.create_spreading_queue(backend.clone(), job, source);
         let plan = queue.resolve_plan(source)?;
         let file = ShrinkStateFile::new(
             &self.state_directory,
@@ -95,6 +125,7 @@ impl ShrinkHost {
         let state = leader_state
             .into_iter()
             .chain(file.load_state())
+            .filter(|state| state.machine_ids.len() <= MAX_HELPER_MACHINE_COUNT)
             .max_by_key(ShrinkState::get_execution_count)
             .unwrap_or_default();
         let mut saved_at = Instant::now();
@@ -109,9 +140,9 @@ impl ShrinkHost {
             }
             ControlFlow::Continue(())
         };
-        let outcome = resume_or_restart_search(state, |state| {
+        let outcome = resume_or_restart_search(state, &job.helpers, |state, may_spread| {
             resume_shrink(
-                &queue,
+                if may_spread { &queue } else { &local_queue },
                 &plan,
                 job.limits,
                 ShrinkDepth::Fine,
@@ -156,6 +187,11 @@ fn decode_state(input: &Payload, plan: &Plan) -> Option<ShrinkState> {
 }
 
 fn save_state(state: &ShrinkState, file: &ShrinkStateFile, job: &Job) {
+    // Whoever continues from the state must report these machines, so that a discard finds its shrink.
+    let mut machines = BTreeSet::from_iter(job.helpers.list_machines());
+    machines.insert(job.machine);
+    let mut state = state.clone();
+    state.machine_ids = Vec::from_iter(machines.into_iter().map(|machine| machine.0));
     let bytes = state.to_bytes();
     if let Err(error) = file.save_state(&bytes) {
         tracing::warn!(%error, "cannot save the state of a shrink");
@@ -163,15 +199,21 @@ fn save_state(state: &ShrinkState, file: &ShrinkStateFile, job: &Job) {
     job.progress.replace_state(Some(Payload(bytes.into())));
 }
 
-/// A mismatch is recorded for this machine alone, so it must not rest on the executions of another one in `state`.
+/// A mismatch is recorded for this machine alone, so it must not rest on the executions of another
+/// one, in `state` or as a helper. The second argument of `run_search` is whether it may use helpers.
 fn resume_or_restart_search(
     state: ShrinkState,
-    mut run_search: impl FnMut(ShrinkState) -> ShrinkResult,
+    helpers: &HelperMachines,
+    mut run_search: impl FnMut(ShrinkState, bool) -> ShrinkResult,
 ) -> ShrinkResult {
     let is_resumed = state.get_execution_count() > 0;
-    match run_search(state)? {
-        Ok(ShrinkOutcome::Nondeterministic { .. }) if is_resumed => {
-            run_search(ShrinkState::default())
+    helpers.replace_machines(state.machine_ids.iter().copied().map(MachineId).collect());
+    match run_search(state, true)? {
+        Ok(ShrinkOutcome::Nondeterministic { .. })
+            if is_resumed || !helpers.list_machines().is_empty() =>
+        {
+            helpers.replace_machines(BTreeSet::new());
+            run_search(ShrinkState::default(), false)
         }
         outcome => Ok(outcome),
     }
@@ -248,21 +290,38 @@ mod tests {
     }
 
     #[test]
-    fn mismatch_is_reported_only_by_a_search_from_an_empty_state() {
-        for (state, expected_counts) in [
-            (create_state(), &[1, 0][..]),
-            (ShrinkState::default(), &[0]),
+    fn mismatch_is_reported_only_by_a_search_from_an_empty_state_without_helpers() {
+        for (state, has_helper, expected_searches) in [
+            (create_state(), false, &[(1, true), (0, false)][..]),
+            (ShrinkState::default(), true, &[(0, true), (0, false)]),
+            (ShrinkState::default(), false, &[(0, true)]),
         ] {
-            let mut execution_counts = Vec::new();
-            let outcome = resume_or_restart_search(state, |state| {
-                execution_counts.push(state.get_execution_count());
+            let helpers = HelperMachines::default();
+            let mut searches = Vec::new();
+            let outcome = resume_or_restart_search(state, &helpers, |state, may_spread| {
+                searches.push((state.get_execution_count(), may_spread));
+                if has_helper && may_spread {
+                    helpers.add_machine(MachineId(1));
+                }
                 let message = state.get_execution_count().to_string();
                 Ok(Ok(ShrinkOutcome::Nondeterministic { message }))
             });
-            assert_eq!(execution_counts, expected_counts);
+            assert_eq!(searches, expected_searches);
+            assert_eq!(helpers.list_machines(), []);
             assert!(
                 matches!(outcome, Ok(Ok(ShrinkOutcome::Nondeterministic { message })) if message == "0")
             );
         }
+    }
+
+    #[test]
+    fn resumed_search_rests_on_the_machines_of_its_state() {
+        let mut state = create_state();
+        state.machine_ids = vec![3, 5];
+        let state = decode_state(&Payload(state.to_bytes().into()), &create_plan()).unwrap();
+        let helpers = HelperMachines::default();
+        let error = syncsim_executor::ExecutorError::Host("the search has ended".to_owned());
+        resume_or_restart_search(state, &helpers, |_, _| Err(error.clone())).unwrap_err();
+        assert_eq!(helpers.list_machines(), [3, 5].map(MachineId));
     }
 }

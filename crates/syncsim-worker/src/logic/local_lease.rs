@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use syncsim_farm::id::SeedRange;
 use syncsim_farm::message::{BuildKey, CampaignSpec, Lease, Payload};
+use syncsim_task::HelperMachines;
 
 use crate::backend::JobProgress;
 
@@ -12,6 +13,7 @@ pub(super) struct LocalLease {
     pub lease: Lease,
     pub input: Option<Payload>,
     pub job_progress: JobProgress,
+    pub helpers: HelperMachines,
     pub spec: Arc<CampaignSpec>,
     pub build_key: BuildKey,
     pub progress: LeaseProgress,
@@ -58,6 +60,7 @@ impl LocalLease {
             lease,
             input,
             job_progress: JobProgress::default(),
+            helpers: HelperMachines::default(),
             build_key: BuildKey::from(&*spec),
             spec,
             progress,

@@ -141,6 +141,7 @@ impl Shell<'_> {
         let log_id = client.get_confirmed_log_id();
         self.backend
             .observe_exchange(ExchangeEvent::Confirmed(exchange, log_id));
+        self.backend.observe_fleet(response.has_idle_worker);
         let was_empty_poll = is_poll && response.is_empty();
         self.logic
             .handle_response(exchange.batches.len(), response, Instant::now());

@@ -12,6 +12,7 @@ use syncsim_farm::message::{Lease, Task, TaskIndex};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
 use syncsim_runner::failure::{ShrunkFailure, TRUNCATION_MARKER};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use syncsim_task::HelperMachines;
 
 use crate::backend::TaskOutcome;
 
@@ -83,7 +84,16 @@ impl Outbox {
             > MAX_OUTBOX_BYTES
     }
 
-    pub fn add_outcome(&mut self, lease: &Lease, seed: Seed, outcome: TaskOutcome) {
+    pub fn add_outcome(
+        &mut self,
+        lease: &Lease,
+        seed: Seed,
+        outcome: TaskOutcome,
+        helpers: &HelperMachines,
+    ) {
+        let mut helper_machines = helpers.list_machines();
+        helper_machines.retain(|&machine| machine != self.machine);
+        let helper_bytes = size_of_val(&helper_machines[..]);
         let execution_id = ExecutionId(self.random.u64(..));
         let key = (
             lease.campaign,
@@ -104,14 +114,16 @@ impl Outbox {
             TaskOutcome::Attempt(Attempt::Failed(attempt)) => {
                 add_attempt(batch, lease, seed, attempt)
             }
-            TaskOutcome::Shrink(result) => add_shrink(batch, lease, seed, execution_id, result),
+            TaskOutcome::Shrink(result) => {
+                add_shrink(batch, lease, seed, execution_id, result, helper_machines)
+            }
             TaskOutcome::Output(output) => {
                 let output_bytes = output.count_bytes();
                 batch.outputs.push((seed.0 as TaskIndex, output));
                 output_bytes
             }
         };
-        open.size_bytes += RECORD_BYTES + text_bytes;
+        open.size_bytes += RECORD_BYTES + text_bytes + helper_bytes;
         if open.size_bytes >= BATCH_BYTES {
             self.sealed_batches
                 .extend(self.open_batches.remove(&key).map(seal_batch));
@@ -227,6 +239,7 @@ fn add_shrink(
     seed: Seed,
     execution_id: ExecutionId,
     mut result: ShrinkResult,
+    helper_machines: Vec<MachineId>,
 ) -> usize {
     let text_bytes = match &mut result {
         ShrinkResult::Nondeterminism { message } => truncate_text(message, MAX_TEXT_BYTES),
@@ -249,7 +262,7 @@ fn add_shrink(
         return add_attempt(batch, lease, seed, attempt);
     }
     batch.shrinks.push(ShrinkRecord {
-        helper_machines: Vec::new(),
+        helper_machines,
         seed,
         execution_id,
         result,

@@ -10,7 +10,7 @@ use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::limits::{MAX_HELD_LEASE_COUNT, MAX_PAYLOAD_BYTES};
 use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
-    MemoryShortage, Payload, Task, Timing, WorkerState,
+    MemoryShortage, Payload, QueueOwner, Task, Timing, WorkerState,
 };
 use syncsim_runner::Attempt;
 use tokio::time::Instant;
@@ -385,7 +385,8 @@ impl WorkerLogic {
                 self.memory
                     .record_peak(local.lease.campaign, report.peak_memory_bytes);
             }
-            self.outbox.add_outcome(&local.lease, seed, outcome);
+            self.outbox
+                .add_outcome(&local.lease, seed, outcome, &local.helpers);
             local.remove_first_seed();
         }
     }
@@ -524,6 +525,12 @@ impl WorkerLogic {
                 limits,
                 input: local.input.clone(),
                 progress: local.job_progress.clone(),
+                machine: self.options.machine,
+                owner: QueueOwner {
+                    worker: self.id,
+                    lease: local.lease.id,
+                },
+                helpers: local.helpers.clone(),
             }));
         }
     }

@@ -207,6 +207,7 @@ fn list_task_requests() -> Vec<Request> {
             released_tasks: released_tasks.into(),
             wait_millis: 1,
             is_closing,
+            owner: None,
         }))
     };
     let exchange_batches = |sequence, batches| {

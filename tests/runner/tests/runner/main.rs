@@ -16,6 +16,7 @@ mod process_tree;
 mod processes;
 mod remote_engines;
 mod reuse;
+mod spreading;
 mod startup;
 mod tasks;
 mod test_helper;

@@ -13,7 +13,7 @@ impl SeedState {
         let mut origins = self.slot.origins.iter().chain(&self.detail.origins);
         origins.any(|origin| origin.machine == machine)
             || self.detail.attempt_machines.contains(&machine)
-            || self.detail.shrink_machine == Some(machine)
+            || self.detail.list_shrink_machines().any(|&it| it == machine)
     }
 
     /// Returns whether the campaign has a result that differs from all those that the seed stores.
@@ -48,13 +48,14 @@ impl SeedState {
             detail.attempt_count_at_result = self.detail.attempt_count_at_result;
         }
         match &self.detail.shrink {
-            ShrinkState::Ended(result) if self.detail.shrink_machine.iter().any(is_discarded) => {
+            ShrinkState::Ended(result) if self.detail.list_shrink_machines().any(is_discarded) => {
                 discarded.shrink = Some(result.clone());
             }
             ShrinkState::AttemptsExhausted if !discarded.attempts.is_empty() => {}
             shrink => {
                 detail.shrink = shrink.clone();
                 detail.shrink_machine = self.detail.shrink_machine;
+                detail.shrink_helpers = self.detail.shrink_helpers.clone();
                 detail.contradicted_failure = self.detail.contradicted_failure;
             }
         }
@@ -72,8 +73,7 @@ impl SeedState {
             _ => previous.detail.has_hang_attempts() && !self.detail.has_hang_attempts(),
         };
         if is_unfounded {
-            self.detail.shrink = ShrinkState::NotRequested;
-            self.detail.shrink_machine = None;
+            self.detail.reset_shrink();
         }
     }
 

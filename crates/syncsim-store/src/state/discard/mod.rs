@@ -72,6 +72,20 @@ impl Rows {
         self.is_discarded(&batch)
     }
 
+    /// Returns whether a record of `campaign` may rest on the results of `machines`.
+    pub(super) fn accepts_helpers(
+        &self,
+        campaign: CampaignId,
+        machines: &[MachineId],
+    ) -> Result<bool, StoreError> {
+        for &machine in machines {
+            if self.is_machine_discarded(campaign, machine)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn has_pending_discard(&self) -> Result<bool, StoreError> {
         Ok(self.get_first::<Vec<u8>>(key::DISCARD_CURSORS)?.is_some())
     }
@@ -350,8 +364,7 @@ impl Transaction<'_> {
         if state.slot.verdict.is_none() {
             campaign.decided_at_unix_millis = None;
             state.slot.rerun_start = Some(state.slot.execution_ids.len() as u8);
-            state.detail.shrink = ShrinkState::NotRequested;
-            state.detail.shrink_machine = None;
+            state.detail.reset_shrink();
         }
         let was_requested = change.previous.detail.has_shrink_task();
         if was_requested {

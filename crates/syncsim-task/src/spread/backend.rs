@@ -1,0 +1,333 @@
+//! An inline backend whose prefetched candidates also run on other workers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use syncsim_core::plan::Plan;
+use syncsim_executor::Executor;
+use syncsim_farm::message::{BuildKey, Environment};
+use syncsim_runner::Attempt;
+
+use super::batch::{Candidate, CandidateBatch, MAX_BATCH_LENGTH};
+use super::connection::{Connection, SentBatch};
+use super::search::LeasedSearch;
+use super::seed_plans::SeedPlanKey;
+use crate::backend::inline::InlineBackend;
+use crate::backend::interface::{JobCounts, OutputReceiver, QueueBackend, RoundOutput};
+use crate::backend::local::Ticket;
+use crate::execution::run_task;
+use crate::queue::TaskQueue;
+use crate::task::{PlanTask, TaskOutput};
+
+/// The executions of a full batch take about this long.
+const BATCH_DURATION: Duration = Duration::from_millis(40);
+/// A batch gets one more candidate for each so many that precede it. The first are needed first.
+const BATCH_GROWTH_DIVISOR: usize = 4;
+/// What a batch is presumed to take besides its executions: four messages and the seed's plan.
+const BATCH_LATENCY: Duration = Duration::from_millis(15);
+/// A helper decodes so many steps sooner than it generates the seed's plan.
+const MAX_UNBASED_STEP_COUNT: usize = 256;
+const REOPENING_DELAY: Duration = Duration::from_secs(1);
+
+struct SpreadingBackend(Arc<SharedState>);
+
+struct SharedState {
+    inline: Arc<InlineBackend>,
+    search: LeasedSearch,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The tasks that have started and are not awaited yet, oldest first.
+    entries: BTreeMap<u64, Entry>,
+    next_entry_id: u64,
+    connection: Option<Connection>,
+    opened_at: Option<Instant>,
+    base: Option<(SeedPlanKey, Plan)>,
+    /// The mean CPU time of the latest candidates, or zero before the first.
+    candidate_duration: Duration,
+}
+
+struct Entry {
+    task: Arc<PlanTask>,
+    location: Location,
+}
+
+enum Location {
+    /// It waits for, or runs on, one of this worker's spare cores.
+    Local(Ticket),
+    Remote(RemoteTask),
+    /// The search's thread has taken it from the spare cores. Without an output, it runs when awaited.
+    Inline(Option<RoundOutput>),
+}
+
+struct RemoteTask {
+    batch: Arc<Mutex<SentBatch>>,
+    index: usize,
+    sent_at: Instant,
+    batch_length: u32,
+}
+
+/// Dropping it cancels the task, and its batch if that has no other.
+struct EntryGuard {
+    shared: Arc<SharedState>,
+    id: u64,
+}
+
+impl Drop for EntryGuard {
+    fn drop(&mut self) {
+        self.shared.lock_state().entries.remove(&self.id);
+    }
+}
+
+impl LeasedSearch {
+    /// Returns a queue on `inline`, whose build must be of the team of the search's campaign.
+    pub fn create_queue(&self, inline: Arc<InlineBackend>) -> TaskQueue {
+        let build = inline.build.clone();
+        let shared = SharedState {
+            inline,
+            search: self.clone(),
+            state: Mutex::default(),
+        };
+        TaskQueue::new(build, Arc::new(SpreadingBackend(Arc::new(shared))))
+    }
+}
+
+impl QueueBackend for SpreadingBackend {
+    fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
+        let shared = self.0.clone();
+        let location = Location::Local(shared.inline.submit_task(task.clone()));
+        let mut state = shared.lock_state();
+        let id = state.next_entry_id;
+        state.next_entry_id += 1;
+        state.entries.insert(id, Entry { task, location });
+        drop(state);
+        let guard = EntryGuard { shared, id };
+        Box::new(move |deadline| {
+            // The closure must own the whole guard, and not only its fields.
+            let guard = guard;
+            guard.shared.receive_output(guard.id, deadline)
+        })
+    }
+
+    fn flush_rounds(&self, candidate_duration: Duration) {
+        let mut state = self.0.lock_state();
+        state.candidate_duration = candidate_duration;
+        self.0.send_batches(&mut state);
+    }
+
+    fn count_jobs(&self) -> JobCounts {
+        let mut state = self.0.lock_state();
+        self.0.update_connection(&mut state);
+        let local_counts = self.0.inline.count_jobs();
+        let mut remote_count = 0;
+        for _ in 0..self.0.count_remote_jobs(&state) {
+            remote_count += state.compute_batch_length(remote_count);
+        }
+        let total_count = local_counts.total_count + remote_count;
+        JobCounts {
+            total_count,
+            idle_count: total_count
+                .saturating_sub(state.entries.len())
+                .max(local_counts.idle_count),
+        }
+    }
+
+    fn lend_executor(&self) -> Option<MutexGuard<'_, Executor>> {
+        self.0.inline.lend_executor()
+    }
+}
+
+impl State {
+    /// Returns the length of a batch that follows `earlier_count` candidates.
+    fn compute_batch_length(&self, earlier_count: usize) -> usize {
+        let full_length = BATCH_DURATION
+            .as_micros()
+            .checked_div(self.candidate_duration.as_micros());
+        (1 + earlier_count / BATCH_GROWTH_DIVISOR)
+            .min(full_length.unwrap_or(1) as usize)
+            .clamp(1, MAX_BATCH_LENGTH)
+    }
+
+    /// Takes up to `count` of the oldest candidates that wait for a spare core. The first
+    /// `skipped_count` tasks of the spare cores stay theirs.
+    fn withdraw_candidates(
+        &mut self,
+        skipped_count: usize,
+        count: usize,
+    ) -> Vec<(u64, Arc<PlanTask>)> {
+        let local_entries = self.entries.iter_mut();
+        local_entries
+            .filter(|(_, entry)| matches!(entry.location, Location::Local(_)))
+            .skip(skipped_count)
+            .filter(|(_, entry)| {
+                entry.task.find_candidate().is_some()
+                    && matches!(&entry.location, Location::Local(ticket) if ticket.withdraw_task())
+            })
+            .take(count)
+            .map(|(&id, entry)| {
+                entry.location = Location::Inline(None);
+                (id, entry.task.clone())
+            })
+            .collect()
+    }
+
+    /// It has no effect on a task that was canceled.
+    fn set_location(&mut self, id: u64, location: Location) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.location = location;
+        }
+    }
+}
+
+impl SharedState {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(|error| error.into_inner())
+    }
+
+    fn count_spare_cores(&self) -> usize {
+        self.inline.count_jobs().total_count - 1
+    }
+
+    /// The leader's count includes this worker's own idle slots.
+    fn count_remote_jobs(&self, state: &State) -> usize {
+        let job_count = state.connection.as_ref().map_or(0, Connection::count_jobs);
+        job_count.saturating_sub(self.count_spare_cores())
+    }
+
+    fn update_connection(&self, state: &mut State) {
+        state
+            .connection
+            .take_if(|connection| connection.has_failed());
+        let is_due = state
+            .opened_at
+            .is_none_or(|time| time.elapsed() >= REOPENING_DELAY);
+        if state.connection.is_some() || !is_due || !self.search.may_open_queue() {
+            return;
+        }
+        let build = BuildKey {
+            digest: self.inline.build.get_digest(),
+            environment: Environment {
+                platform: self.inline.build.get_platform().into(),
+                containment_level: self.inline.level,
+            },
+        };
+        state.connection = Some(Connection::open(&self.search, build));
+        state.opened_at = Some(Instant::now());
+    }
+
+    /// Sends the oldest waiting candidates, until the search's share of the idle workers has a batch each.
+    fn send_batches(&self, state: &mut State) {
+        self.update_connection(state);
+        let Some(connection) = state.connection.as_ref() else {
+            return;
+        };
+        let pending_count = connection.count_pending_batches();
+        for _ in pending_count..self.count_remote_jobs(state) {
+            let is_remote = |entry: &&Entry| matches!(entry.location, Location::Remote(_));
+            let length =
+                state.compute_batch_length(state.entries.values().filter(is_remote).count());
+            let tasks = state.withdraw_candidates(self.count_spare_cores(), length);
+            if tasks.is_empty() {
+                return;
+            }
+            let candidates = Vec::from_iter(tasks.iter().filter_map(|it| it.1.find_candidate()));
+            debug_assert_eq!(candidates.len(), tasks.len());
+            let batch = self.create_batch(state, &candidates);
+            let Some(batch) = state
+                .connection
+                .as_ref()
+                .and_then(|it| it.send_batch(batch))
+            else {
+                continue;
+            };
+            let batch = Arc::new(Mutex::new(batch));
+            for (index, (id, _)) in tasks.iter().enumerate() {
+                let task = RemoteTask {
+                    batch: batch.clone(),
+                    index,
+                    sent_at: Instant::now(),
+                    batch_length: tasks.len() as u32,
+                };
+                state.set_location(*id, Location::Remote(task));
+            }
+        }
+    }
+
+    fn create_batch(&self, state: &mut State, candidates: &[Candidate<'_>]) -> CandidateBatch {
+        let step_counts = candidates.iter().map(|it| it.plan.steps.len());
+        if step_counts.max() <= Some(MAX_UNBASED_STEP_COUNT) {
+            return CandidateBatch::new(None, candidates);
+        }
+        // The base is this build's plan, which for a baseline may differ from the campaign's.
+        if state.base.is_none()
+            && let Some(mut executor) = self.inline.lend_executor()
+        {
+            let LeasedSearch { scenario, seed, .. } = &self.search;
+            state.base = SeedPlanKey::generate_plan(&mut executor, scenario, *seed).ok();
+        }
+        CandidateBatch::new(state.base.as_ref(), candidates)
+    }
+
+    fn receive_output(&self, id: u64, deadline: Option<Instant>) -> RoundOutput {
+        let mut state = self.lock_state();
+        let Entry { task, location } = state.entries.remove(&id).expect("its guard lives");
+        self.send_batches(&mut state);
+        let candidate_duration = state.candidate_duration;
+        drop(state);
+        let output = match location {
+            Location::Local(ticket) => return self.inline.create_receiver(ticket, task)(deadline),
+            Location::Remote(remote) => self.wait_for_helper(&remote, candidate_duration, deadline),
+            Location::Inline(output) => output,
+        };
+        output.unwrap_or_else(
+            || match self.inline.lend_executor().filter(|_| deadline.is_none()) {
+                Some(mut executor) => run_task(&mut executor, &task).into(),
+                None => self.inline.start_round(task)(deadline),
+            },
+        )
+    }
+
+    /// Waits at most as long as one candidate takes, so a lost or slow helper at most doubles its time.
+    fn wait_for_helper(
+        &self,
+        remote: &RemoteTask,
+        candidate_duration: Duration,
+        deadline: Option<Instant>,
+    ) -> Option<RoundOutput> {
+        let now = Instant::now();
+        let batch_duration = BATCH_LATENCY + candidate_duration * remote.batch_length;
+        let is_due_soon = remote.sent_at + batch_duration <= now + candidate_duration;
+        let mut end = now;
+        if is_due_soon {
+            end = (now + candidate_duration).min(remote.sent_at + 2 * batch_duration);
+        }
+        end = deadline.map_or(end, |deadline| deadline.min(end));
+        let mut batch = remote.batch.lock().expect("no holder panics");
+        // This core would be idle meanwhile, so it takes a candidate that has found no helper.
+        if !batch.wait_until(now) && deadline.is_none() {
+            self.run_waiting_candidate();
+        }
+        batch.wait_until(end);
+        let (machine, report) = batch.find_report(remote.index)?;
+        let attempt = Attempt::Completed(Box::new(report.clone()));
+        let is_recorded = self.search.helpers.add_machine(machine);
+        is_recorded.then(|| Ok(TaskOutput::Candidate(attempt, None)).into())
+    }
+
+    fn run_waiting_candidate(&self) {
+        let Some(mut executor) = self.inline.lend_executor() else {
+            return;
+        };
+        let tasks = self
+            .lock_state()
+            .withdraw_candidates(self.count_spare_cores(), 1);
+        for (id, task) in tasks {
+            let output = run_task(&mut executor, &task).into();
+            self.lock_state()
+                .set_location(id, Location::Inline(Some(output)));
+        }
+    }
+}
