@@ -1,14 +1,17 @@
 //! Requests about campaigns.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::{MAX_NAME_BYTES, MAX_WAIT};
-use syncsim_farm::message::{CampaignSpec, ConclusionEntry, FarmError, Response};
+use syncsim_farm::message::{CampaignSpec, ConclusionEntry, FarmError, GateSubmission, Response};
+use syncsim_runner::BuildDigest;
 use tokio::time::timeout;
 
 use super::RequestContext;
+use super::gate::list_gate_builds;
 use crate::error::StoreError;
 use crate::state::campaign::Campaign;
 use crate::state::command::Operation;
@@ -27,7 +30,7 @@ impl RequestContext<'_> {
             .await
     }
 
-    async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
+    pub(super) async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
         let mut status = self.read_campaign(id, Rows::get_campaign_status).await?;
         self.leadership.update_campaign_state(&mut status.overview);
         status.scheduling = self.leadership.scheduler.get_scheduling_status(id).await?;
@@ -54,17 +57,32 @@ impl RequestContext<'_> {
         &self,
         idempotency_key: String,
         spec: CampaignSpec,
+        gate: Option<GateSubmission>,
     ) -> Result<Response, FarmError> {
-        let claim = (self.get_team()?, spec.build);
-        let result = self.admit_campaign(idempotency_key, spec).await;
-        self.leadership.build_retention.release_claim(&claim);
+        let mut claimed_builds = vec![spec.build];
+        claimed_builds.extend(gate.iter().flat_map(list_gate_builds));
+        let result = self.admit_campaign(idempotency_key, spec, gate).await;
+        self.release_claims(claimed_builds)?;
         result
+    }
+
+    /// Follows the request for which the client has uploaded `builds`.
+    pub(super) fn release_claims(&self, mut builds: Vec<BuildDigest>) -> Result<(), FarmError> {
+        // A second release could take the claim of another command.
+        builds.sort();
+        builds.dedup();
+        for build in builds {
+            let claim = (self.get_team()?, build);
+            self.leadership.build_retention.release_claim(&claim);
+        }
+        Ok(())
     }
 
     async fn admit_campaign(
         &self,
         idempotency_key: String,
         spec: CampaignSpec,
+        gate: Option<GateSubmission>,
     ) -> Result<Response, FarmError> {
         spec.validate()?;
         let key_bytes = idempotency_key.len();
@@ -79,7 +97,10 @@ impl RequestContext<'_> {
             .scheduler
             .check_confinement(self.get_team()?, &spec)
             .await?;
-        let manifests = self.require_team_build(build).await?;
+        let mut builds = vec![self.require_team_build(build).await?];
+        if let Some(gate) = &gate {
+            builds.extend(self.admit_gate(gate).await?);
+        }
         let submission = Submission {
             team: self.get_team()?,
             idempotency_key,
@@ -87,11 +108,14 @@ impl RequestContext<'_> {
             limits: self.node.config.admission,
             available_bytes: self.leadership.available_bytes.load(Ordering::Relaxed),
             random_number: Some(self.node.draw_random()),
+            gate,
         };
         let (_, id) = self
             .propose(Operation::SubmitCampaign(Box::new(submission)))
             .await?;
-        self.confirm_build(&manifests).await?;
+        for manifests in builds {
+            self.confirm_build(&manifests).await?;
+        }
         self.get_campaign(id.expect("a submission yields a campaign"))
             .await
     }
@@ -154,8 +178,14 @@ impl RequestContext<'_> {
     ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let _guard = self.leadership.build_retention.removal_lock.write().await;
-        match (self.read_campaign(campaign, |_, campaign| Ok(campaign.build))).await {
-            Ok(build) => self.retain_used_build(build).await?,
+        let list_builds =
+            |_: &Rows, campaign: Campaign| Ok(BTreeSet::from_iter(campaign.list_builds()));
+        match self.read_campaign(campaign, list_builds).await {
+            Ok(builds) => {
+                for build in builds {
+                    self.retain_used_build(build).await?;
+                }
+            }
             // The state machine knows whether the request is a repetition.
             Err(FarmError::NotFound(_)) => {}
             Err(error) => return Err(error),

@@ -222,6 +222,12 @@ impl Leadership {
             version::enable_common_version(node, self).await;
             self.remove_queues_without_build(node).await?;
             self.remove_unused_builds(node).await?;
+            while node.state.read(Rows::has_gate_scan).await?.1
+                && self
+                    .propose(node, Operation::ContinueGateScan)
+                    .await
+                    .is_ok()
+            {}
             while node.state.read(Rows::has_pending_discard).await?.1
                 && self.propose(node, Operation::ContinueDiscard).await.is_ok()
             {}

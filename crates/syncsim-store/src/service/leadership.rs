@@ -60,7 +60,8 @@ impl Observer for Leadership {
         for event in &events {
             match event {
                 SchedulerEvent::CampaignAdded { .. } => self.plan_sizes.campaign_added.notify_one(),
-                SchedulerEvent::CampaignRemoved { campaign } => {
+                SchedulerEvent::CampaignRemoved { campaign }
+                | SchedulerEvent::GateRemoved { campaign, .. } => {
                     self.campaign_waiters.lock().unwrap().remove(campaign);
                 }
                 // A state does not say which machines it rests on, and can be computed again.
@@ -93,7 +94,7 @@ impl Leadership {
         barrier.map(drop).map_err(describe_unavailable)
     }
 
-    /// Returns a receiver that is closed when the campaign ends.
+    /// Returns a receiver that is closed when the campaign or one of its gates ends.
     pub fn watch_campaign(&self, campaign: CampaignId) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         let mut waiters = self.campaign_waiters.lock().unwrap();

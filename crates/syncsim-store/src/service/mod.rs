@@ -4,6 +4,7 @@ mod build;
 mod build_retention;
 mod campaign;
 mod discard;
+mod gate;
 pub(crate) mod leader_duties;
 pub(crate) mod leadership;
 pub(crate) mod plan_size_cache;
@@ -164,15 +165,23 @@ impl RequestContext<'_> {
             Request::SubmitCampaign {
                 idempotency_key,
                 spec,
-                gate: None,
-            } => self.submit_campaign(idempotency_key, *spec).await,
-            Request::SubmitCampaign { .. }
-            | Request::AddGate { .. }
-            | Request::GetGate { .. }
-            | Request::GetGateData { .. }
-            | Request::ListJudgements { .. } => {
-                Err(FarmError::Refused("this store runs no gate".to_owned()))
+                gate,
+            } => {
+                self.submit_campaign(idempotency_key, *spec, gate.map(|gate| *gate))
+                    .await
             }
+            Request::AddGate { campaign, gate } => self.add_gate(campaign, gate).await,
+            Request::GetGate {
+                campaign,
+                gate,
+                wait_millis,
+            } => self.wait_for_gate(campaign, gate, wait_millis).await,
+            Request::GetGateData { campaign, digest } => self.get_gate_data(campaign, digest).await,
+            Request::ListJudgements {
+                campaign,
+                gate,
+                first,
+            } => self.list_judgements(campaign, gate, first).await,
             Request::GetCampaign {
                 campaign,
                 wait_millis,
@@ -274,6 +283,7 @@ impl RequestContext<'_> {
             try_join_all(unsaved_leases.into_iter().map(save_lease)).await?;
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
+        gate::attach_gate_inputs(&self.node.state, &mut response).await;
         let new_shrinks = leadership.lock_shrink_states().attach_states(&mut response);
         shrink_states::attach_failures(&self.node.state, new_shrinks, &mut response).await;
         timeline.record_response(worker_id, sequence, &response);

@@ -6,15 +6,14 @@ use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignSpec, FarmError};
 
-use super::build::report_missing_build;
 use super::campaign::{Campaign, Totals};
 use super::checkpoint::StoredSize;
+use super::gate::lifecycle::Repetition;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
-use crate::scheduler::{CampaignDefinition, SchedulerEvent};
 
 /// Twice what a pass takes in the state file.
 const RESERVED_BYTES_PER_SEED: u64 = 160;
@@ -98,8 +97,9 @@ impl Rows {
 impl Transaction<'_> {
     pub(super) fn submit_campaign(
         &mut self,
-        submission: Submission,
+        mut submission: Submission,
     ) -> Result<CampaignId, RequestError> {
+        let gate = submission.gate.take();
         let Submission { team, spec, .. } = &submission;
         let idempotency_row = key::encode_idempotency_key(team, &submission.idempotency_key);
         if let Some((id, saved_spec)) = self
@@ -107,6 +107,9 @@ impl Transaction<'_> {
             .find_submission(team, &submission.idempotency_key)?
         {
             if saved_spec == *spec {
+                if let Some(gate) = gate {
+                    self.add_later_gate(team, id, gate, &submission.limits, Repetition::Ignored)?;
+                }
                 return Ok(id);
             }
             return Err(FarmError::InvalidRequest(format!(
@@ -115,9 +118,10 @@ impl Transaction<'_> {
             ))
             .into());
         }
-        let is_foreign = self.rows.is_foreign_build(team, spec.build)?;
-        let manifest = (self.rows.get_manifest(spec.build)?.filter(|_| !is_foreign))
-            .ok_or_else(|| report_missing_build(spec.build))?;
+        self.rows.require_usable_build(team, spec.build)?;
+        if let Some(gate) = &gate {
+            self.check_gate_builds(team, &gate.spec)?;
+        }
         let mut totals = self.rows.get_totals()?;
         let active_prefix = key::encode_active_campaigns(team);
         let reservations = self.rows.list(&active_prefix)?;
@@ -148,20 +152,12 @@ impl Transaction<'_> {
         );
         rows.put(key::encode_data(id, CampaignData::Spec), spec);
         rows.put_coverage(id, Coverage::default());
-        rows.put(
-            key::encode_campaign(id),
-            &Campaign::new(id, &submission, self.unix_millis),
-        );
-        let Submission { team, spec, .. } = submission;
-        self.events.push(SchedulerEvent::CampaignAdded {
-            campaign: id,
-            definition: Box::new(CampaignDefinition {
-                last_team_campaign: None,
-                team,
-                spec,
-                manifest,
-            }),
-        });
+        let mut campaign = Campaign::new(id, &submission, self.unix_millis);
+        self.events.push(self.rows.create_added_event(&campaign)?);
+        if let Some(gate) = gate {
+            self.insert_gate(&mut campaign, gate, true)?;
+        }
+        self.rows.put(key::encode_campaign(id), &campaign);
         Ok(id)
     }
 }

@@ -1,6 +1,6 @@
 //! The saved builds and their blobs.
 //!
-//! A build is kept while a retained campaign uses it, or while it is among a team's latest uploads
+//! A build is kept while a retained campaign or its gate uses it, or while it is among a team's latest uploads
 //! that the team has not submitted yet and the leader has not removed. A blob is kept while a build has it. Teams whose builds have
 //! equal blobs share their files, but each must have uploaded them, and can use only its own.
 
@@ -15,7 +15,7 @@ use syncsim_runner::BuildDigest;
 use super::campaign::Campaign;
 use super::key;
 use super::rows::Rows;
-use super::transaction::Transaction;
+use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
 
 pub(super) const MAX_UNUSED_BUILD_COUNT: usize = 64;
@@ -99,8 +99,8 @@ impl Rows {
             let id = CampaignId(key::read_last_number(row.key));
             is_found |= self
                 .get_required::<Campaign>(&key::encode_campaign(id))?
-                .build
-                == build;
+                .list_builds()
+                .any(|used| used == build);
             Ok(match is_found {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
@@ -109,15 +109,19 @@ impl Rows {
         Ok(is_found)
     }
 
-    /// Returns whether `build` has several blobs and `team` lacks it. The leader has checked that
-    /// before it proposes a campaign, but the team may have deleted the build since.
-    pub(super) fn is_foreign_build(
+    /// Fails if the store lacks `build`, or if that has several blobs and `team` lacks it. The leader has
+    /// checked that before it proposes a campaign or gate, but the team may have deleted the build since.
+    pub(super) fn require_usable_build(
         &self,
         team: &TeamName,
         build: BuildDigest,
-    ) -> Result<bool, StoreError> {
-        Ok(self.contains(&key::encode_list_team_count(build))?
-            && !self.has_listed_build(team, build)?)
+    ) -> Result<(), RequestError> {
+        let is_foreign = self.contains(&key::encode_list_team_count(build))?
+            && !self.has_listed_build(team, build)?;
+        if is_foreign || !self.contains(&key::encode_build(build))? {
+            return Err(report_missing_build(build).into());
+        }
+        Ok(())
     }
 
     fn list_unused_builds(&self, team: &TeamName) -> Result<Vec<BuildDigest>, StoreError> {

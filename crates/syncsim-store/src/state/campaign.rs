@@ -3,14 +3,16 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm::encoding::{ProtocolVersion, since_version_3, since_version_4};
-use syncsim_farm::id::{CampaignId, Digest, SeedRange};
+use syncsim_farm::encoding::{ProtocolVersion, since_version_3, since_version_4, since_version_5};
+use syncsim_farm::id::{CampaignId, Digest, GateIndex, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError, ShrinkState,
+    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError, GateState,
+    ShrinkState,
 };
 use syncsim_runner::BuildDigest;
 
+use super::gate::row::Gate;
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
@@ -52,6 +54,9 @@ pub(crate) struct Campaign {
     /// That of its specification. It is `None` if the store had no version 4 at the submission.
     #[serde(default, with = "since_version_4")]
     pub protocol_version: Option<ProtocolVersion>,
+    /// In the order of their indexes.
+    #[serde(default, with = "since_version_5")]
+    pub(super) gates: Vec<Gate>,
 }
 
 impl Campaign {
@@ -83,11 +88,47 @@ impl Campaign {
             ended_at_unix_millis: None,
             has_provenance: false,
             protocol_version: Some(spec.protocol_version),
+            gates: Vec::new(),
         }
     }
 
     pub fn get_id(&self) -> CampaignId {
         self.overview.id
+    }
+
+    /// Returns whether a seed waits for its verdict or its shrink.
+    pub(super) fn has_pending_seed_work(&self) -> bool {
+        let counts = &self.overview.counts;
+        counts.pending_count > 0 || counts.pending_shrink_count > 0
+    }
+
+    /// Returns its own build and those of its gates.
+    pub fn list_builds(&self) -> impl Iterator<Item = BuildDigest> {
+        let gate_builds = self.gates.iter().flat_map(|gate| gate.spec.list_builds());
+        std::iter::once(self.build).chain(gate_builds.map(|build| build.digest))
+    }
+
+    pub(super) fn list_gate_indexes(&self) -> impl Iterator<Item = GateIndex> + use<> {
+        (0..self.gates.len() as u8).map(GateIndex)
+    }
+
+    /// The campaign must have that gate.
+    pub(super) fn get_gate(&self, index: GateIndex) -> &Gate {
+        &self.gates[usize::from(index.0)]
+    }
+
+    pub(super) fn get_gate_mut(&mut self, index: GateIndex) -> &mut Gate {
+        &mut self.gates[usize::from(index.0)]
+    }
+
+    /// `index` may be any value, such as that of a worker's record.
+    pub(super) fn find_running_gate(&self, index: GateIndex) -> Option<&Gate> {
+        let gate = self.gates.get(usize::from(index.0));
+        gate.filter(|gate| gate.state == GateState::Running)
+    }
+
+    pub(super) fn has_running_gate(&self) -> bool {
+        self.gates.iter().any(|gate| !gate.state.has_ended())
     }
 
     /// Gives the seed a shrink task, unless `max_shrink_count` seeds have had one.
@@ -180,19 +221,21 @@ impl Rows {
 }
 
 impl Transaction<'_> {
-    /// Writes the row back, and completes the campaign if nothing is pending.
+    /// Writes the row back, and completes the campaign and its gates if nothing is pending.
     pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
         if !campaign.overview.state.has_ended() && campaign.overview.counts.pending_count == 0 {
             self.request_deferred_shrinks(&mut campaign)?;
             self.request_returned_shrinks(&mut campaign)?;
         }
+        self.update_gate_states(&mut campaign)?;
         let CampaignOverview { state, counts, .. } = campaign.overview;
         if !state.has_ended() {
             campaign.overview.state = CampaignState::Running;
             if counts.pending_count == 0 {
                 (campaign.decided_at_unix_millis).get_or_insert(self.unix_millis);
             }
-            if counts.pending_count == 0 && counts.pending_shrink_count == 0 {
+            let is_awaited = |gate: &Gate| gate.is_submitted && !gate.state.has_ended();
+            if !campaign.has_pending_seed_work() && !campaign.gates.iter().any(is_awaited) {
                 return self.end_campaign(campaign, CampaignState::Complete);
             }
         }
@@ -217,13 +260,8 @@ impl Transaction<'_> {
         let reserved_bytes = 0_u64;
         self.rows
             .put(key::append_number(active_prefix, id.0), &reserved_bytes);
-        self.events.extend([
-            self.rows.create_added_event(campaign)?,
-            SchedulerEvent::SeedsDecided {
-                campaign: id,
-                seeds: campaign.seeds,
-            },
-        ]);
+        self.events
+            .extend(self.rows.create_decided_campaign_events(campaign)?);
         Ok(())
     }
 
@@ -247,8 +285,10 @@ impl Transaction<'_> {
                 .remove(key::encode_data(id, CampaignData::SavedLease));
         }
         self.rows.put(key::encode_campaign(id), &campaign);
-        self.events
-            .push(SchedulerEvent::CampaignRemoved { campaign: id });
+        if !campaign.has_running_gate() {
+            self.events
+                .push(SchedulerEvent::CampaignRemoved { campaign: id });
+        }
         Ok(())
     }
 
@@ -257,9 +297,13 @@ impl Transaction<'_> {
         team: &TeamName,
         id: CampaignId,
     ) -> Result<(), RequestError> {
-        let campaign = self.rows.get_team_campaign(team, id)?;
+        let mut campaign = self.rows.get_team_campaign(team, id)?;
+        let had_running_gate = campaign.has_running_gate();
+        self.cancel_gates(&mut campaign);
         if !campaign.overview.state.has_ended() {
             self.end_campaign(campaign, CampaignState::Canceled)?;
+        } else if had_running_gate {
+            self.rows.put(key::encode_campaign(id), &campaign);
         }
         Ok(())
     }
@@ -272,11 +316,12 @@ impl Transaction<'_> {
         if self.rows.is_deleted(team, id)? {
             return Ok(());
         }
-        let campaign = self.rows.get_team_campaign(team, id)?;
+        let mut campaign = self.rows.get_team_campaign(team, id)?;
         if !campaign.overview.state.has_ended() {
             let message = format!("campaign {id} has not ended; cancel it before deleting it");
             return Err(FarmError::InvalidRequest(message).into());
         }
+        self.delete_gates(&mut campaign)?;
         self.change_reference_count(team, campaign.build, -1)?;
         let rows = &mut *self.rows;
         if rows.has_version_4() {

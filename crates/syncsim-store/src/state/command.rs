@@ -1,14 +1,16 @@
 //! The commands of the replicated log. Applying one depends on nothing but the rows.
 
 use serde::{Deserialize, Serialize};
+use syncsim_farm::config::AdmissionConfig;
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion, since_version_4};
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
-use syncsim_farm::message::ConclusionEntry;
+use syncsim_farm::message::{ConclusionEntry, GateSubmission};
 use syncsim_farm::record::RecordBatch;
 use syncsim_runner::BuildDigest;
 
+use super::gate::lifecycle::Repetition;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction, separate_errors};
 use crate::error::StoreError;
@@ -71,12 +73,23 @@ pub(crate) enum Operation {
         build: BuildDigest,
     },
     SaveLease(SavedLease),
+    AddGate {
+        team: TeamName,
+        campaign: CampaignId,
+        gate: Box<GateSubmission>,
+        /// The leader's limits, so that every node decides alike.
+        limits: AdmissionConfig,
+    },
+    /// Updates the judgements of a bounded number of seeds.
+    ContinueGateScan,
 }
 
 impl Operation {
     /// Returns the lowest version that has this variant. An older node could not decode its entry.
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
+            Self::SubmitCampaign(submission) if submission.gate.is_some() => ProtocolVersion(5),
+            Self::AddGate { .. } | Self::ContinueGateScan => ProtocolVersion(5),
             Self::AddBuild { .. }
             | Self::SaveRecords(_)
             | Self::SubmitCampaign(_)
@@ -178,6 +191,13 @@ impl Transaction<'_> {
                 campaign,
                 entries,
             } => self.save_conclusions(&team, campaign, entries)?,
+            Operation::AddGate {
+                team,
+                campaign,
+                gate,
+                limits,
+            } => self.add_later_gate(&team, campaign, *gate, &limits, Repetition::Resumed)?,
+            Operation::ContinueGateScan => self.continue_gate_scan()?,
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::EnableVersion(version) => self.rows.enable_version(version),
             Operation::StartDiscard {

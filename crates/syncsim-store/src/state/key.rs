@@ -2,7 +2,7 @@
 //! big-endian, so that a scan visits them in order.
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, Digest, MachineId};
+use syncsim_farm::id::{CampaignId, Digest, GateIndex, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_runner::BuildDigest;
 
@@ -32,6 +32,10 @@ pub const HOST_DISCARDS: &[u8] = &[27];
 /// For each team, the machines that have given an output to one of its task queues.
 const QUEUE_MACHINES: &[u8] = &[28];
 const DELETED_CAMPAIGNS: &[u8] = &[29];
+/// For each team, the campaigns that have a running gate.
+pub const GATED_CAMPAIGNS: &[u8] = &[32];
+/// The gates whose scan is unfinished.
+pub const GATE_SCANS: &[u8] = &[33];
 /// For the first log index of each term, that term.
 pub const TERM_STARTS: &[u8] = &[40];
 /// The index of the last blank entry, and the log ID of the last command before it.
@@ -64,6 +68,17 @@ pub enum CampaignData {
     RemovedCoverageMarker = 22,
     /// For each seed with a shrink mismatch, the failure that it contradicts.
     ContradictedFailures = 23,
+    /// This and the following ones up to `Samples` are for each gate.
+    GateInputs = 32,
+    FileChecks = 33,
+    FileCheckHistory = 34,
+    /// For each shrunk failure.
+    Judgements = 35,
+    PendingJudgements = 36,
+    /// For each sample key, its seeds.
+    Samples = 37,
+    /// For each machine, the judgements in which it took part.
+    MachineJudgements = 38,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -151,6 +166,19 @@ pub fn encode_active_campaigns(team: &TeamName) -> Vec<u8> {
     encode_team(ACTIVE_CAMPAIGNS, team)
 }
 
+/// Followed by a campaign ID.
+pub fn encode_gated_campaigns(team: &TeamName) -> Vec<u8> {
+    encode_team(GATED_CAMPAIGNS, team)
+}
+
+pub fn encode_gate_scan(campaign: CampaignId, gate: GateIndex) -> Vec<u8> {
+    [
+        &append_number(GATE_SCANS.to_vec(), campaign.0)[..],
+        &[gate.0],
+    ]
+    .concat()
+}
+
 pub fn encode_idempotency_key(team: &TeamName, idempotency_key: &str) -> Vec<u8> {
     let prefix = encode_team(IDEMPOTENCY_KEYS, team);
     [&prefix, idempotency_key.as_bytes()].concat()
@@ -179,6 +207,27 @@ pub fn encode_revised_marker(campaign: CampaignId, machine: MachineId) -> Vec<u8
 
 pub fn encode_seed_data(campaign: CampaignId, data: CampaignData, seed: Seed) -> Vec<u8> {
     append_number(encode_data(campaign, data), seed.0)
+}
+
+pub fn encode_gate_data(campaign: CampaignId, data: CampaignData, gate: GateIndex) -> Vec<u8> {
+    [&encode_data(campaign, data)[..], &[gate.0]].concat()
+}
+
+pub fn encode_machine_judgements(campaign: CampaignId, machine: MachineId) -> Vec<u8> {
+    encode_machine(
+        &encode_data(campaign, CampaignData::MachineJudgements),
+        machine,
+    )
+}
+
+pub fn encode_machine_judgement(
+    campaign: CampaignId,
+    machine: MachineId,
+    gate: GateIndex,
+    seed: Seed,
+) -> Vec<u8> {
+    let prefix = [&encode_machine_judgements(campaign, machine)[..], &[gate.0]].concat();
+    append_number(prefix, seed.0)
 }
 
 pub fn encode_group_data(campaign: CampaignId, data: CampaignData, group: &Digest) -> Vec<u8> {

@@ -152,14 +152,20 @@ impl Rows {
     ) -> Result<Page<RevisionEntry>, StoreError> {
         /// Each entry reads a block.
         const MAX_ENTRY_COUNT: u32 = 1024;
-        let data = CampaignData::Revisions;
-        self.list_seed_rows(campaign, data, first, MAX_ENTRY_COUNT, |seed, revisions| {
-            let block = self.get_block(campaign, get_block_index(seed))?;
-            Ok(Some(RevisionEntry {
-                seed,
-                verdict: block.get_slot(seed).verdict,
-                revisions,
-            }))
-        })
+        let prefix = key::encode_data(campaign.get_id(), CampaignData::Revisions);
+        self.list_seed_rows(
+            campaign,
+            prefix,
+            first,
+            MAX_ENTRY_COUNT,
+            |seed, revisions| {
+                let block = self.get_block(campaign, get_block_index(seed))?;
+                Ok(Some(RevisionEntry {
+                    seed,
+                    verdict: block.get_slot(seed).verdict,
+                    revisions,
+                }))
+            },
+        )
     }
 }

@@ -54,6 +54,7 @@ impl Rows {
         let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
         let (failure_groups, harness_error_groups) = self.list_groups(id)?;
         let spec = self.get_spec(id)?;
+        let gates = self.list_gate_statuses(&campaign)?;
         let block_count = campaign.block_end - get_block_index(campaign.seeds.first);
         let recorded_seed_count = (block_count * key::BLOCK_SEED_COUNT).min(campaign.seeds.count);
         Ok(CampaignStatus {
@@ -70,7 +71,7 @@ impl Rows {
             coverage: self.get_coverage(id)?,
             scheduling: None,
             has_provenance: campaign.has_provenance,
-            gates: Vec::new(),
+            gates,
         })
     }
 
@@ -192,10 +193,10 @@ impl Rows {
         first: Seed,
         max_count: u32,
     ) -> Result<FailurePage, StoreError> {
-        let data = CampaignData::SeedDetails;
+        let prefix = key::encode_data(campaign.get_id(), CampaignData::SeedDetails);
         self.list_seed_rows(
             campaign,
-            data,
+            prefix,
             first,
             max_count,
             |seed, detail: SeedDetail| {
@@ -215,11 +216,11 @@ impl Rows {
         )
     }
 
-    /// Returns the page whose entries `create_entry` makes from the rows of `data` from `first` on.
+    /// Returns the page whose entries `create_entry` makes from the rows under `prefix` from `first` on.
     pub(super) fn list_seed_rows<R: DeserializeOwned, T>(
         &self,
         campaign: &Campaign,
-        data: CampaignData,
+        prefix: Vec<u8>,
         first: Seed,
         max_count: u32,
         create_entry: impl Fn(Seed, R) -> Result<Option<T>, StoreError>,
@@ -229,7 +230,6 @@ impl Rows {
             entries: Vec::new(),
             next: None,
         };
-        let prefix = key::encode_data(campaign.get_id(), data);
         let mut total_bytes = 0;
         self.scan(
             &prefix,
@@ -304,6 +304,18 @@ impl Rows {
         })
     }
 
+    /// Returns the events that give the scheduler a campaign without seeds to run.
+    pub(super) fn create_decided_campaign_events(
+        &self,
+        campaign: &Campaign,
+    ) -> Result<[SchedulerEvent; 2], StoreError> {
+        let decision = SchedulerEvent::SeedsDecided {
+            campaign: campaign.get_id(),
+            seeds: campaign.seeds,
+        };
+        Ok([self.create_added_event(campaign)?, decision])
+    }
+
     /// Returns the events that bring a new scheduler up to date.
     pub(super) fn list_scheduler_events(&self) -> Result<Vec<SchedulerEvent>, StoreError> {
         let mut events = self.list_discard_events()?;
@@ -324,6 +336,7 @@ impl Rows {
                 }));
             }
         }
+        self.push_running_gate_events(&mut events)?;
         Ok(events)
     }
 

@@ -8,7 +8,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
 use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
 use syncsim_farm::message::{CampaignCounts, CampaignState};
-use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
+use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, TaskKind};
 use syncsim_farm::verdict::Verdict;
 
 use super::block::Block;
@@ -56,6 +56,11 @@ impl Contribution {
         }
     }
 
+    fn is_shrunk(&self) -> bool {
+        let membership = self.membership.as_ref();
+        membership.is_some_and(|membership| membership.step_count.is_some())
+    }
+
     fn add_to_counts(&self, counts: &mut CampaignCounts, sign: i64) {
         let verdict_count = match self.verdict {
             None => &mut counts.pending_count,
@@ -63,12 +68,10 @@ impl Contribution {
             Some(Verdict::Fail(_)) => &mut counts.fail_count,
             Some(Verdict::HarnessError(_)) => &mut counts.harness_error_count,
         };
-        let is_shrunk =
-            (self.membership.as_ref()).is_some_and(|membership| membership.step_count.is_some());
         for (count, applies) in [
             (verdict_count, true),
             (&mut counts.verified_count, self.is_verified),
-            (&mut counts.shrunk_count, is_shrunk),
+            (&mut counts.shrunk_count, self.is_shrunk()),
             (
                 &mut counts.pending_shrink_count,
                 self.pending_shrink.is_some(),
@@ -84,10 +87,7 @@ type OtherSlots = BTreeMap<Seed, (CampaignId, Slot)>;
 
 impl Transaction<'_> {
     pub(super) fn save_records(&mut self, mut batch: RecordBatch) -> Result<(), StoreError> {
-        let campaign = self.rows.get_campaign(batch.campaign)?;
-        let Some(mut campaign) =
-            campaign.filter(|campaign| campaign.overview.state != CampaignState::Canceled)
-        else {
+        let Some(mut campaign) = self.rows.get_campaign(batch.campaign)? else {
             return Ok(());
         };
         if self.rows.is_discarded(&batch)? {
@@ -102,6 +102,60 @@ impl Transaction<'_> {
                 batch.shrinks.push(shrink);
             }
         }
+        // A canceled campaign may have a later gate.
+        let has_new_seed_record = campaign.overview.state != CampaignState::Canceled
+            && self.save_seed_records(&mut campaign, &batch)?;
+        let has_new_gate_record = self.save_gate_records(&mut campaign, &batch)?;
+        if !has_new_seed_record && !has_new_gate_record {
+            return Ok(());
+        }
+        if self.rows.keeps_provenance() {
+            campaign.has_provenance = true;
+            self.rows
+                .register_machine(batch.machine, batch.machine_name)?;
+        }
+        if has_new_seed_record {
+            campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
+            self.rows
+                .add_coverage(batch.campaign, batch.machine, batch.coverage)?;
+        }
+        self.save_campaign(campaign)
+    }
+
+    /// Returns whether any record was new.
+    fn save_gate_records(
+        &mut self,
+        campaign: &mut Campaign,
+        batch: &RecordBatch,
+    ) -> Result<bool, StoreError> {
+        let machine = batch.machine;
+        let mut has_new_record = false;
+        for record in &batch.file_checks {
+            has_new_record |= self.save_file_check(campaign, record, machine)?;
+        }
+        for record in &batch.judgements {
+            has_new_record |= self.save_judgement(campaign, record, machine)?;
+        }
+        for attempt in &batch.attempts {
+            has_new_record |= match attempt.task {
+                TaskKind::Execute | TaskKind::Shrink => false,
+                TaskKind::CheckFiles(gate) => {
+                    self.save_file_check_attempt(campaign, gate, attempt, machine)?
+                }
+                TaskKind::Judge(gate) | TaskKind::JudgeThoroughly(gate) => {
+                    self.save_judgement_attempt(campaign, gate, attempt, machine)?
+                }
+            };
+        }
+        Ok(has_new_record)
+    }
+
+    /// Saves the records of executions and shrinks, and returns whether any was new.
+    fn save_seed_records(
+        &mut self,
+        campaign: &mut Campaign,
+        batch: &RecordBatch,
+    ) -> Result<bool, StoreError> {
         let coverage = match batch.coverage == Coverage::default() {
             true => ResultCoverage::Missing,
             false => ResultCoverage::Attributed,
@@ -113,6 +167,7 @@ impl Transaction<'_> {
         let attempts = batch
             .attempts
             .iter()
+            .filter(|attempt| attempt.task.get_gate().is_none())
             .map(|attempt| (attempt.seed, Record::Attempt(attempt)));
         let shrinks = batch
             .shrinks
@@ -124,20 +179,9 @@ impl Transaction<'_> {
         records.sort_by_key(|&(seed, _)| seed);
         let mut has_new_record = false;
         for records in records.chunk_by(|a, b| get_block_index(a.0) == get_block_index(b.0)) {
-            has_new_record |= self.save_block_records(&mut campaign, batch.machine, records)?;
+            has_new_record |= self.save_block_records(campaign, batch.machine, records)?;
         }
-        if !has_new_record {
-            return Ok(());
-        }
-        if self.rows.keeps_provenance() {
-            campaign.has_provenance = true;
-            self.rows
-                .register_machine(batch.machine, batch.machine_name)?;
-        }
-        campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
-        self.rows
-            .add_coverage(batch.campaign, batch.machine, batch.coverage)?;
-        self.save_campaign(campaign)
+        Ok(has_new_record)
     }
 
     /// Saves records whose seeds are in one block, and returns whether any was new.
@@ -297,7 +341,14 @@ impl Transaction<'_> {
         {
             self.rows.return_hang_shrink(id, location)?;
         }
+        // A shrunk failure changes only by way of a state in which the seed has none.
+        if before.is_shrunk() != after.is_shrunk() {
+            self.update_seed_judgements(campaign, seed, &state.detail)?;
+        }
+        // The scheduler has a canceled campaign during a later gate, and must not run its seeds.
+        let is_canceled = campaign.overview.state == CampaignState::Canceled;
         match (before.verdict, after.verdict) {
+            _ if is_canceled => {}
             (_, None) => self.events.push(SchedulerEvent::SeedProgressed {
                 campaign: id,
                 seed,
@@ -307,7 +358,8 @@ impl Transaction<'_> {
             (Some(_), Some(_)) => {}
         }
         if before.pending_shrink != after.pending_shrink {
-            self.save_pending_shrink(id, seed, after.pending_shrink);
+            let event = self.save_pending_shrink(id, seed, after.pending_shrink);
+            self.events.extend((!is_canceled).then_some(event));
         }
         Ok(())
     }
@@ -317,9 +369,9 @@ impl Transaction<'_> {
         campaign: CampaignId,
         seed: Seed,
         task: Option<PendingShrink>,
-    ) {
+    ) -> SchedulerEvent {
         let key = key::encode_seed_data(campaign, CampaignData::PendingShrinks, seed);
-        self.events.push(match task {
+        match task {
             Some(task) => {
                 self.rows.put(key, &());
                 SchedulerEvent::ShrinkPending {
@@ -332,7 +384,7 @@ impl Transaction<'_> {
                 self.rows.remove(key);
                 SchedulerEvent::ShrinkEnded { campaign, seed }
             }
-        });
+        }
     }
 
     /// Visits the blocks that other retained campaigns have for the same input and seeds.

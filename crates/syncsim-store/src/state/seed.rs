@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
+use syncsim_farm::document::Document;
 use syncsim_farm::encoding::{since_version_3, since_version_4, since_version_5};
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
@@ -87,6 +88,16 @@ impl SeedDetail {
     pub fn get_violation(&self) -> Option<&Violation> {
         match &self.results.first()?.outcome {
             Outcome::Fail(violation) => Some(violation),
+            _ => None,
+        }
+    }
+
+    /// Returns what a gate judges: the result and the shrunk failure of a seed whose verdict is `fail`.
+    pub fn find_shrunk_failure(&self) -> Option<(&ResultRecord, &Document)> {
+        match (self.verdict?, &self.shrink) {
+            (Verdict::Fail(_), ShrinkState::Ended(ShrinkResult::Shrunk { shrunk_failure, .. })) => {
+                Some((self.results.first()?, shrunk_failure))
+            }
             _ => None,
         }
     }

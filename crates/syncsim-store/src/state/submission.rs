@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_farm::config::AdmissionConfig;
-use syncsim_farm::encoding::since_version_2;
+use syncsim_farm::encoding::{since_version_2, since_version_5};
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::CampaignSpec;
+use syncsim_farm::message::{CampaignSpec, GateSubmission};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Submission {
@@ -17,4 +17,6 @@ pub(crate) struct Submission {
     /// The source of the key in the campaign's ID.
     #[serde(default, with = "since_version_2")]
     pub random_number: Option<u64>,
+    #[serde(default, with = "since_version_5")]
+    pub gate: Option<GateSubmission>,
 }

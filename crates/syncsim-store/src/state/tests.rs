@@ -24,6 +24,7 @@ use super::rows::Rows;
 use super::submission::Submission;
 use super::transaction::Transaction;
 use crate::raft::Reply;
+use crate::scheduler::SchedulerEvent;
 use crate::settings::Settings;
 
 const MAX_CAMPAIGN_ID: u64 = 3;
@@ -58,7 +59,7 @@ fn generate_build() -> impl Strategy<Value = Vec<BuildManifest>> {
         })
 }
 
-fn create_submission(team: TeamName, key: u8, manifest: &BuildManifest) -> Submission {
+pub(super) fn create_submission(team: TeamName, key: u8, manifest: &BuildManifest) -> Submission {
     let build = BuildKey {
         digest: manifest.digest,
         environment: Environment {
@@ -80,6 +81,7 @@ fn create_submission(team: TeamName, key: u8, manifest: &BuildManifest) -> Submi
         limits: AdmissionConfig::default(),
         available_bytes: u64::MAX,
         random_number: None,
+        gate: None,
     }
 }
 
@@ -197,7 +199,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
-fn create_rows(version: ProtocolVersion) -> Rows {
+pub(super) fn create_rows(version: ProtocolVersion) -> Rows {
     let database = redb::Database::builder().create_with_backend(InMemoryBackend::new());
     let mut rows = Rows::new(Checkpoint::load(Arc::new(database.unwrap())).unwrap());
     rows.enable_version(version);
@@ -205,14 +207,22 @@ fn create_rows(version: ProtocolVersion) -> Rows {
 }
 
 fn apply_operation(rows: &mut Rows, operation: Operation) -> Reply {
+    apply_operation_with_events(rows, operation).0
+}
+
+pub(super) fn apply_operation_with_events(
+    rows: &mut Rows,
+    operation: Operation,
+) -> (Reply, Vec<SchedulerEvent>) {
     let command = Command {
         operation,
         unix_millis: 0,
     };
     // Like the leader, it refuses an operation that the enabled version lacks.
-    let encoded = command
-        .encode(rows.enabled_version)
-        .map_err(|error| FarmError::Unavailable(error.to_string()))?;
+    let encoded = match command.encode(rows.enabled_version) {
+        Ok(encoded) => encoded,
+        Err(error) => return (Err(FarmError::Unavailable(error.to_string())), Vec::new()),
+    };
     let command = Command::decode(&encoded).unwrap();
     let mut transaction = Transaction {
         rows,
@@ -221,7 +231,8 @@ fn apply_operation(rows: &mut Rows, operation: Operation) -> Reply {
         settings: &Settings::default(),
         result_count: 0,
     };
-    transaction.apply_command(command).unwrap()
+    let reply = transaction.apply_command(command).unwrap();
+    (reply, transaction.events)
 }
 
 /// Reads all that a client can, and compares the counts with the seeds.

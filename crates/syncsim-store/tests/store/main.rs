@@ -12,6 +12,7 @@ mod discard_dependents;
 mod exchange;
 mod farm;
 mod faults;
+mod gates;
 mod metrics;
 mod restore;
 mod speculation;

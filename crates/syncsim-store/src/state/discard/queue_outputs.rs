@@ -1,8 +1,8 @@
-//! Discards what clients have derived from a machine's outputs of task queues.
+//! Discards a machine's part in gates, and what clients have derived from its outputs of task queues.
 //!
 //! The store keeps no output, and a queue names no campaign. So it keeps which machines have worked
-//! for each team's queues. Clients save the gate's conclusions and the analysis of failures under a
-//! campaign's `revision`, so raising it makes them compute those again.
+//! for each team's queues. Clients save the analysis of failures under a
+//! campaign's `revision`, so raising it makes them compute that again.
 
 use std::ops::ControlFlow;
 
@@ -72,6 +72,13 @@ impl Transaction<'_> {
         })?;
         for mut campaign in campaigns {
             let id = campaign.get_id();
+            if id <= last_campaign && self.discard_gate_records(&mut campaign, machine)? {
+                campaign.overview.revision += 1;
+                self.rows.put(key::encode_revised_marker(id, machine), &());
+                self.save_campaign(campaign)?;
+                // The next command continues with this campaign, which may have further records.
+                return Ok(Some(key::encode_campaign(id)));
+            }
             let marker_key = key::encode_revised_marker(id, machine);
             if self.rows.contains(&marker_key)? {
                 self.rows.remove(marker_key);

@@ -1,0 +1,3 @@
+mod fixture;
+mod lifecycle;
+mod order;
