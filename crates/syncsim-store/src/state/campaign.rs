@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
 use syncsim_farm::encoding::{ProtocolVersion, since_version_3, since_version_4, since_version_5};
 use syncsim_farm::id::{CampaignId, Digest, GateIndex, SeedRange};
 use syncsim_farm::identity::TeamName;
@@ -32,6 +33,27 @@ pub(super) struct Totals {
     pub reserved_bytes: u64,
 }
 
+/// The order in which a campaign's failures are offered a shrink task.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum ShrinkOrder {
+    /// For a campaign that shrinks all failures or none, or that precedes protocol version 5.
+    #[default]
+    ByArrival,
+    /// With the cursor, which is `None` after the last seed or task.
+    BySeed(Option<Seed>),
+}
+
+impl ShrinkOrder {
+    fn for_spec(spec: &CampaignSpec) -> Self {
+        match spec.max_shrink_count {
+            Some(count) if (1..spec.seeds.count).contains(&count) => {
+                Self::BySeed(Some(spec.seeds.first))
+            }
+            _ => Self::ByArrival,
+        }
+    }
+}
+
 /// What changes as a campaign runs, and the parts of its specification that saving a record needs.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Campaign {
@@ -57,6 +79,8 @@ pub(crate) struct Campaign {
     /// In the order of their indexes.
     #[serde(default, with = "since_version_5")]
     pub(super) gates: Vec<Gate>,
+    #[serde(default, with = "since_version_5")]
+    pub(super) shrink_order: ShrinkOrder,
 }
 
 impl Campaign {
@@ -89,6 +113,7 @@ impl Campaign {
             has_provenance: false,
             protocol_version: Some(spec.protocol_version),
             gates: Vec::new(),
+            shrink_order: ShrinkOrder::for_spec(spec),
         }
     }
 
@@ -99,7 +124,16 @@ impl Campaign {
     /// Returns whether a seed waits for its verdict or its shrink.
     pub(super) fn has_pending_seed_work(&self) -> bool {
         let counts = &self.overview.counts;
-        counts.pending_count > 0 || counts.pending_shrink_count > 0
+        counts.pending_count > 0 || counts.pending_shrink_count > 0 || self.has_shrink_cursor()
+    }
+
+    pub(super) fn has_shrink_cursor(&self) -> bool {
+        matches!(self.shrink_order, ShrinkOrder::BySeed(Some(_)))
+    }
+
+    /// Returns whether every seed has a verdict, and every failure has had its offer of a shrink task.
+    pub(super) fn has_offered_all_shrinks(&self) -> bool {
+        self.overview.counts.pending_count == 0 && !self.has_shrink_cursor()
     }
 
     /// Returns its own build and those of its gates.
@@ -223,7 +257,10 @@ impl Rows {
 impl Transaction<'_> {
     /// Writes the row back, and completes the campaign and its gates if nothing is pending.
     pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
-        if !campaign.overview.state.has_ended() && campaign.overview.counts.pending_count == 0 {
+        if !campaign.overview.state.has_ended() {
+            self.advance_shrink_cursor(&mut campaign)?;
+        }
+        if !campaign.overview.state.has_ended() && campaign.has_offered_all_shrinks() {
             self.request_deferred_shrinks(&mut campaign)?;
             self.request_returned_shrinks(&mut campaign)?;
         }

@@ -82,6 +82,8 @@ pub(crate) enum Operation {
     },
     /// Updates the judgements of a bounded number of seeds.
     ContinueGateScan,
+    /// Offers shrink tasks to the failures of a bounded number of blocks.
+    ContinueShrinkCursor,
 }
 
 impl Operation {
@@ -89,7 +91,9 @@ impl Operation {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::SubmitCampaign(submission) if submission.gate.is_some() => ProtocolVersion(5),
-            Self::AddGate { .. } | Self::ContinueGateScan => ProtocolVersion(5),
+            Self::AddGate { .. } | Self::ContinueGateScan | Self::ContinueShrinkCursor => {
+                ProtocolVersion(5)
+            }
             Self::AddBuild { .. }
             | Self::SaveRecords(_)
             | Self::SubmitCampaign(_)
@@ -198,6 +202,7 @@ impl Transaction<'_> {
                 limits,
             } => self.add_later_gate(&team, campaign, *gate, &limits, Repetition::Resumed)?,
             Operation::ContinueGateScan => self.continue_gate_scan()?,
+            Operation::ContinueShrinkCursor => self.continue_shrink_cursor()?,
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::EnableVersion(version) => self.rows.enable_version(version),
             Operation::StartDiscard {

@@ -36,6 +36,8 @@ const DELETED_CAMPAIGNS: &[u8] = &[29];
 pub const GATED_CAMPAIGNS: &[u8] = &[32];
 /// The gates whose scan is unfinished.
 pub const GATE_SCANS: &[u8] = &[33];
+/// The campaigns whose shrink cursor may be behind their first pending seed.
+pub const LAGGING_SHRINK_CURSORS: &[u8] = &[34];
 /// For the first log index of each term, that term.
 pub const TERM_STARTS: &[u8] = &[40];
 /// The index of the last blank entry, and the log ID of the last command before it.
@@ -68,6 +70,8 @@ pub enum CampaignData {
     RemovedCoverageMarker = 22,
     /// For each seed with a shrink mismatch, the failure that it contradicts.
     ContradictedFailures = 23,
+    /// For each failure that keeps its shrink task while it runs again.
+    ReservedShrinks = 24,
     /// This and the following ones up to `Samples` are for each gate.
     GateInputs = 32,
     FileChecks = 33,

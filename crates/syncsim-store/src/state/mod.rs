@@ -20,6 +20,7 @@ mod record;
 pub(crate) mod rows;
 mod seed;
 mod shrink_budget;
+mod shrink_order;
 mod slot;
 pub(crate) mod staging;
 pub(crate) mod submission;

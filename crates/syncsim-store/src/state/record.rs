@@ -12,7 +12,7 @@ use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecor
 use syncsim_farm::verdict::Verdict;
 
 use super::block::Block;
-use super::campaign::Campaign;
+use super::campaign::{Campaign, ShrinkOrder};
 use super::group::Membership;
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
@@ -272,25 +272,17 @@ impl Transaction<'_> {
         state: &mut SeedState,
         before: Contribution,
     ) -> Result<(), StoreError> {
-        let id = campaign.get_id();
         let seed = state.seed;
         let had_detail = state.slot.has_detail;
         state.update_verdict(campaign.execution_count);
         if before.has_shrink_task && self.rows.keeps_provenance() {
             campaign.return_canceled_shrink(&state.detail);
         }
-        let is_new_failure = matches!(
-            (before.verdict, state.slot.verdict),
-            (None, Some(Verdict::Fail(_)))
-        );
-        let is_early_hang = match state.detail.get_hang_location() {
-            Some(location) if before.verdict.is_none() => self.rows.count_hang(id, location)?,
-            _ => false,
-        };
-        if is_new_failure {
-            self.request_or_defer_shrink(campaign, state)?;
-        } else if is_early_hang {
-            campaign.request_shrink(&mut state.detail);
+        if before.verdict.is_none() && state.slot.verdict.is_some() {
+            match campaign.shrink_order {
+                ShrinkOrder::ByArrival => self.offer_shrink(campaign, state)?,
+                ShrinkOrder::BySeed(_) => self.use_reserved_shrink(campaign, state)?,
+            }
         }
         if before.verdict.is_some() && before.verdict != state.slot.verdict {
             self.rows

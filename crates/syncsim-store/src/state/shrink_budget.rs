@@ -26,8 +26,24 @@ fn is_shrink_missing(detail: &SeedDetail) -> bool {
 }
 
 impl Transaction<'_> {
-    /// Gives a seed that has just failed a shrink task, or makes it a candidate for a later one.
-    pub(super) fn request_or_defer_shrink(
+    /// Follows the seed's verdict, once. Every failure and the first hangs of each location compete for the tasks.
+    pub(super) fn offer_shrink(
+        &mut self,
+        campaign: &mut Campaign,
+        state: &mut SeedState,
+    ) -> Result<(), StoreError> {
+        if matches!(state.slot.verdict, Some(Verdict::Fail(_))) {
+            self.request_or_defer_shrink(campaign, state)?;
+        } else if let Some(location) = state.detail.get_hang_location()
+            && self.rows.count_hang(campaign.get_id(), location)?
+        {
+            campaign.request_shrink(&mut state.detail);
+        }
+        Ok(())
+    }
+
+    /// Gives a failing seed a shrink task, or makes it a candidate for a later one.
+    fn request_or_defer_shrink(
         &mut self,
         campaign: &mut Campaign,
         state: &mut SeedState,
@@ -88,7 +104,7 @@ impl Transaction<'_> {
         let may_lack_shrinks = self.rows.keeps_provenance()
             && campaign.overview.state != CampaignState::Canceled
             && campaign.remaining_shrink_count > 0
-            && counts.pending_count == 0
+            && campaign.has_offered_all_shrinks()
             && counts.pending_shrink_count == 0
             && counts.shrunk_count < counts.fail_count;
         if !may_lack_shrinks || self.rows.get_spec(id)?.max_shrink_count.is_none() {
@@ -118,7 +134,7 @@ impl Transaction<'_> {
         let id = campaign.get_id();
         let marker_key = key::encode_data(id, CampaignData::ReturnedHangShrinks);
         if campaign.overview.state == CampaignState::Canceled
-            || campaign.overview.counts.pending_count > 0
+            || !campaign.has_offered_all_shrinks()
             || !self.rows.contains(&marker_key)?
         {
             return Ok(());

@@ -18,7 +18,7 @@ use syncsim_farm::record::RecordBatch;
 use syncsim_farm::verdict::Verdict;
 
 use super::block::Block;
-use super::campaign::Campaign;
+use super::campaign::{Campaign, ShrinkOrder};
 use super::key::{self, BLOCK_SEED_COUNT};
 use super::record::Contribution;
 use super::rows::Rows;
@@ -367,11 +367,16 @@ impl Transaction<'_> {
             state.detail.reset_shrink();
         }
         let was_requested = change.previous.detail.has_shrink_task();
-        if was_requested {
+        let is_by_arrival = campaign.shrink_order == ShrinkOrder::ByArrival;
+        let was_failure = matches!(change.previous.slot.verdict, Some(Verdict::Fail(_)));
+        if was_requested && was_failure && !is_by_arrival && state.slot.verdict.is_none() {
+            self.reserve_shrink(campaign, state.seed);
+        } else if was_requested {
             campaign.return_canceled_shrink(&state.detail);
         }
         if state.detail.shrink == ShrinkState::NotRequested {
-            let needs_shrink = matches!(state.slot.verdict, Some(Verdict::Fail(_)))
+            let is_failure = matches!(state.slot.verdict, Some(Verdict::Fail(_)));
+            let needs_shrink = (is_failure && (was_requested || is_by_arrival))
                 || (was_requested && state.detail.get_hang_location().is_some());
             if needs_shrink {
                 campaign.request_shrink(&mut state.detail);

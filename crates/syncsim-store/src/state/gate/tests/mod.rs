@@ -1,3 +1,4 @@
 mod fixture;
 mod lifecycle;
 mod order;
+mod shrink_order;
