@@ -111,7 +111,7 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         {
             return Ok(None);
         }
-        let plan_hash = hash_plan(request.plan);
+        let plan_hash = request.plan_hash;
         if let Some(execution) = self.state.find_execution(request.index, plan_hash) {
             return Ok(Some(execution.clone()));
         }
@@ -119,8 +119,10 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         if self.executor.should_stop() {
             return Ok(None);
         }
-        if let count @ 1.. = self.executor.get_prefetch_count(request.plan)
-            && request.recording.is_none()
+        // The prediction of an interrupted series is still valid.
+        if request.recording.is_none()
+            && !request.is_interposed
+            && let count @ 1.. = self.executor.get_prefetch_count(request.plan)
         {
             let plans = predict_candidates(origin, &self.state, &request, count);
             self.executor.prefetch_candidates(plans);

@@ -44,8 +44,11 @@ impl Search<'_, '_> {
             let mut end = previous_length;
             while end > 0 {
                 let start = end.saturating_sub(chunk_length);
-                let chunk = elements[start..end].iter().copied().collect();
-                if self.try_change(|plan| remove_from_plan(plan, &chunk))? {
+                // A prediction repeats known attempts without calling this.
+                let remove_chunk = |plan: &mut Plan| {
+                    remove_from_plan(plan, &elements[start..end].iter().copied().collect());
+                };
+                if self.try_change(remove_chunk)? {
                     elements.drain(start..end);
                 }
                 end = start;

@@ -29,8 +29,8 @@ const BASE_WORK_BUDGET: u64 = 40_000_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 3;
 /// Making a partial plan readable may use this multiple of the best plan's work.
 const FINAL_BUDGET_FACTOR: u64 = 40;
-/// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`, rounded up
-/// to three binary digits. Without a limit, deleting one suspension could add months of heartbeats.
+/// A candidate may take at most this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`,
+/// and at least two thirds of that. Without a limit, deleting one suspension could add months of heartbeats.
 const EVENT_LIMIT_FACTOR: u64 = 3;
 const BASE_EVENT_LIMIT: u64 = 20_000;
 
@@ -45,7 +45,11 @@ pub(super) struct Request<'a> {
     /// The number of earlier executions, including that of the original plan.
     pub index: usize,
     pub plan: &'a Plan,
+    /// It identifies `plan` with its event limit.
+    pub plan_hash: u128,
     pub recording: Option<Recording>,
+    /// Whether it interrupts a series of candidates, which continues unchanged if it is rejected.
+    pub is_interposed: bool,
     pub best: &'a Rc<FailingPlan>,
     /// The attempts that this search has made so far.
     pub attempts: &'a [Attempt],
@@ -116,6 +120,10 @@ pub(super) struct Search<'a, 'e> {
     near_miss: NearMiss,
     /// How many fired faults the latest plan had whose explicit form stayed too large.
     pub rejected_fault_count: Option<usize>,
+    /// See [`Request::is_interposed`].
+    pub is_interposing: bool,
+    /// That of the next candidate.
+    event_limit: u64,
     next_step_id: u32,
     random_key: RandomKey,
     remaining_work: u64,
@@ -149,6 +157,8 @@ impl<'a, 'e> Search<'a, 'e> {
             attempts: Vec::new(),
             near_miss: NearMiss::default(),
             rejected_fault_count: None,
+            is_interposing: false,
+            event_limit: compute_event_limit(*event_count, 0),
             next_step_id: find_unused_step_id(plan),
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
@@ -197,6 +207,14 @@ impl<'a, 'e> Search<'a, 'e> {
             .compute_work(&self.best.plan, self.best.event_count)
     }
 
+    /// Returns the work of a part of the best plan that has `step_count` steps, if all cost the same.
+    pub fn estimate_work(&self, step_count: usize) -> u64 {
+        let plan = &self.best.plan;
+        let fixed_work = self.host.compute_fixed_work(plan);
+        let step_work = (self.compute_best_work() - fixed_work) / plan.steps.len().max(1) as u64;
+        fixed_work + step_work * step_count as u64
+    }
+
     pub fn get_remaining_work(&self) -> u64 {
         self.remaining_work
     }
@@ -204,6 +222,11 @@ impl<'a, 'e> Search<'a, 'e> {
     /// The keys depend only on the original plan's seed and on the number of earlier calls.
     pub fn generate_random_key(&mut self) -> RandomKey {
         self.random_key = self.random_key.derive_named("next");
+        self.random_key
+    }
+
+    /// Returns the latest key of [`Search::generate_random_key`].
+    pub fn get_random_key(&self) -> RandomKey {
         self.random_key
     }
 
@@ -277,18 +300,24 @@ impl<'a, 'e> Search<'a, 'e> {
             .map(|plan| (hash_plan(&plan), plan))
             .filter(|(hash, _)| !self.tried_plans.contains(hash))
             .unzip();
+        let candidate = candidate.zip(plan_hash);
         self.near_miss = NearMiss::default();
         Attempt {
             plan_hash,
-            accepted_plan: candidate.map_or(Ok(None), |plan| self.judge_candidate(plan)),
+            accepted_plan: candidate
+                .map_or(Ok(None), |(plan, hash)| self.judge_candidate(plan, hash)),
             near_miss: self.near_miss,
             remaining_work: self.remaining_work,
             execution_count: self.execution_count,
         }
     }
 
-    fn judge_candidate(&mut self, mut plan: Plan) -> SearchResult<Option<Rc<FailingPlan>>> {
-        let execution = self.execute_bounded(&mut plan, None)?;
+    fn judge_candidate(
+        &mut self,
+        mut plan: Plan,
+        plan_hash: u128,
+    ) -> SearchResult<Option<Rc<FailingPlan>>> {
+        let execution = self.execute_bounded(&mut plan, plan_hash, None)?;
         let Some(failing) = FailingPlan::new(plan, execution) else {
             return Ok(None);
         };
@@ -312,6 +341,7 @@ impl<'a, 'e> Search<'a, 'e> {
         self.next_step_id = self
             .next_step_id
             .max(find_unused_step_id(&failing_plan.plan));
+        self.event_limit = compute_event_limit(failing_plan.event_count, self.event_limit);
         let previous = std::mem::replace(&mut self.best, failing_plan);
         self.keep_if_smaller(Some(previous));
     }
@@ -361,6 +391,7 @@ impl<'a, 'e> Search<'a, 'e> {
         self.reserved_work = previous_reserve;
         // It may have stopped right after random faults became thousands of explicit steps.
         if !is_complete && let Some(smaller_plan) = self.smaller_plan.take() {
+            self.event_limit = compute_event_limit(smaller_plan.event_count, self.event_limit);
             self.best = smaller_plan;
         }
         self.keep_if_smaller(earlier_plan);
@@ -368,9 +399,8 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     /// Executes `plan` only to learn which faults fire in it.
-    pub fn list_fired_faults(&mut self, mut plan: Plan) -> SearchResult<Vec<FiredFault>> {
-        let execution =
-            self.execute_bounded(&mut plan, Some(Recording::FiredFaults(Vec::new())))?;
+    pub fn list_fired_faults(&mut self, plan: Plan) -> SearchResult<Vec<FiredFault>> {
+        let execution = self.record_execution(plan, Recording::FiredFaults(Vec::new()))?;
         match execution.recording {
             Some(Recording::FiredFaults(faults)) => Ok(faults),
             _ => Err(Stopped),
@@ -379,10 +409,8 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Executes the best plan only to learn which edits the engine receives.
     pub fn list_executed_edits(&mut self) -> SearchResult<Vec<ExecutedEdit>> {
-        let execution = self.execute_bounded(
-            &mut self.best.plan.clone(),
-            Some(Recording::Edits(Vec::new())),
-        )?;
+        let execution =
+            self.record_execution(self.best.plan.clone(), Recording::Edits(Vec::new()))?;
         match execution.recording {
             Some(Recording::Edits(edits)) => Ok(edits),
             _ => Err(Stopped),
@@ -394,25 +422,34 @@ impl<'a, 'e> Search<'a, 'e> {
         self.remaining_work = FINAL_BUDGET_FACTOR * self.compute_best_work();
     }
 
+    fn record_execution(
+        &mut self,
+        mut plan: Plan,
+        recording: Recording,
+    ) -> SearchResult<Execution> {
+        let plan_hash = hash_plan(&plan);
+        self.execute_bounded(&mut plan, plan_hash, Some(recording))
+    }
+
     fn execute_bounded(
         &mut self,
         plan: &mut Plan,
+        plan_hash: u128,
         recording: Option<Recording>,
     ) -> SearchResult<Execution> {
         if self.remaining_work <= self.reserved_work {
             return Err(Stopped);
         }
         let original_limit = plan.event_limit;
-        // With a round limit, a predicted candidate rarely depends on the event count of an earlier one.
-        let event_limit = BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count;
         if !depends_on_event_limit(&self.best.symptom.kind) {
-            plan.event_limit =
-                original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
+            plan.event_limit = original_limit.min(self.event_limit);
         }
         let execution = (self.execute)(Request {
             index: self.execution_count,
+            plan_hash: plan_hash ^ u128::from(plan.event_limit),
             plan,
             recording,
+            is_interposed: self.is_interposing,
             best: &self.best,
             attempts: &self.attempts,
         })?;
@@ -432,6 +469,22 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 }
 
+/// Returns the limit of the candidates of a plan with `event_count` events. It is `previous_limit` as
+/// long as possible, because a prediction does not know the events of a candidate that is accepted.
+fn compute_event_limit(event_count: u64, previous_limit: u64) -> u64 {
+    let max_limit = BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * event_count;
+    let min_limit = max_limit / 3 * 2;
+    if (min_limit..=max_limit).contains(&previous_limit) {
+        return previous_limit;
+    }
+    // Plans mostly become smaller. The base alone suits every small one.
+    if min_limit <= BASE_EVENT_LIMIT {
+        BASE_EVENT_LIMIT
+    } else {
+        max_limit / 4 * 3
+    }
+}
+
 fn find_unused_step_id(plan: &Plan) -> u32 {
     let ids = plan.steps.iter().map(|step| step.id.0 + 1);
     ids.max().unwrap_or(0)
@@ -440,12 +493,16 @@ fn find_unused_step_id(plan: &Plan) -> u32 {
 impl EngineHost {
     /// Returns the cost in events of an execution of `plan` that has `event_count` events.
     pub fn compute_work(self, plan: &Plan, event_count: u64) -> u64 {
-        let fixed_work = match self {
+        let step_work = WORK_PER_STEP * plan.steps.len() as u64;
+        (self.compute_fixed_work(plan) + step_work).saturating_add(event_count)
+    }
+
+    fn compute_fixed_work(self, plan: &Plan) -> u64 {
+        match self {
             Self::Linked => WORK_PER_EXECUTION,
             Self::Processes => {
                 WORK_PER_HOST_START + WORK_PER_CLIENT_START * plan.clients.len() as u64
             }
-        };
-        (fixed_work + WORK_PER_STEP * plan.steps.len() as u64).saturating_add(event_count)
+        }
     }
 }

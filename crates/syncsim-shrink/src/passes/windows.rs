@@ -11,7 +11,7 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::choices::Choices;
-use super::sampling::{add_amplifications, is_permanent, try_near_miss};
+use super::sampling::{NearMisses, add_amplifications, is_permanent};
 use crate::candidate::{is_edit, map_gaps, retain_clients, retain_notebooks, truncate_plan};
 use crate::search::{Search, SearchResult};
 use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
@@ -80,6 +80,7 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
             }
         }
     }
+    let mut near_misses = NearMisses::default();
     for index in 0..MAX_RANDOM_WINDOW_COUNT {
         if search.get_remaining_work() <= min_remaining_work {
             break;
@@ -106,7 +107,8 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
             }
             Some(window)
         };
-        if search.try_plan(create_plan)? || may_change_steps && try_near_miss(search, create_plan)?
+        if search.try_plan(create_plan)?
+            || may_change_steps && near_misses.try_near_miss(search, create_plan)?
         {
             break;
         }

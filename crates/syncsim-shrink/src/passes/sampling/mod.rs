@@ -8,7 +8,7 @@ mod near_miss;
 mod selection;
 mod stress;
 
-pub(super) use self::near_miss::try_near_miss;
+pub(super) use self::near_miss::NearMisses;
 pub(super) use self::selection::is_permanent;
 pub(super) use self::stress::add_amplifications;
 use super::choices::Choices;
@@ -34,10 +34,12 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
     let step_count = search.get_plan().steps.len();
     let sizes = std::iter::successors(Some(step_count * 3 / 4), |size| Some(size / 2));
     // Every size gets the same work, because it is unknown which one fails most often for its cost.
+    // The work is estimated, or the next sample would depend on a result, and could not be predicted.
     let mut work_by_size: Vec<(u64, usize)> = (sizes.take(MAX_SIZE_COUNT))
         .filter(|&size| size >= MIN_SAMPLE_STEP_COUNT)
         .map(|size| (0, size))
         .collect();
+    let mut near_misses = NearMisses::default();
     let mut skipped_count = 0;
     while skipped_count < MAX_SKIPPED_SAMPLE_COUNT
         && let Some((work, size)) = work_by_size.iter_mut().min()
@@ -50,12 +52,11 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
             (plan.steps.len() < step_count).then_some(plan)
         };
         let previous_work = search.get_remaining_work();
-        if search.try_plan(create_sample)? || try_near_miss(search, create_sample)? {
+        if search.try_plan(create_sample)? || near_misses.try_near_miss(search, create_sample)? {
             break;
         }
-        let sample_work = previous_work - search.get_remaining_work();
-        *work += sample_work;
-        skipped_count = if sample_work == 0 {
+        *work += search.estimate_work(*size);
+        skipped_count = if search.get_remaining_work() == previous_work {
             skipped_count + 1
         } else {
             0

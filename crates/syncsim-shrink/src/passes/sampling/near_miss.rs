@@ -14,27 +14,60 @@ use crate::search::{Search, SearchResult};
 const OTHER_SELECTORS: [u32; 3] = [0, 1, 2];
 
 /// A seed has each variant of a probe with a probability of at least a quarter.
-const OTHER_SEED_COUNT: usize = 2;
+const OTHER_SEED_COUNT: u64 = 2;
 
-/// If the latest candidate, which `create_sample` returns, has failed in another way, tries small
-/// changes of it. Returns true if one is the new best plan.
-pub(crate) fn try_near_miss(
-    search: &mut Search<'_, '_>,
-    create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
-) -> SearchResult<bool> {
-    let near_miss = search.get_near_miss();
-    Ok(
-        try_witness_edits(search, near_miss.witness_index, &create_sample)?
-            || near_miss.has_same_oracle && try_other_seeds(search, &create_sample)?,
-    )
+/// So many near misses of a series are continued, and then one in each `NEAR_MISS_INTERVAL` samples.
+/// Frequent ones are not the rare race but another bug, and no core can execute their changes early.
+const INITIAL_NEAR_MISS_COUNT: usize = 4;
+const NEAR_MISS_INTERVAL: usize = 64;
+
+/// The near misses of one series of samples.
+#[derive(Default)]
+pub(crate) struct NearMisses {
+    sample_count: usize,
+    continued_count: usize,
+}
+
+impl NearMisses {
+    /// If the latest candidate, which `create_sample` returns, has failed in another way, tries small
+    /// changes of it. Returns true if one is the new best plan.
+    pub fn try_near_miss(
+        &mut self,
+        search: &mut Search<'_, '_>,
+        create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
+    ) -> SearchResult<bool> {
+        self.sample_count += 1;
+        let near_miss = search.get_near_miss();
+        let max_count = INITIAL_NEAR_MISS_COUNT + self.sample_count / NEAR_MISS_INTERVAL;
+        if (near_miss.witness_index.is_none() && !near_miss.has_same_oracle)
+            || self.continued_count >= max_count
+        {
+            return Ok(false);
+        }
+        self.continued_count += 1;
+        search.is_interposing = true;
+        let result = match try_witness_edits(search, near_miss.witness_index, &create_sample) {
+            Ok(false) if near_miss.has_same_oracle => try_other_seeds(search, &create_sample),
+            result => result,
+        };
+        search.is_interposing = false;
+        result
+    }
 }
 
 fn try_other_seeds(
     search: &mut Search<'_, '_>,
     create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
 ) -> SearchResult<bool> {
-    for _ in 0..OTHER_SEED_COUNT {
-        let seed = Seed(search.generate_random_key().draw_below(u64::MAX));
+    for index in 0..OTHER_SEED_COUNT {
+        // A new key would change every later sample, and so all that were predicted.
+        let seed = Seed(
+            search
+                .get_random_key()
+                .derive_named("seed")
+                .derive(index)
+                .draw_below(u64::MAX),
+        );
         if search.try_plan(|search| {
             Some(Plan {
                 seed,
