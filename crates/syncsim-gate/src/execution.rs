@@ -75,6 +75,9 @@ pub trait PlanExecutor {
     /// Later executions on the current build end after `stage`, or have all stages if it is `None`.
     fn set_last_stage(&mut self, stage: Option<Stage>);
 
+    /// The later plans of this judgement search for masked failures. It changes no result.
+    fn start_masked_search(&mut self) {}
+
     /// Only the attempt that has the result may add to `recording`.
     fn execute_plan(
         &mut self,

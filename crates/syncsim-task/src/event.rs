@@ -11,6 +11,8 @@ pub enum TaskPurpose {
     Gate,
     /// The gate's plans on the baseline.
     Baseline,
+    /// The gate's search for masked failures, on the campaign's build.
+    MaskedSearch,
     Coverage,
     #[default]
     Analysis,

@@ -206,11 +206,16 @@ impl TimelineBuilder {
             wasted_seconds += self.add_cpu_time(task.purpose, status, Some(seed), seconds);
         }
         if task.executions.is_empty() {
-            wasted_seconds +=
-                self.add_cpu_time(task.purpose, task.status, task.seed, remaining_seconds);
             if let (TaskStatus::Completed, Some(seed)) = (task.status, task.seed) {
                 self.costs.add_triage(seed, remaining_seconds);
             }
+            for &(purpose, cpu_micros) in &task.cpu_parts {
+                let seconds = remaining_seconds.min(cpu_micros as f64 / 1e6);
+                remaining_seconds -= seconds;
+                wasted_seconds += self.add_cpu_time(purpose, task.status, task.seed, seconds);
+            }
+            wasted_seconds +=
+                self.add_cpu_time(task.purpose, task.status, task.seed, remaining_seconds);
         } else {
             wasted_seconds +=
                 self.add_cpu_time(Purpose::Overhead, task.status, None, remaining_seconds);

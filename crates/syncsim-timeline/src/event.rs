@@ -25,6 +25,8 @@ pub struct TaskEvent {
     /// It includes `executions`, and exceeds the duration if the task uses several cores. `None` if
     /// the task could not report it; the duration then stands for it.
     pub cpu_micros: Option<u64>,
+    /// The parts of `cpu_micros` with a purpose of their own, such as a judgement's baseline.
+    pub cpu_parts: Vec<(Purpose, u64)>,
     /// For how long the machine's average core waited for a disk meanwhile.
     pub disk_micros: u64,
     /// Empty unless the task executes seeds of the campaign.

@@ -94,6 +94,10 @@ define_purposes! {
     Gate = 5, "gate", Gate;
     /// The gate's plans on the baseline.
     Baseline = 9, "baseline", Gate;
+    /// The gate's plans on the build in which the known bugs are fixed.
+    FixedBuild = 10, "fixed_build", Gate;
+    /// The gate's search for failures that the known ones hide.
+    MaskedSearch = 11, "masked_search", Gate;
     /// Problems, suspects, diagrams and hash seeds.
     Analysis = 6, "analysis", Analysis;
     Other = 0, "other", Other;

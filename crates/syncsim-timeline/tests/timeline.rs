@@ -25,6 +25,7 @@ fn create_task(purpose: Purpose, seed: u64, start_seconds: u64, seconds: u64) ->
         start_micros: (start_seconds * SECOND) as i64,
         duration_micros: seconds * SECOND,
         cpu_micros: Some(seconds * SECOND),
+        cpu_parts: Vec::new(),
         disk_micros: 0,
         executions: Vec::from_iter((purpose.get_phase() == Phase::Execution).then_some(cost)),
     }
@@ -443,6 +444,28 @@ fn client_tasks_follow_the_campaign_and_use_no_core_of_the_fleet() {
         (timeline.shares, timeline.chart),
         (expected.shares, expected.chart)
     );
+}
+
+#[test]
+fn judgement_is_divided_among_its_purposes_and_counts_whole_for_its_seed() {
+    let judgement = TaskEvent {
+        // The last part exceeds what the others leave.
+        cpu_parts: vec![
+            (Purpose::Baseline, SECOND),
+            (Purpose::MaskedSearch, 9 * SECOND),
+        ],
+        ..create_task(Purpose::Gate, 0, 6, 4)
+    };
+    let events = [create_execution(0, 0, 6), judgement].map(|task| report_task(1, task));
+    let (timeline, builder) = fold_campaign(10, &[(SlotState::OwnLease, 10)], events.into());
+    assert_eq!(
+        list_cpu_times(&timeline)[1..],
+        [
+            ("baseline", [1.0, 0.0, 0.0]),
+            ("masked_search", [3.0, 0.0, 0.0])
+        ]
+    );
+    assert_eq!(builder.list_costs().next().unwrap().triage_cpu_seconds, 4.0);
 }
 
 fn encode_chunk(chunk: &Chunk) -> Vec<u8> {

@@ -157,6 +157,11 @@ impl PlanExecutor for QueueExecutor {
         }
     }
 
+    fn start_masked_search(&mut self) {
+        let queue = &mut self.current.runner.queue;
+        *queue = queue.with_purpose(TaskPurpose::MaskedSearch);
+    }
+
     fn set_last_stage(&mut self, stage: Option<Stage>) {
         self.current.runner.set_last_stage(stage);
     }

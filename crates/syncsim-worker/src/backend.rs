@@ -6,13 +6,14 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::client::BoxFuture;
-use syncsim_farm::id::{LogId, MachineId, SeedRange};
+use syncsim_farm::id::{CampaignId, LogId, MachineId, SeedRange};
 use syncsim_farm::message::{
-    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Payload, QueueOwner, Task,
+    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, GateTaskInput, Payload, QueueOwner, Task,
 };
-use syncsim_farm::record::ShrinkResult;
+use syncsim_farm::record::{FileCheckRecord, JudgementRecord, ShrinkResult};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_task::HelperMachines;
+use syncsim_timeline::Purpose;
 
 use crate::build_error::BuildError;
 
@@ -63,12 +64,17 @@ pub struct MemorySample {
 pub struct Job {
     /// Less than twice the worker's job count. The upper half runs beside long jobs.
     pub slot_index: usize,
+    pub campaign: CampaignId,
     pub spec: Arc<CampaignSpec>,
+    /// The distinct builds that the job needs, which are all ready. The campaign's own is the first.
+    pub builds: Vec<BuildKey>,
     pub task: Task,
     pub seeds: SeedRange,
     pub limits: ExecutionLimits,
     /// The input of the task `Batch`, or the state of an interrupted shrink task.
     pub input: Option<Payload>,
+    /// The input of a gate's task.
+    pub gate_input: Option<Arc<GateTaskInput>>,
     pub progress: JobProgress,
     pub machine: MachineId,
     /// It lets the job's search open speculative queues.
@@ -100,6 +106,11 @@ pub struct JobOutput {
     pub outcomes: Vec<(Seed, TaskOutcome)>,
     /// The build no longer starts on this host. That says nothing about the next seed.
     pub host_error: Option<String>,
+    /// The build that `host_error` is about, if it is not the campaign's own.
+    pub failed_build: Option<BuildKey>,
+    /// The farm has not served the data that the job's input names. The worker returns the lease,
+    /// which counts as no attempt.
+    pub lacks_input: bool,
     /// The build starts, but this host lacks something that the job's campaign needs, such as its memory limit.
     pub campaign_error: Option<String>,
     /// Whether the host's kernel has killed a process for lack of memory while the job ran.
@@ -108,12 +119,14 @@ pub struct JobOutput {
 }
 
 /// What a job has cost its host. A backend that cannot tell leaves it zero.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct JobUsage {
     /// The CPU time of every thread and process that has worked for the job.
     pub cpu_micros: u64,
     /// For how long the machine's average core has waited for a disk meanwhile.
     pub disk_micros: u64,
+    /// The parts of `cpu_micros` with a purpose of their own.
+    pub cpu_parts: Vec<(Purpose, u64)>,
 }
 
 impl JobOutput {
@@ -128,11 +141,14 @@ impl JobOutput {
 
 #[derive(Clone, Debug)]
 pub enum TaskOutcome {
-    /// An execution, or a failed attempt of either kind of task.
+    /// An execution, or a failed attempt of any kind of task.
     Attempt(Attempt),
     Shrink(ShrinkResult),
     /// The output of a queue's task.
     Output(Payload),
+    /// The worker fills the `helper_machines` of this record and the next.
+    FileCheck(FileCheckRecord),
+    Judgement(JudgementRecord),
 }
 
 impl TaskOutcome {

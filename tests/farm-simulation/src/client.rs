@@ -9,10 +9,11 @@ use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{CampaignSpec, CampaignState, Request};
+use syncsim_farm::message::{BuildKey, CampaignSpec, CampaignState, GateSubmission, Request};
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
 
+use crate::gate;
 use crate::process::Process;
 use crate::worker::create_environment;
 use crate::world::World;
@@ -26,6 +27,8 @@ pub struct Team {
     /// The confirmed campaigns that were not deleted.
     pub campaigns: Vec<CampaignId>,
     pub deleted_campaigns: Vec<CampaignId>,
+    /// Whether most submissions have a gate, and campaigns get further ones.
+    pub uses_gates: bool,
     submission_count: u64,
 }
 
@@ -41,6 +44,7 @@ impl Team {
             client: client.with_retry_timeout(Duration::MAX),
             campaigns: Vec::new(),
             deleted_campaigns: Vec::new(),
+            uses_gates: false,
             submission_count: 0,
         }
     }
@@ -64,6 +68,7 @@ impl Team {
                         (state == CampaignState::Canceled).into(),
                     );
                 }
+                7..10 if self.uses_gates => self.add_gate(campaign).await?,
                 _ => {
                     let first = status.spec.seeds.first;
                     let max_count = 1000;
@@ -84,9 +89,39 @@ impl Team {
         let name = format!("{}-{}", self.name, self.submission_count);
         let blobs = self.draw_build();
         let spec = self.draw_spec(&name, self.client.upload_blobs(&blobs).await?);
-        let status = self.client.submit_campaign(&name, &spec).await?;
+        let status = if self.uses_gates && self.world.random.draw_bool(75) {
+            let (gate, mut builds) = self.draw_gate();
+            builds.push(blobs);
+            let builds = Vec::from_iter(builds.iter().map(Vec::as_slice));
+            self.client
+                .upload_and_submit_with_gate(&name, &spec, &gate, &builds)
+                .await?
+        } else {
+            self.client.submit_campaign(&name, &spec).await?
+        };
         self.campaigns.push(status.overview.id);
         Ok(())
+    }
+
+    async fn add_gate(&self, campaign: CampaignId) -> Result<(), ClientError> {
+        let (gate, builds) = self.draw_gate();
+        let builds = Vec::from_iter(builds.iter().map(Vec::as_slice));
+        self.client
+            .upload_and_add_gate(campaign, &gate, &builds)
+            .await?;
+        self.world.history.count_event("later_gate");
+        Ok(())
+    }
+
+    /// Returns a gate and the blobs of its builds.
+    fn draw_gate(&self) -> (GateSubmission, Vec<Vec<Blob>>) {
+        let build_count = self.world.random.draw_in(0..=2);
+        let builds = Vec::from_iter((0..build_count).map(|_| self.draw_build()));
+        let keys = builds.iter().map(|blobs| BuildKey {
+            digest: blobs[0].get_id().digest,
+            environment: create_environment(),
+        });
+        (gate::draw_gate(&self.world.random, keys), builds)
     }
 
     /// Teams draw from a few builds and scenarios, so that campaigns have equal inputs. The builds

@@ -7,12 +7,15 @@ use std::time::Duration;
 use syncsim_farm::client::{CampaignExport, ClientError};
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{CampaignState, FarmError, NodeRole, Request, ShrinkState};
+use syncsim_farm::message::{
+    CampaignState, CampaignStatus, FarmError, NodeRole, Request, ShrinkState,
+};
 use syncsim_farm::verdict::Verdict;
 use tokio::time::sleep;
 
 use crate::client::Team;
 use crate::cluster::Machine;
+use crate::gate::check_gate;
 use crate::world::World;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -22,20 +25,19 @@ type CheckResult = Result<(), Box<dyn std::error::Error>>;
 /// Waits for the team's campaigns and checks their exports. The history checks each verdict.
 pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -> CheckResult {
     for &campaign in &team.campaigns {
-        while !team
-            .client
-            .get_campaign(campaign)
-            .await?
-            .overview
-            .state
-            .has_ended()
-        {
+        while !has_all_work_ended(&team.client.get_campaign(campaign).await?) {
             sleep(POLL_INTERVAL).await;
         }
     }
     for &campaign in &team.campaigns {
         let export = team.client.export_campaign(campaign).await?;
         check_export(campaign, &export)?;
+        for gate in &export.status.gates {
+            let gate_export = team.client.export_gate(campaign, gate.index).await?;
+            check_gate(&world.history, &export, &gate_export).map_err(|message| {
+                format!("campaign {campaign}, gate {}: {message}", gate.index)
+            })?;
+        }
         let overview = &export.status.overview;
         world.history.add_to_count(
             "verdict",
@@ -59,6 +61,10 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         }
     }
     Ok(())
+}
+
+fn has_all_work_ended(status: &CampaignStatus) -> bool {
+    status.overview.state.has_ended() && status.gates.iter().all(|gate| gate.state.has_ended())
 }
 
 async fn wait_until_served(machine: &Machine, request: Request) {

@@ -12,6 +12,7 @@ mod engine;
 mod failover;
 mod fault_injector;
 mod final_check;
+mod gate;
 mod history;
 mod network;
 mod process;
@@ -150,11 +151,21 @@ pub fn run_seed_with_task_queues(seed: u64, defect: Option<Defect>) -> RunReport
     run_and_report(seed, defect, Workload::TaskQueues)
 }
 
+/// Like [`run_seed`] or [`run_seed_with_faulty_machine`], with campaigns that have gates.
+pub fn run_seed_with_gates(
+    seed: u64,
+    has_faulty_machine: bool,
+    defect: Option<Defect>,
+) -> RunReport {
+    run_and_report(seed, defect, Workload::Gates { has_faulty_machine })
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Workload {
     Campaigns,
     FaultyMachine,
     TaskQueues,
+    Gates { has_faulty_machine: bool },
 }
 
 fn run_and_report(seed: u64, defect: Option<Defect>, workload: Workload) -> RunReport {
@@ -261,10 +272,19 @@ async fn wait_for_violation(world: &World) {
 async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::error::Error>> {
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
+    for team in &mut teams {
+        team.uses_gates = matches!(workload, Workload::Gates { .. });
+    }
     let duration = world.random.draw_millis(5000..=25_000);
     let end = Instant::now() + duration;
     let workloads = async {
-        if workload == Workload::FaultyMachine {
+        if matches!(
+            workload,
+            Workload::FaultyMachine
+                | Workload::Gates {
+                    has_faulty_machine: true
+                }
+        ) {
             return discard::run_with_faulty_machine(world, &mut teams, end - duration / 3).await;
         }
         let queue_teams = teams.iter().filter(|_| workload == Workload::TaskQueues);

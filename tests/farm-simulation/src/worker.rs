@@ -25,6 +25,7 @@ use tokio::time::Instant;
 
 use crate::cores::Cores;
 use crate::engine::{Behavior, compute_trace_hash};
+use crate::gate;
 use crate::history::History;
 use crate::process::{Host, Process};
 use crate::random::Random;
@@ -118,6 +119,7 @@ fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bo
         job_count,
         peer_address: None,
         random_seed: world.random.draw_u64(),
+        triage_version: gate::TRIAGE_VERSION,
         ..WorkerOptions::default()
     };
     let history = world.history.clone();
@@ -144,14 +146,7 @@ impl SimulatedBackend {
     fn draw_wrong_outcome(&self, job: &Job) -> TaskOutcome {
         let message = "wrong".to_owned();
         match job.task {
-            _ if self.random.draw_bool(25) => {
-                TaskOutcome::Attempt(Attempt::Failed(FailedAttempt {
-                    hang: None,
-                    cause: AttemptFailureCause::MemoryLimit,
-                    message,
-                    cpu_micros: 1,
-                }))
-            }
+            _ if self.random.draw_bool(25) => create_wrong_attempt(),
             Task::Execute { .. } => {
                 let other_seed = Seed(self.random.draw_u64());
                 TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, other_seed))
@@ -175,6 +170,15 @@ impl SimulatedBackend {
             u128::from(behavior == Behavior::Nondeterministic && self.random.draw_bool(25));
         create_attempt(outcome, trace_hash, Duration::from_micros(1))
     }
+}
+
+fn create_wrong_attempt() -> TaskOutcome {
+    TaskOutcome::Attempt(Attempt::Failed(FailedAttempt {
+        hang: None,
+        cause: AttemptFailureCause::MemoryLimit,
+        message: "wrong".to_owned(),
+        cpu_micros: 1,
+    }))
 }
 
 fn create_attempt(outcome: Outcome, trace_hash: TraceHash, cpu_time: Duration) -> Attempt {
@@ -245,14 +249,30 @@ impl Backend for SimulatedBackend {
                         let trace_hash = compute_trace_hash(&job.spec.scenario, seed);
                         TaskOutcome::Attempt(create_attempt(Outcome::Pass, trace_hash, duration))
                     }
-                    _ if self.is_faulty && self.random.draw_bool(50) => {
+                    _ if self.is_faulty
+                        && job.gate_input.is_none()
+                        && self.random.draw_bool(50) =>
+                    {
                         self.draw_wrong_outcome(&job)
                     }
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
                     }
+                    _ if self.is_faulty
+                        && job.gate_input.is_some()
+                        && self.random.draw_bool(15) =>
+                    {
+                        create_wrong_attempt()
+                    }
                     Task::CheckFiles { .. } | Task::Judge { .. } => {
-                        unreachable!("no campaign has a gate")
+                        let is_wrong = self.is_faulty && self.random.draw_bool(50);
+                        let wrong_number = is_wrong.then(|| self.random.draw_u64());
+                        let Ok(outcome) = gate::run_task(&self.client, &job, wrong_number).await
+                        else {
+                            output.lacks_input = true;
+                            break;
+                        };
+                        outcome
                     }
                     Task::Batch => task_queue::run_task(&job, &self.random),
                     Task::Shrink { .. } | Task::ShrinkHang => {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use syncsim_farm_simulation::{
-    Defect, FleetCampaign, LeaderFault, Race, count_expired_leases, measure_failover,
-    measure_verdict_time, run_race, run_seed, run_seed_with_faulty_machine,
+    Defect, FleetCampaign, LeaderFault, Race, RunReport, count_expired_leases, measure_failover,
+    measure_verdict_time, run_race, run_seed, run_seed_with_faulty_machine, run_seed_with_gates,
     run_seed_with_task_queues, run_seeds,
 };
 
@@ -59,6 +59,31 @@ fn discard_leaves_no_effect_of_a_faulty_machine() {
 }
 
 #[test]
+fn faults_and_discards_change_no_conclusion_and_every_gate_ends() {
+    for has_faulty_machine in [false, true] {
+        let run_seed = |seed| run_seed_with_gates(seed, has_faulty_machine, None);
+        let reports = Vec::from_iter((0..40).map(run_seed));
+        let violations = (0..)
+            .zip(&reports)
+            .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+        assert_eq!(Vec::from_iter(violations), [], "{has_faulty_machine}");
+        for event in [
+            "conclusion",
+            "thorough_conclusion",
+            "later_gate",
+            "canceled_gate",
+        ] {
+            let has_event = |report: &RunReport| report.event_counts.contains_key(event);
+            assert!(
+                reports.iter().any(has_event),
+                "no seed had the event {event}"
+            );
+        }
+        assert_eq!(run_seed(0), reports[0]);
+    }
+}
+
+#[test]
 fn every_task_of_a_queue_ends_with_its_own_output() {
     let reports = Vec::from_iter((0..60).map(|seed| run_seed_with_task_queues(seed, None)));
     let violations = (0..)
@@ -99,7 +124,8 @@ fn farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker() {
     assert_eq!([2, 9].map(run), [[Some(0); 2]; 2]);
 }
 
-/// Returns how much later the last verdict is saved if the campaign's failures are shrunk.
+/// Returns how much later the last verdict is saved if the campaign's failures are shrunk, beyond
+/// the delay from a quarter of the job slots.
 fn measure_shrink_delay(seed: u64, outage: Duration, has_successor: bool) -> Duration {
     let [without_shrinks, with_shrinks] = [false, true].map(|shrinks_failures| {
         let campaign = FleetCampaign {
@@ -110,14 +136,14 @@ fn measure_shrink_delay(seed: u64, outage: Duration, has_successor: bool) -> Dur
         };
         measure_verdict_time(seed, campaign)
     });
-    with_shrinks.saturating_sub(without_shrinks)
+    with_shrinks.saturating_sub(without_shrinks + (without_shrinks - outage) / 3)
 }
 
-/// A heartbeat interval, and the early shrink tasks' one slot in 50.
+/// A heartbeat interval, and the share's rounding up to 13 slots of 50.
 const MAX_SHRINK_DELAY: Duration = Duration::from_millis(2500);
 
 #[test]
-fn shrinking_does_not_delay_the_last_verdict_after_an_outage_of_all_nodes() {
+fn shrinking_takes_only_its_share_from_the_verdicts_after_an_outage_of_all_nodes() {
     for seed in 0..2 {
         let delay = measure_shrink_delay(seed, Duration::from_secs(16), false);
         assert!(delay <= MAX_SHRINK_DELAY, "seed {seed}: {delay:?}");
@@ -125,7 +151,7 @@ fn shrinking_does_not_delay_the_last_verdict_after_an_outage_of_all_nodes() {
 }
 
 #[test]
-fn shrinking_does_not_delay_the_verdicts_of_a_later_campaign() {
+fn shrinking_takes_only_its_share_from_the_verdicts_of_a_later_campaign() {
     let delay = measure_shrink_delay(0, Duration::ZERO, true);
     assert!(delay <= MAX_SHRINK_DELAY, "{delay:?}");
 }

@@ -45,7 +45,9 @@ impl ClientTasks {
         let add_event = move |event: &syncsim_task::TaskEvent| {
             let purpose = match event.purpose {
                 // Of a campaign's shrinks, the client runs only those of the gate.
-                TaskPurpose::Shrink | TaskPurpose::Gate => Purpose::Gate,
+                TaskPurpose::Shrink | TaskPurpose::Gate | TaskPurpose::MaskedSearch => {
+                    Purpose::Gate
+                }
                 TaskPurpose::Baseline => Purpose::Baseline,
                 TaskPurpose::Coverage => Purpose::Coverage,
                 TaskPurpose::Analysis => Purpose::Analysis,
@@ -150,6 +152,7 @@ impl CampaignEvents {
                 start_micros: later.as_micros() as i64 - earlier.as_micros() as i64,
                 duration_micros: (span.end - span.start).as_micros() as u64,
                 cpu_micros: Some(span.cpu_micros),
+                cpu_parts: Vec::new(),
                 disk_micros: 0,
                 executions: Vec::new(),
             });

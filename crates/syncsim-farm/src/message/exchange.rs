@@ -294,11 +294,6 @@ pub enum Task {
 }
 
 impl Task {
-    /// Returns true for the shrink task of one of the first failures or hangs of its kind.
-    pub fn is_early_shrink(self) -> bool {
-        matches!(self, Self::Shrink { is_early: true } | Self::ShrinkHang)
-    }
-
     pub fn get_kind(self) -> TaskKind {
         match self {
             Self::Execute { .. } | Self::Batch => TaskKind::Execute,

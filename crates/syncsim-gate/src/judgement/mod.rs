@@ -159,6 +159,7 @@ impl Judge<'_, '_> {
         if is_in_baseline {
             self.add_sample_key(create_known_key(self.seed.key.0));
         }
+        self.executor.start_masked_search();
         let has_remainders = self.seed.is_thorough && is_in_baseline;
         if has_remainders {
             self.vary_trigger()?;

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::backlog::Position;
 use super::campaign_fleet::CampaignFleet;
+use super::fleet::find_gate_restriction;
 use super::lease::ActiveLease;
 use super::machine_health::MachineDirectory;
 use super::memory_placement::lacks_free_memory;
@@ -17,7 +18,8 @@ use super::ranking::{MAX_SKIPPED_CAMPAIGN_COUNT, Search};
 use super::slot::JobSlot;
 use super::state::Scheduler;
 use super::task_table::{Requester, TaskRun};
-use super::work_kind::get_work_policy;
+use super::triage::TaskSource;
+use super::work_kind::WorkClass;
 use super::worker::Worker;
 
 /// A reply whose specifications have this size gets no further lease. So one more specification and
@@ -100,10 +102,10 @@ impl Scheduler {
         now: Instant,
     ) {
         for _ in 0..slot_count {
-            // A prefetched lease would wait for a shrink task if those took all slots.
+            // A prefetched lease would wait for triage if that took all slots.
             let is_blocked = worker.has_isolated_lease()
                 || (slot != JobSlot::Shared
-                    && worker.list_preemptible_leases().count() >= worker.state.job_count as usize);
+                    && worker.count_triage_leases() >= worker.state.job_count as usize);
             let is_full = slot == JobSlot::Idle
                 && !worker.leases.is_empty()
                 && worker.state.free_memory_bytes == Some(0);
@@ -143,7 +145,11 @@ impl Scheduler {
                 // Offers compare their ranks with that of the lease, which the grant changes.
                 self.offer_builds(worker, slot, rank, response, now);
                 self.grant_lease(worker, position.campaign, grant, response, now);
+                self.mark_blocked_campaigns(position.campaign, position.class);
                 has_granted = true;
+            }
+            self.offer_gate_builds(worker, position.campaign, response, now);
+            if has_granted {
                 break;
             }
         }
@@ -172,7 +178,7 @@ impl Scheduler {
 
     fn allows_prefetch(&self, position: Position) -> bool {
         let campaign = &self.campaigns[&position.campaign];
-        !get_work_policy(position.kind).is_preemptible
+        position.class == WorkClass::Execution
             && campaign.allows_prefetch(self.count_build_jobs(campaign))
     }
 
@@ -184,12 +190,36 @@ impl Scheduler {
         position: Position,
         now: Instant,
     ) -> Option<(Task, TaskRun)> {
-        let id = position.campaign;
+        let campaign = &self.campaigns[&position.campaign];
+        let allows_triage = matches!(slot, JobSlot::Idle | JobSlot::Prefetch);
+        let job_count = self.count_build_jobs(campaign);
+        let sources = campaign.list_task_sources(position.class, allows_triage, job_count);
+        let take_tasks =
+            |source| self.take_source_tasks(worker, slot, position.campaign, source, now);
+        sources.into_iter().find_map(take_tasks)
+    }
+
+    fn take_source_tasks(
+        &mut self,
+        worker: &Worker,
+        slot: JobSlot,
+        id: CampaignId,
+        source: TaskSource,
+        now: Instant,
+    ) -> Option<(Task, TaskRun)> {
         let campaign = &self.campaigns[&id];
-        let machine = worker.state.machine;
+        let gate = campaign.triage.find_gate(source.kind).cloned();
         let requirements = self.get_requirements(id, campaign);
+        if let Some(gate) = &gate
+            && (!worker.has_started_builds_of(gate)
+                || find_gate_restriction(worker, gate, requirements).is_some())
+        {
+            return None;
+        }
+        let machine = worker.state.machine;
         let fleet =
-            CampaignFleet::new(&self.fleet, requirements, &campaign.build_key, Some(worker));
+            CampaignFleet::new(&self.fleet, requirements, &campaign.build_key, Some(worker))
+                .with_gate(gate);
         let has_other_machine = fleet.has_eligible_machine(&|other| {
             other != machine && !campaign.machines.is_failing(other)
         });
@@ -208,11 +238,10 @@ impl Scheduler {
                 .then(|| OTHER_MACHINE_TIMEOUT + task_duration * AWAITED_TASK_COUNT),
             now,
         };
-        let allows_early_shrink = matches!(slot, JobSlot::Idle | JobSlot::Prefetch);
         let build = campaign.build_key.clone();
         self.campaigns.get_mut(&id)?.take_fitting_run(
             &requester,
-            |campaign| campaign.take_run(&requester, position.kind, allows_early_shrink),
+            |campaign| campaign.take_run(&requester, source),
             |peak_bytes| lacks_free_memory(&self.fleet, worker, slot, &build, peak_bytes),
         )
     }
@@ -229,10 +258,11 @@ impl Scheduler {
         let machine = worker.state.machine;
         self.grant_count += 1;
         if let Some(team) = self.team_usages.get_mut(&campaign.definition.team) {
-            let task_duration = campaign
-                .timing
-                .get_mean()
-                .filter(|_| task.get_kind() == TaskKind::Execute);
+            let timing = match task.get_kind() {
+                TaskKind::Execute => Some(&campaign.timing),
+                kind => campaign.lease_timings.get(&kind),
+            };
+            let task_duration = timing.and_then(|timing| timing.get_mean());
             let task_count = (run.indexes.end - run.indexes.start) as u32;
             let duration = task_duration
                 .unwrap_or(UNMEASURED_TASK_DURATION)
@@ -263,6 +293,5 @@ impl Scheduler {
         let active = ActiveLease::claim(lease.clone(), campaign, machine, now);
         worker.leases.insert(lease.id, active);
         response.leases.push(lease);
-        self.mark_blocked_campaigns(id);
     }
 }

@@ -9,9 +9,8 @@ use std::time::Duration;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildKey;
-use syncsim_farm::record::TaskKind;
 
-use super::work_kind::TASK_KINDS;
+use super::work_kind::{WORK_CLASSES, WorkClass};
 
 /// One order of a team's campaigns.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +19,7 @@ pub(super) enum Lane {
     Queues,
     /// The other campaigns, by remaining work.
     Shortest,
-    /// Both, by priority, kind of task and age.
+    /// Both, by priority, class of work and age.
     Oldest,
     /// Speculative queues, by their lease counts. They are in no other lane.
     Speculative,
@@ -31,20 +30,20 @@ const LANE_COUNT: usize = Lane::Speculative as usize + 1;
 /// The lanes that are ranked for a job slot.
 pub(super) const LANES: [Lane; 3] = [Lane::Queues, Lane::Shortest, Lane::Oldest];
 
-/// The unleased tasks of one kind in one campaign. The fields are in the order of their precedence.
+/// The unleased tasks of one class in one campaign. The fields are in the order of their precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Position {
     /// The negated priority in [`Lane::Oldest`], and otherwise the remaining work in microseconds.
     pub key: i64,
-    pub kind: TaskKind,
+    pub class: WorkClass,
     pub campaign: CampaignId,
 }
 
 impl Position {
-    pub fn by_priority(priority: i32, kind: TaskKind, campaign: CampaignId) -> Self {
+    pub fn by_priority(priority: i32, class: WorkClass, campaign: CampaignId) -> Self {
         Self {
             key: -i64::from(priority),
-            kind,
+            class,
             campaign,
         }
     }
@@ -82,7 +81,7 @@ pub(super) struct Group {
 pub(super) struct TeamBacklog {
     /// The first position of each lane of each of the team's groups.
     pub heads: Lanes,
-    /// The campaigns that have an unleased execution and are not blocked.
+    /// The positions in [`Lane::Oldest`] of the campaigns that are not blocked.
     pub unblocked_campaigns: BTreeSet<Position>,
     pub lease_count: u64,
     campaign_count: u64,
@@ -94,8 +93,8 @@ pub(super) struct Summary {
     pub priority: i32,
     pub remaining_work: Duration,
     pub lease_count: u64,
-    /// In the order of [`TASK_KINDS`].
-    pub unleased_counts: [u64; TASK_KINDS.len()],
+    /// In the order of [`WORK_CLASSES`].
+    pub unleased_counts: [u64; WORK_CLASSES.len()],
     pub is_blocked: bool,
 }
 
@@ -104,9 +103,9 @@ impl Summary {
         self.unleased_counts.iter().sum()
     }
 
-    fn list_kinds(&self) -> impl Iterator<Item = TaskKind> {
-        std::iter::zip(TASK_KINDS, self.unleased_counts)
-            .filter_map(|(kind, count)| (count > 0).then_some(kind))
+    fn list_classes(&self) -> impl Iterator<Item = WorkClass> {
+        std::iter::zip(WORK_CLASSES, self.unleased_counts)
+            .filter_map(|(class, count)| (count > 0).then_some(class))
     }
 }
 
@@ -170,7 +169,7 @@ impl Backlog {
             if id.is_speculative_queue() {
                 let position = Position {
                     key: summary.lease_count as i64,
-                    kind: TaskKind::Execute,
+                    class: WorkClass::Execution,
                     campaign: id,
                 };
                 update_count(&mut group.speculative_lease_count, summary.lease_count);
@@ -185,15 +184,15 @@ impl Backlog {
             } else {
                 Lane::Shortest
             };
-            for kind in summary.list_kinds() {
-                let by_priority = Position::by_priority(summary.priority, kind, id);
+            for class in summary.list_classes() {
+                let by_priority = Position::by_priority(summary.priority, class, id);
                 let by_work = Position {
                     key: convert_work_to_key(summary.remaining_work),
                     ..by_priority
                 };
                 update_set(&mut group.lanes.0[Lane::Oldest as usize], by_priority);
                 update_set(&mut group.lanes.0[work_lane as usize], by_work);
-                if kind == TaskKind::Execute && !summary.is_blocked {
+                if !summary.is_blocked {
                     update_set(&mut team.unblocked_campaigns, by_priority);
                 }
             }

@@ -7,7 +7,9 @@ use std::ops::Bound;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, ExchangeResponse, HeldBuild};
+use syncsim_farm::message::{
+    BuildKey, BuildManifest, BuildOffer, BuildState, ExchangeResponse, HeldBuild,
+};
 use tokio::time::Instant;
 
 use super::backlog::{Group, LANES, Lane, TeamBacklog};
@@ -18,7 +20,7 @@ use super::state::Scheduler;
 use super::worker::Worker;
 
 /// With two, a small build does not wait behind a large one.
-const MAX_PREPARING_BUILD_COUNT: usize = 2;
+pub(super) const MAX_PREPARING_BUILD_COUNT: usize = 2;
 /// The teams share this many visits of the leading builds of a lane. Only builds that the worker
 /// cannot take, or that have few tasks, make a search go that far.
 const MAX_VISITED_BUILD_COUNT: usize = 256;
@@ -132,9 +134,7 @@ impl Scheduler {
                 let key = &self.campaigns[&head.campaign].build_key;
                 let rejected_at = self.find_rejection_time(worker, key);
                 team_rejection_count += usize::from(rejected_at.is_some() && lane == Lane::Oldest);
-                if (is_retrying && rejected_at.is_some())
-                    || worker.state.builds.iter().any(|held| held.key == *key)
-                {
+                if (is_retrying && rejected_at.is_some()) || worker.has_build(key) {
                     continue;
                 }
                 let group = &backlog.groups[key][name];
@@ -211,10 +211,22 @@ impl Scheduler {
         if self.find_rejection_time(worker, &key).is_none() {
             worker.last_offer_at = Some(now);
         }
+        let manifest = campaign.definition.manifest.clone();
+        self.add_build_offer(worker, key, manifest, response, now);
+    }
+
+    pub(super) fn add_build_offer(
+        &mut self,
+        worker: &mut Worker,
+        key: BuildKey,
+        manifest: BuildManifest,
+        response: &mut ExchangeResponse,
+        now: Instant,
+    ) {
         let fanout = self.config.chunk_tree_fanout as usize;
         let holders = self.fleet.builds.entry(key.clone()).or_default();
         response.build_offers.push(BuildOffer {
-            manifest: campaign.definition.manifest.clone(),
+            manifest,
             environment: key.environment.clone(),
             peer_addresses: holders.add_offer(&worker.state, fanout, now),
         });

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::Oracle;
 use syncsim_farm::id::{MachineId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
@@ -18,7 +17,7 @@ use tokio::time::Instant;
 
 use super::backlog::Summary;
 use super::cost_model::CostWeights;
-use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
+use super::event::{CampaignDefinition, SeedProgress};
 use super::loss_evidence::LossHistory;
 use super::machine_health::{MachineDirectory, MachineTable};
 use super::memory_model::MemoryModel;
@@ -26,8 +25,9 @@ use super::pace::CampaignPace;
 use super::plan_sizes::PlanSizes;
 use super::seed_costs::SeedCosts;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
+use super::triage::{TaskSource, Triage};
 use super::untouched_seeds::UntouchedSeeds;
-use super::work_kind::{TASK_KINDS, get_work_policy};
+use super::work_kind::{WorkClass, is_triage};
 
 /// The measured work in a lease, unless a single execution takes longer.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
@@ -37,33 +37,23 @@ const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
 /// No seed starts while this many leases for each job slot wait for another machine.
 const MAX_DEFERRED_LEASE_COUNT: u64 = 16;
-/// How many failures of each kind are shrunk first.
-const URGENT_SHRINK_COUNT: u64 = 3;
-/// A campaign gets one more early shrink slot for this many job slots.
-const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
 
 /// The order of seeds does not matter if this many executions have had at most this mean duration.
 const MAX_UNORDERED_TIMING: (u64, Duration) = (1_000, Duration::from_millis(20));
-
-const EXECUTIONS: usize = get_work_policy(TaskKind::Execute).index;
-const SHRINKS: usize = get_work_policy(TaskKind::Shrink).index;
 
 pub(super) struct Campaign {
     pub definition: CampaignDefinition,
     pub build_key: BuildKey,
     pub timing: Timing,
-    /// For each kind, the ended leases that had no executions of seeds: shrinks, or a queue's tasks.
+    /// For each kind, the ended leases that had no executions of seeds: triage, or a queue's tasks.
     /// Unlike `timing`, they do not set the size of leases.
-    pub lease_timings: [Timing; TASK_KINDS.len()],
+    pub lease_timings: BTreeMap<TaskKind, Timing>,
     pub pace: CampaignPace,
     pub first_leased_at: Option<Instant>,
     /// Since when it has had unleased tasks, while it has any.
     pub waiting_since: Instant,
-    /// The shrink tasks that this leader has seen.
-    pub failure_count: u64,
     pub memory_model: MemoryModel,
     pub lease_count: u64,
-    pub early_lease_count: u64,
     /// Whether a later campaign of its team got a lease while it had none, and it has had none since.
     pub is_blocked: bool,
     pub machines: MachineTable,
@@ -71,9 +61,8 @@ pub(super) struct Campaign {
     pub untouched: UntouchedSeeds,
     /// `None` until the plan sizes have arrived, and once the seeds prove short.
     pub costs: Option<SeedCosts>,
-    /// In the order of [`TASK_KINDS`].
-    pub tables: [TaskTable; TASK_KINDS.len()],
-    failure_counts: BTreeMap<(Oracle, String), u64>,
+    pub executions: TaskTable,
+    pub triage: Triage,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
     is_resumed: bool,
@@ -96,16 +85,14 @@ impl Campaign {
             lease_timings: Default::default(),
             pace: CampaignPace::default(),
             waiting_since: now,
-            failure_count: 0,
             first_leased_at: None,
             memory_model: MemoryModel::default(),
             lease_count: 0,
-            early_lease_count: 0,
             is_blocked: false,
             machines: MachineTable::default(),
             costs: None,
-            tables: Default::default(),
-            failure_counts: BTreeMap::new(),
+            executions: TaskTable::default(),
+            triage: Triage::default(),
             added_at: now,
             is_resumed: false,
             is_inherited: false,
@@ -129,11 +116,19 @@ impl Campaign {
     }
 
     pub fn get_table(&mut self, kind: TaskKind) -> &mut TaskTable {
-        &mut self.tables[get_work_policy(kind).index]
+        self.get_table_and_machines(kind).0
+    }
+
+    fn get_table_and_machines(&mut self, kind: TaskKind) -> (&mut TaskTable, &MachineTable) {
+        let table = match kind {
+            TaskKind::Execute => &mut self.executions,
+            _ => self.triage.tables.entry(kind).or_default(),
+        };
+        (table, &self.machines)
     }
 
     pub fn get_execution_task(&self, index: u64) -> Option<&TaskState> {
-        self.tables[EXECUTIONS].get_task(index)
+        self.executions.get_task(index)
     }
 
     pub fn get_group(&self) -> (&TeamName, &BuildKey) {
@@ -149,7 +144,10 @@ impl Campaign {
             priority: self.get_priority(),
             remaining_work: self.estimate_remaining_work(now),
             lease_count: self.lease_count,
-            unleased_counts: TASK_KINDS.map(|kind| self.count_unleased_tasks(kind)),
+            unleased_counts: [
+                self.count_unleased_executions(),
+                self.triage.count_all_queued(),
+            ],
             is_blocked: self.is_blocked,
         }
     }
@@ -163,13 +161,13 @@ impl Campaign {
         self.first_leased_at.get_or_insert(now);
         self.is_blocked = false;
         self.lease_count += 1;
-        self.early_lease_count += u64::from(task.is_early_shrink());
+        self.triage.lease_count += u64::from(is_triage(task.get_kind()));
         self.machines.add_lease(machine);
     }
 
     pub fn remove_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count -= 1;
-        self.early_lease_count -= u64::from(task.is_early_shrink());
+        self.triage.lease_count -= u64::from(is_triage(task.get_kind()));
         self.machines.remove_lease(machine);
     }
 
@@ -184,14 +182,13 @@ impl Campaign {
         let index = self.get_indexes(SeedRange::from_seed(attempt.seed)).start;
         (self.get_table(attempt.task)).add_failed_machine(index, machine, now);
         let cause = attempt.cause;
-        if attempt.task == TaskKind::Shrink && cause != AttemptFailureCause::Killed {
+        if is_triage(attempt.task) && cause != AttemptFailureCause::Killed {
             return true;
         }
         self.machines.record_failure(machine);
         // A healthy machine may not have contacted a new leader yet.
         let is_reannouncing = self.is_inherited && self.is_reannouncing(now);
-        let machines = &self.machines;
-        let table = &mut self.tables[get_work_policy(attempt.task).index];
+        let (table, machines) = self.get_table_and_machines(attempt.task);
         table.count_attempt(index, cause, |failed_machines| {
             is_reannouncing || machines.has_untried_healthy_machine(cause, failed_machines, fleet)
         })
@@ -214,31 +211,13 @@ impl Campaign {
         let untouched_index = self.untouched.get_lowest(1).map(|indexes| indexes.start);
         (untouched_index
             .into_iter()
-            .chain(self.tables[EXECUTIONS].get_first_index()))
+            .chain(self.executions.get_first_index()))
         .min()
     }
 
-    /// Returns how many of `job_count` slots may shrink the first failures of each kind although
-    /// executions wait, so that a long campaign shows its bugs early. None may once every seed has
-    /// started, because the last verdict would then wait for such a task.
-    pub fn count_early_shrink_slots(&self, job_count: u64) -> u64 {
-        match self.untouched.count_indexes() {
-            0 => 0,
-            _ => (job_count / 2).min(1 + job_count / JOB_COUNT_PER_EARLY_SHRINK),
-        }
-    }
-
-    pub fn count_unleased_tasks(&self, kind: TaskKind) -> u64 {
-        let untouched_count = if kind == TaskKind::Execute {
-            self.untouched.count_indexes() * u64::from(self.definition.spec.execution_count)
-        } else {
-            0
-        };
-        untouched_count + self.tables[get_work_policy(kind).index].count_queued()
-    }
-
     pub fn count_unleased_executions(&self) -> u64 {
-        self.count_unleased_tasks(TaskKind::Execute)
+        let execution_count = u64::from(self.definition.spec.execution_count);
+        self.untouched.count_indexes() * execution_count + self.executions.count_queued()
     }
 
     /// Returns whether a lease may wait behind another on a worker. A long lease, or one of the
@@ -253,56 +232,34 @@ impl Campaign {
     pub fn decide_seeds(&mut self, seeds: SeedRange) {
         let indexes = self.get_indexes(seeds);
         self.is_resumed |= !self.remove_untouched(indexes.clone()).is_empty();
-        self.tables[EXECUTIONS].remove_tasks(indexes);
+        self.executions.remove_tasks(indexes);
     }
 
     pub fn set_progress(&mut self, seed: Seed, progress: SeedProgress, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         self.resume_seeds(indexes.clone());
-        if !self.tables[EXECUTIONS].has_task_in(indexes.clone()) {
+        if !self.executions.has_task_in(indexes.clone()) {
             // A discard has taken the seed's verdict.
             let mut state = TaskState::new(progress.missing_result_count);
             state.may_have_unknown_lease = self.is_inherited;
-            self.tables[EXECUTIONS].insert_tasks(indexes.clone(), state);
+            self.executions.insert_tasks(indexes.clone(), state);
         }
         let exclusion = Exclusion {
             machine: progress.result_machine,
             hedged_worker: None,
         };
-        self.tables[EXECUTIONS].update_tasks(indexes, exclusion, now, |task| {
-            if progress.missing_result_count < task.missing_count {
-                // A result ends a succession of lost workers.
-                task.class.loss_count = 0;
-                task.losses = LossHistory::default();
-            }
-            task.missing_count = progress.missing_result_count.max(1);
-            task.class.attempts = progress.attempts;
-            task.has_coverage = progress.has_coverage;
-            task.result_machine = progress.result_machine;
-        });
-    }
-
-    pub fn set_shrink_pending(&mut self, seed: Seed, shrink: PendingShrink, now: Instant) {
-        let indexes = self.get_indexes(SeedRange::from_seed(seed));
-        if self.tables[SHRINKS].get_task(indexes.start).is_none() {
-            let failure_count = self
-                .failure_counts
-                .entry((shrink.oracle, shrink.kind))
-                .or_default();
-            *failure_count += 1;
-            self.failure_count += 1;
-            let mut state = TaskState::new(1);
-            state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
-            self.tables[SHRINKS].insert_tasks(indexes.clone(), state);
-        }
-        self.tables[SHRINKS].update_tasks(indexes, Exclusion::default(), now, |task| {
-            task.class.attempts = shrink.attempts;
-            task.class.is_hang = shrink.is_hang;
-        });
-    }
-
-    pub fn end_shrink(&mut self, seed: Seed) {
-        self.tables[SHRINKS].remove_tasks(self.get_indexes(SeedRange::from_seed(seed)));
+        self.executions
+            .update_tasks(indexes, exclusion, now, |task| {
+                if progress.missing_result_count < task.missing_count {
+                    // A result ends a succession of lost workers.
+                    task.class.loss_count = 0;
+                    task.losses = LossHistory::default();
+                }
+                task.missing_count = progress.missing_result_count.max(1);
+                task.class.attempts = progress.attempts;
+                task.has_coverage = progress.has_coverage;
+                task.result_machine = progress.result_machine;
+            });
     }
 
     /// Creates the tasks of seeds that an earlier leader has leased.
@@ -310,36 +267,46 @@ impl Campaign {
         self.is_resumed |= self.create_tasks(indexes);
     }
 
-    /// Returns the next tasks of `kind` for `requester`. Executions go in this order: reruns, second
-    /// executions, new seeds. With `allows_early_shrink`, see [`Self::count_early_shrink_slots`].
-    /// The caller must claim the tasks.
+    /// Returns the tables from which a lease for a position of `class` may come, in their order.
+    /// With `allows_triage`, triage precedes executions while it is below its share of `job_count` slots.
+    pub fn list_task_sources(
+        &self,
+        class: WorkClass,
+        allows_triage: bool,
+        job_count: u64,
+    ) -> Vec<TaskSource> {
+        let mut sources = Vec::new();
+        if class == WorkClass::Triage || (allows_triage && self.is_triage_due(job_count)) {
+            sources = self.triage.list_task_sources();
+        }
+        sources
+            .extend((class == WorkClass::Execution).then_some(TaskSource::from(TaskKind::Execute)));
+        sources
+    }
+
+    /// Returns the next tasks of `source` for `requester`. Executions go in this order: reruns, second
+    /// executions, new seeds. The caller must claim the tasks.
     pub fn take_run(
         &mut self,
         requester: &Requester<'_>,
-        kind: TaskKind,
-        allows_early_shrink: bool,
+        TaskSource {
+            kind,
+            is_urgent_only,
+        }: TaskSource,
     ) -> Option<(Task, TaskRun)> {
-        let is_reannouncing = self.is_reannouncing(requester.now);
-        let early_slot_count = self.count_early_shrink_slots(requester.build_job_count);
-        let mut take_single_task = |kind, is_urgent_only| {
-            let table = &mut self.tables[get_work_policy(kind).index];
-            let run = table.take_run(requester, &self.machines, 1, is_urgent_only)?;
-            Some((kind, run))
-        };
-        let (kind, run) = if kind != TaskKind::Execute {
-            // Another worker may be about to announce the task's lease.
-            if is_reannouncing {
+        let run = if kind == TaskKind::Execute {
+            self.take_executions(requester)?
+        } else {
+            // Another worker may be about to announce the task's lease. A gate that was added to a
+            // complete campaign has had none.
+            if self.is_reannouncing(requester.now)
+                && (self.is_inherited || kind == TaskKind::Shrink)
+            {
                 return None;
             }
-            take_single_task(kind, false)?
-        } else if allows_early_shrink
-            && !is_reannouncing
-            && self.early_lease_count < early_slot_count
-            && let Some(early_shrink) = take_single_task(TaskKind::Shrink, true)
-        {
-            early_shrink
-        } else {
-            (kind, self.take_executions(requester)?)
+            self.order_triage_queue(kind);
+            let table = self.triage.tables.get_mut(&kind)?;
+            table.take_run(requester, &self.machines, 1, is_urgent_only)?
         };
         Some((self.create_task(kind, &run), run))
     }
@@ -350,14 +317,14 @@ impl Campaign {
             TaskKind::Execute => Task::Execute {
                 is_first: run.is_first,
             },
+            TaskKind::Shrink if run.class.is_hang => Task::ShrinkHang,
+            TaskKind::Shrink => Task::Shrink {
+                is_early: run.class.is_urgent,
+            },
             TaskKind::CheckFiles(gate) => Task::CheckFiles { gate },
             TaskKind::Judge(gate) | TaskKind::JudgeThoroughly(gate) => Task::Judge {
                 gate,
                 is_thorough: kind == TaskKind::JudgeThoroughly(gate),
-            },
-            TaskKind::Shrink if run.class.is_hang => Task::ShrinkHang,
-            TaskKind::Shrink => Task::Shrink {
-                is_early: run.class.is_urgent,
             },
         }
     }
@@ -380,13 +347,11 @@ impl Campaign {
             let indexes = self.untouched.get_highest(max_count)?;
             return Some(self.create_run(indexes));
         }
-        let table = &mut self.tables[EXECUTIONS];
+        let table = &mut self.executions;
         if let Some(run) = table.take_run(requester, &self.machines, max_count, false) {
             return Some(run);
         }
-        if self.tables[EXECUTIONS].count_deferred()
-            > MAX_DEFERRED_LEASE_COUNT * max_count * job_count
-        {
+        if self.executions.count_deferred() > MAX_DEFERRED_LEASE_COUNT * max_count * job_count {
             return None;
         }
         let lowest = self.untouched.get_lowest(max_count)?;
@@ -440,7 +405,7 @@ impl Campaign {
         for range in &ranges {
             let mut state = TaskState::new(self.definition.spec.execution_count);
             state.may_have_unknown_lease = self.is_inherited;
-            self.tables[EXECUTIONS].insert_tasks(range.clone(), state);
+            self.executions.insert_tasks(range.clone(), state);
         }
         !ranges.is_empty()
     }

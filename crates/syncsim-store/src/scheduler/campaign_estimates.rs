@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use syncsim_farm::id::GateIndex;
 use syncsim_farm::message::Timing;
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
@@ -10,7 +11,7 @@ use tokio::time::Instant;
 use super::campaign::Campaign;
 use super::pace::convert_seconds;
 use super::seed_costs::SeedCosts;
-use super::work_kind::{TASK_KINDS, get_work_policy};
+use super::work_kind::get_work_policy;
 
 /// What a task is presumed to take before one has ended.
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(20);
@@ -22,8 +23,22 @@ fn multiply_duration(duration: Duration, count: u64) -> Duration {
 impl Campaign {
     /// Returns the mean duration of an execution or of a queue's task.
     fn get_mean_duration(&self) -> Option<Duration> {
-        let queue_timing = self.lease_timings[get_work_policy(TaskKind::Execute).index];
-        self.timing.get_mean().or(queue_timing.get_mean())
+        let queue_mean = || self.find_lease_mean(TaskKind::Execute);
+        // A gate on a complete campaign has no executions.
+        let judgement_mean = || {
+            let mut kinds = self.triage.gates.keys().map(|&gate| TaskKind::Judge(gate));
+            kinds.find_map(|kind| {
+                Some(self.find_lease_mean(kind)? / get_work_policy(kind).execution_count as u32)
+            })
+        };
+        self.timing
+            .get_mean()
+            .or_else(queue_mean)
+            .or_else(judgement_mean)
+    }
+
+    fn find_lease_mean(&self, kind: TaskKind) -> Option<Duration> {
+        self.lease_timings.get(&kind)?.get_mean()
     }
 
     pub fn is_measured(&self) -> bool {
@@ -42,19 +57,16 @@ impl Campaign {
     pub fn estimate_mean_duration(&self, kind: TaskKind) -> Duration {
         let policy = get_work_policy(kind);
         let execution_time = self.get_mean_duration().unwrap_or(UNMEASURED_TASK_DURATION);
-        let measured = self.lease_timings[policy.index].get_mean();
+        let measured = self.find_lease_mean(kind);
         measured.unwrap_or(multiply_duration(execution_time, policy.execution_count))
     }
 
     /// Returns the slot time of all tasks that have not ended, from their number alone. Ranks use it,
     /// because it changes smoothly and needs no model.
     pub fn estimate_remaining_work(&self, now: Instant) -> Duration {
-        let later_kinds = TASK_KINDS
-            .into_iter()
-            .filter(|&kind| kind != TaskKind::Execute);
-        let later_count: u64 = later_kinds
-            .map(get_work_policy)
-            .map(|policy| self.tables[policy.index].count_tasks() * policy.execution_count)
+        let tables = self.triage.tables.iter();
+        let later_count: u64 = tables
+            .map(|(&kind, table)| table.count_tasks() * get_work_policy(kind).execution_count)
             .sum();
         let task_count = self.count_unleased_executions() + self.lease_count + later_count;
         multiply_duration(self.estimate_task_duration(now), task_count)
@@ -79,21 +91,50 @@ impl Campaign {
         self.estimate_unleased_work() / self.lease_count.max(1) as u32
     }
 
-    /// Returns the slot time of the shrinks without a lease, with those of the failures that the
-    /// pending seeds will add if they fail as often as the others.
-    pub fn estimate_unleased_triage(&self) -> Duration {
+    /// Returns the shrink tasks that the pending seeds will add if they fail as often as the others.
+    fn count_future_failures(&self) -> u64 {
         let spec = &self.definition.spec;
-        let executions = &self.tables[get_work_policy(TaskKind::Execute).index];
-        let pending_count = self.untouched.count_indexes() + executions.count_tasks();
+        let pending_count = self.untouched.count_indexes() + self.executions.count_tasks();
         let decided_count = spec.seeds.count.saturating_sub(pending_count);
-        let failure_count = self.failure_count;
+        let failure_count = self.triage.failure_count;
         let expected_count = (failure_count * pending_count).checked_div(decided_count);
         let allowed_count = spec.max_shrink_count.unwrap_or(u64::MAX);
-        let future_count = expected_count
+        expected_count
             .unwrap_or(0)
-            .min(allowed_count.saturating_sub(failure_count));
-        let shrink_count = self.count_unleased_tasks(TaskKind::Shrink) + future_count;
-        multiply_duration(self.estimate_mean_duration(TaskKind::Shrink), shrink_count)
+            .min(allowed_count.saturating_sub(failure_count))
+    }
+
+    /// Returns the judgements of `gate` that wait for a verdict, a shrink or the file check.
+    pub fn count_future_judgements(&self, gate: GateIndex) -> u64 {
+        let waiting_count = match self.triage.count_tasks(TaskKind::CheckFiles(gate)) {
+            0 => self.triage.count_tasks(TaskKind::Shrink),
+            _ => self.triage.failure_count,
+        };
+        waiting_count + self.count_future_failures()
+    }
+
+    /// Returns each kind of triage with its number of tasks without a lease, present and expected.
+    fn list_unleased_triage(&self) -> impl Iterator<Item = (TaskKind, u64)> {
+        let tables = self.triage.tables.iter();
+        let gates = self.triage.gates.keys();
+        tables
+            .map(|(&kind, table)| (kind, table.count_queued()))
+            .chain([(TaskKind::Shrink, self.count_future_failures())])
+            .chain(gates.map(|&gate| (TaskKind::Judge(gate), self.count_future_judgements(gate))))
+            .filter(|&(_, count)| count > 0)
+    }
+
+    pub fn estimate_unleased_triage(&self) -> Duration {
+        self.list_unleased_triage()
+            .map(|(kind, count)| multiply_duration(self.estimate_mean_duration(kind), count))
+            .fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Returns the mean duration of the longest kind of triage that has yet to start a task.
+    pub fn estimate_longest_triage(&self) -> Duration {
+        let kinds = self.list_unleased_triage().map(|(kind, _)| kind);
+        let durations = kinds.map(|kind| self.estimate_mean_duration(kind));
+        durations.max().unwrap_or_default()
     }
 
     /// Returns the expected wall time of one execution of each seed at `indexes`.

@@ -1,10 +1,13 @@
 //! Answers one campaign's questions about machines. Each search ends at the first match.
 
+use std::sync::Arc;
+
 use syncsim_farm::id::MachineId;
 use syncsim_farm::message::BuildKey;
 
 use super::build_holders::BuildHolders;
-use super::fleet::{Fleet, Requirements};
+use super::fleet::{Fleet, Requirements, find_gate_restriction};
+use super::gate::Gate;
 use super::machine_health::MachineDirectory;
 use super::worker::Worker;
 
@@ -14,6 +17,8 @@ pub(super) struct CampaignFleet<'a> {
     holders: Option<&'a BuildHolders>,
     /// The worker that is getting a lease. It is absent from the fleet's `workers` meanwhile.
     requester: Option<&'a Worker>,
+    /// The gate of the tasks in question, if they have one.
+    gate: Option<Arc<Gate>>,
 }
 
 impl<'a> CampaignFleet<'a> {
@@ -28,7 +33,13 @@ impl<'a> CampaignFleet<'a> {
             requirements,
             holders: fleet.builds.get(build),
             requester,
+            gate: None,
         }
+    }
+
+    /// Leaves out the workers that cannot run the tasks of `gate`.
+    pub fn with_gate(self, gate: Option<Arc<Gate>>) -> Self {
+        Self { gate, ..self }
     }
 
     /// Returns `None` if no worker may run the campaign.
@@ -42,10 +53,19 @@ impl<'a> CampaignFleet<'a> {
 
     fn may_run_campaign(&self, worker: &Worker) -> bool {
         let has_rejected = |holders: &BuildHolders| holders.has_rejected(worker.state.machine);
+        let may_run_gate = |gate: &Arc<Gate>| {
+            let mut holders = gate
+                .build_keys
+                .iter()
+                .filter_map(|key| self.fleet.builds.get(key));
+            find_gate_restriction(worker, gate, self.requirements).is_none()
+                && !holders.any(has_rejected)
+        };
         self.fleet
             .find_restriction(worker, self.requirements)
             .is_none()
             && !self.holders.is_some_and(has_rejected)
+            && self.gate.as_ref().is_none_or(may_run_gate)
     }
 }
 

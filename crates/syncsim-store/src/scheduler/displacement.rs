@@ -1,4 +1,4 @@
-//! Ends a long execution for a short campaign, on a worker that lacks the memory to run both.
+//! Ends a long execution or judgement for a short campaign, on a worker that lacks the memory to run both.
 //!
 //! The execution loses its work, so the youngest ones go first, only as many as the short campaign
 //! needs, and none a second time (journal/pull-request-latency.md).
@@ -24,7 +24,7 @@ impl Scheduler {
         now: Instant,
     ) {
         let is_displaceable = |active: &&ActiveLease| {
-            matches!(active.lease.task, Task::Execute { .. })
+            matches!(active.lease.task, Task::Execute { .. } | Task::Judge { .. })
                 && !active.lease.was_displaced
                 && active.get_age(now) >= MIN_AGE
         };

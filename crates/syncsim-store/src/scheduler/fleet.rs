@@ -8,6 +8,7 @@ use syncsim_farm::message::{BuildKey, BuildState, HeldBuild};
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
+use super::gate::Gate;
 use super::worker::{HeldRequest, Worker};
 
 #[derive(Default)]
@@ -15,7 +16,7 @@ pub(super) struct Fleet {
     /// A worker is absent while it gets leases, but stays in the indexes.
     pub workers: BTreeMap<WorkerId, Worker>,
     pub builds: BTreeMap<BuildKey, BuildHolders>,
-    /// For the builds that have a campaign.
+    /// For the builds that have a campaign or a gate.
     pub rejections: BTreeMap<BuildKey, BuildRejections>,
     pub job_count: u64,
     machines: BTreeMap<MachineId, BTreeSet<WorkerId>>,
@@ -48,6 +49,8 @@ pub(super) struct Requirements {
     pub discard_campaign: CampaignId,
     pub protocol_version: ProtocolVersion,
     pub needs_confinement: bool,
+    /// Whether a native build of one of its gates does.
+    pub confines_native_builds: bool,
 }
 
 /// Why a worker must not run a campaign.
@@ -61,6 +64,24 @@ pub(super) enum Restriction<'a> {
     Discarded,
     /// With the reason for which the worker cannot confine the build.
     Unconfined(&'a str),
+    /// With the gate's version. The worker would judge by other rules.
+    OtherTriageVersion(u32),
+}
+
+/// Returns why a worker that may run a campaign must not run, or start the builds of, its `gate`.
+pub(super) fn find_gate_restriction<'a>(
+    worker: &'a Worker,
+    gate: &Gate,
+    requirements: Requirements,
+) -> Option<Restriction<'a>> {
+    let version = gate.definition.triage_version;
+    if worker.state.triage_version != version {
+        return Some(Restriction::OtherTriageVersion(version));
+    }
+    let problem = worker.state.confinement_problem.as_deref();
+    problem
+        .filter(|_| requirements.confines_native_builds && gate.has_native_build())
+        .map(Restriction::Unconfined)
 }
 
 impl Fleet {

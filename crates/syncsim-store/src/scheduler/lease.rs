@@ -10,7 +10,6 @@ use tokio::time::Instant;
 use super::campaign::Campaign;
 use super::loss_evidence::{Loss, LossHistory, TaskRange};
 use super::task_table::{Exclusion, TaskState};
-use super::work_kind::get_work_policy;
 
 pub(super) struct ActiveLease {
     pub lease: Lease,
@@ -128,8 +127,8 @@ impl ActiveLease {
     pub fn release(self, campaign: &mut Campaign, now: Instant) {
         // Workers report the times of executions themselves. Any other lease has one task.
         if !matches!(self.lease.task, Task::Execute { .. }) && !self.is_needed(campaign) {
-            let index = get_work_policy(self.lease.task.get_kind()).index;
-            campaign.lease_timings[index].add(Timing {
+            let timing = campaign.lease_timings.entry(self.lease.task.get_kind());
+            timing.or_default().add(Timing {
                 execution_count: 1,
                 wall_micros: self.get_age(now).as_micros() as u64,
             });

@@ -173,9 +173,8 @@ impl Scheduler {
     /// Returns the tasks of the campaign `id` that have not fitted into its largest worker.
     pub(super) fn find_oversized_tasks(&self, id: CampaignId) -> Option<OversizedTasks> {
         let campaign = self.campaigns.get(&id)?;
-        let large_tasks = campaign
-            .tables
-            .iter()
+        let large_tasks = std::iter::once(&campaign.executions)
+            .chain(campaign.triage.tables.values())
             .flat_map(|table| table.large_tasks.list_queued());
         let mut tasks = Vec::from_iter(large_tasks.filter(|(_, task)| task.shortage_count > 0));
         if tasks.is_empty() {

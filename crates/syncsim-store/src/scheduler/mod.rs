@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `state`, `event`, `exchange`, `timeouts`, `status` | The state machine's inputs and outputs |
 //! | `campaign`, `task_table`, `lease`, `work_kind` | Which tasks are left, and who has them |
+//! | `triage`, `campaign_triage`, `gate`, `gate_builds` | When failures are shrunk and judged, and on which workers |
 //! | `campaign_table`, `backlog`, `ranking` | Which campaign gets a job slot |
 //! | `fleet`, `worker`, `reconciliation`, `machine_health` | What the workers hold and may run |
 //! | `assignment`, `preemption`, `shared_slots`, `displacement` | Leases for each kind of job slot |
@@ -24,6 +25,7 @@ mod campaign;
 mod campaign_estimates;
 mod campaign_fleet;
 mod campaign_table;
+mod campaign_triage;
 mod confinement;
 mod cost_model;
 mod displacement;
@@ -31,6 +33,8 @@ mod event;
 mod exchange;
 mod expiry;
 mod fleet;
+mod gate;
+mod gate_builds;
 mod handle;
 mod hedging;
 mod inherited_seeds;
@@ -57,6 +61,7 @@ mod task_table;
 mod tests;
 mod time_left;
 mod timeouts;
+mod triage;
 mod untouched_seeds;
 mod work_kind;
 mod worker;

@@ -34,21 +34,12 @@ impl Scheduler {
             });
             let slot = JobSlot::Preempted(lease.campaign);
             if has_isolated_execution
-                || (!self.is_protected(&lease)
-                    && !self.is_expedited(lease.campaign, now)
+                || (!self.is_expedited(lease.campaign, now)
                     && self.assign_lease(worker, slot, response, now))
             {
                 self.revoke_lease(worker, lease.id, response, now);
             }
         }
-    }
-
-    fn is_protected(&self, lease: &Lease) -> bool {
-        lease.task.is_early_shrink()
-            && self.campaigns.get(&lease.campaign).is_some_and(|campaign| {
-                let job_count = self.count_build_jobs(campaign);
-                campaign.early_lease_count <= campaign.count_early_shrink_slots(job_count)
-            })
     }
 
     fn revoke_lease(

@@ -5,7 +5,8 @@
 //! each second of another team. After long tasks no usage is left, and teams take turns.
 //!
 //! Within a team it goes to the highest priority. There it goes to the oldest campaign that has an
-//! execution left, and the team shrinks only when none has. But up to half of the team's leases are
+//! execution left, which spends a share on its triage (`campaign_triage`), or else to the oldest with triage
+//! left. But up to half of the team's leases are
 //! *expedited*: they go to its task queues, and to campaigns with a small part of the oldest one's
 //! work and no lower priority (journal/shared-slots.md). A campaign that gets no lease although it
 //! ranks first is *blocked*, and does not count as the oldest.
@@ -20,7 +21,6 @@ use std::time::Duration;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildState;
-use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::backlog::{Group, LANES, Lane, Lanes, Position, convert_work_to_key};
@@ -28,7 +28,7 @@ use super::campaign::Campaign;
 use super::shared_slots::Claimant;
 use super::slot::{JobSlot, SHORT_WORK_FACTOR};
 use super::state::Scheduler;
-use super::work_kind::get_work_policy;
+use super::work_kind::WorkClass;
 use super::worker::Worker;
 
 /// How many campaigns that a worker cannot run are skipped in one lane, and how many campaigns
@@ -230,31 +230,36 @@ impl Scheduler {
             JobSlot::Shared => self.may_share_slot(worker, claimant, now),
             JobSlot::Displaced(lease) => self.may_displace(&worker.leases[&lease], claimant, now),
             JobSlot::Preempted(preempted) => {
-                !get_work_policy(position.kind).is_preemptible
+                position.class == WorkClass::Execution
                     && !id.is_queue()
-                    && self.may_preempt(campaign, preempted)
+                    && self.may_preempt(campaign, preempted, is_regular)
             }
         }
     }
 
     /// Returns whether an execution of `campaign` may take the slot of a task of `preempted`.
-    fn may_preempt(&self, campaign: &Campaign, preempted: CampaignId) -> bool {
+    fn may_preempt(&self, campaign: &Campaign, preempted: CampaignId, is_regular: bool) -> bool {
         let Some(other) = self.campaigns.get(&preempted) else {
             return true;
         };
         let team = &campaign.definition.team;
         if *team == other.definition.team {
-            return campaign.get_priority() >= other.get_priority();
+            // The share of triage yields only to a campaign that would get an idle slot before it.
+            let slot_count = other.count_triage_slots(self.count_build_jobs(other));
+            let is_protected = is_regular && other.triage.lease_count <= slot_count;
+            return campaign.get_priority() > other.get_priority()
+                || (campaign.get_priority() == other.get_priority() && !is_protected);
         }
         // A team keeps its fair share of the slots, or another could keep it from ever ending.
         self.count_leases(team) + 1 < self.count_leases(&other.definition.team)
     }
 
-    /// Marks the campaigns that rank before `id` in its team and have no lease, after `id` got one.
-    pub(super) fn mark_blocked_campaigns(&mut self, id: CampaignId) {
+    /// Marks the campaigns that rank before `id` in its team and have no lease, after `id` got one
+    /// for its position of `class`.
+    pub(super) fn mark_blocked_campaigns(&mut self, id: CampaignId, class: WorkClass) {
         let campaign = &self.campaigns[&id];
         let team = &self.campaigns.get_backlog().teams[&campaign.definition.team];
-        let end = Position::by_priority(campaign.get_priority(), TaskKind::Execute, id);
+        let end = Position::by_priority(campaign.get_priority(), class, id);
         let waiting_campaigns = team
             .unblocked_campaigns
             .range(..end)

@@ -152,7 +152,7 @@ impl Scheduler {
 
     /// Records that `build` has just entered its state on `worker`.
     fn record_build_state(&mut self, worker: WorkerId, build: &HeldBuild, now: Instant) {
-        let has_campaign = self.campaigns.get_backlog().groups.contains_key(&build.key);
+        let has_campaign = self.is_build_needed(&build.key);
         let fleet = &mut self.fleet;
         match &build.state {
             BuildState::Rejected(reason) if has_campaign => {

@@ -124,7 +124,8 @@ impl SeedCosts {
         (is_long && cost * DURATION_MARGIN >= remaining_cost / concurrent_count).then_some(index)
     }
 
-    fn predict_cost(&self, index: u64) -> Option<f64> {
+    /// It orders seeds also before the model has a unit.
+    pub fn predict_cost(&self, index: u64) -> Option<f64> {
         Some(self.model.predict_cost(self.sizes.get_features(index)?))
     }
 

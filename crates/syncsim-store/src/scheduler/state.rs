@@ -7,8 +7,8 @@ use std::time::Duration;
 use syncsim_farm::config::SchedulerConfig;
 use syncsim_farm::id::{CampaignId, WorkerId};
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::{CampaignSpec, ExchangeResponse};
-use syncsim_farm::record::RecordBatch;
+use syncsim_farm::message::{BuildKey, CampaignSpec, ExchangeResponse};
+use syncsim_farm::record::{RecordBatch, TaskKind};
 use syncsim_runner::ContainmentLevel;
 use tokio::time::Instant;
 
@@ -31,6 +31,8 @@ pub(super) struct Scheduler {
     pub campaigns: CampaignTable,
     pub fleet: Fleet,
     pub losses: FleetLosses,
+    /// For each baseline and fixed build, the number of gates that need it.
+    pub gate_build_counts: BTreeMap<BuildKey, u64>,
     /// The costs that the latest ended campaign of each team and engine name has shown.
     engine_weights: BTreeMap<(TeamName, String), CostWeights>,
     /// For the teams that have a campaign.
@@ -72,6 +74,7 @@ impl Scheduler {
             campaigns: CampaignTable::default(),
             fleet: Fleet::default(),
             losses: FleetLosses::default(),
+            gate_build_counts: BTreeMap::new(),
             engine_weights: BTreeMap::new(),
             team_usages: BTreeMap::new(),
             inherited_leases: BTreeMap::new(),
@@ -121,12 +124,29 @@ impl Scheduler {
                 });
             }
             SchedulerEvent::ShrinkEnded { campaign, seed } => {
-                self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
+                self.update_campaign(campaign, |campaign| {
+                    campaign.end_triage_task(TaskKind::Shrink, seed)
+                });
             }
-            SchedulerEvent::GateAdded { .. }
-            | SchedulerEvent::GateRemoved { .. }
-            | SchedulerEvent::GateTaskPending { .. }
-            | SchedulerEvent::GateTaskEnded { .. } => {}
+            SchedulerEvent::GateAdded {
+                campaign,
+                gate,
+                definition,
+            } => self.add_gate(campaign, gate, *definition),
+            SchedulerEvent::GateRemoved { campaign, gate } => self.remove_gate(campaign, gate),
+            SchedulerEvent::GateTaskPending {
+                campaign,
+                kind,
+                seed,
+                attempts,
+            } => self.update_campaign(campaign, |campaign| {
+                campaign.set_gate_task_pending(kind, seed, attempts, now);
+            }),
+            SchedulerEvent::GateTaskEnded {
+                campaign,
+                kind,
+                seed,
+            } => self.update_campaign(campaign, |campaign| campaign.end_triage_task(kind, seed)),
             SchedulerEvent::LeaseInherited(saved) => self.inherit_lease(saved, now),
             SchedulerEvent::MachineDiscarded {
                 machine,
@@ -155,17 +175,26 @@ impl Scheduler {
             batch.outputs.clear();
             return;
         }
-        let fleet = CampaignFleet::new(&self.fleet, requirements, &campaign.build_key, None);
+        let build = campaign.build_key.clone();
         let campaign = self.campaigns.get_mut(&batch.campaign);
         let campaign = campaign.expect("it was just found");
+        for record in &batch.shrinks {
+            campaign.triage.observe_shrink(record);
+        }
+        // A gate on a complete campaign has only its own records to tell a healthy machine by.
+        if !batch.file_checks.is_empty() || !batch.judgements.is_empty() {
+            campaign.machines.record_result(batch.machine);
+        }
         if !batch.results.is_empty() || !batch.outputs.is_empty() {
             campaign.machines.record_result(batch.machine);
             campaign.observe_results(batch);
             campaign.remove_duplicate_coverage(batch);
         }
-        batch
-            .attempts
-            .retain(|attempt| campaign.observe_attempt(attempt, batch.machine, &fleet, now));
+        batch.attempts.retain(|attempt| {
+            let gate = campaign.triage.find_gate(attempt.task).cloned();
+            let fleet = CampaignFleet::new(&self.fleet, requirements, &build, None).with_gate(gate);
+            campaign.observe_attempt(attempt, batch.machine, &fleet, now)
+        });
     }
 
     pub fn set_plan_sizes(&mut self, id: CampaignId, sizes: Arc<PlanSizes>) {
@@ -182,23 +211,40 @@ impl Scheduler {
             discard_campaign: definition.last_team_campaign.unwrap_or(id),
             protocol_version: definition.spec.protocol_version,
             needs_confinement: self.needs_confinement(&definition.spec),
+            confines_native_builds: self.confines_native_builds(),
         }
     }
 
     pub fn needs_confinement(&self, spec: &CampaignSpec) -> bool {
+        // A worker starts no build whose kind differs from the campaign's containment level.
+        let is_native = spec.environment.containment_level != ContainmentLevel::Wasm;
+        is_native && self.confines_native_builds()
+    }
+
+    fn confines_native_builds(&self) -> bool {
         // A farm that predates the registry shows its teams only by their campaigns. Until the
         // number of certified teams is known, it counts as several.
         let has_several_teams = self.certified_team_count.is_none_or(|count| count > 1)
             || self.submitting_teams.len() > 1;
-        // A worker starts no build whose kind differs from the campaign's containment level.
-        let is_native = spec.environment.containment_level != ContainmentLevel::Wasm;
-        is_native && has_several_teams && !self.config.teams_trust_each_other
+        has_several_teams && !self.config.teams_trust_each_other
     }
 
     /// Counts the job slots of the workers that have the campaign's build or will have it soon.
     pub fn count_build_jobs(&self, campaign: &Campaign) -> u64 {
         let holders = self.fleet.builds.get(&campaign.build_key);
         holders.map_or(0, BuildHolders::count_jobs)
+    }
+
+    /// Returns whether a campaign or a gate has the build `key`.
+    pub fn is_build_needed(&self, key: &BuildKey) -> bool {
+        self.campaigns.get_backlog().groups.contains_key(key)
+            || self.gate_build_counts.contains_key(key)
+    }
+
+    pub fn forget_unused_rejections(&mut self, key: &BuildKey) {
+        if !self.is_build_needed(key) {
+            self.fleet.rejections.remove(key);
+        }
     }
 
     /// It is as of the latest update of the backlog.
@@ -272,8 +318,9 @@ impl Scheduler {
             status.build_distribution_seconds,
             "campaign ended"
         );
-        if !self.campaigns.get_backlog().groups.contains_key(key) {
-            self.fleet.rejections.remove(key);
+        self.forget_unused_rejections(key);
+        for gate in campaign.triage.gates.values() {
+            self.release_gate_builds(gate);
         }
         let name = &campaign.definition.team;
         if let Some((engine_name, weights)) = campaign

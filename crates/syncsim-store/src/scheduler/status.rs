@@ -1,11 +1,13 @@
 //! What clients and metrics learn of the scheduler.
 
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, GateIndex};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{BlockedTeam, FleetStatus, SchedulingStatus};
 
+use super::campaign::Campaign;
 use super::confinement::describe_confinement_problem;
-use super::fleet::Restriction;
+use super::fleet::{Requirements, Restriction, find_gate_restriction};
+use super::gate::Gate;
 use super::state::Scheduler;
 
 /// A status visits the holders of a build, so only this many waiting campaigns of a team get one.
@@ -19,6 +21,10 @@ fn describe_restriction(restriction: Restriction<'_>) -> String {
         }
         Restriction::Discarded => "the operator has discarded their machine's results".to_owned(),
         Restriction::Unconfined(problem) => describe_confinement_problem(problem),
+        Restriction::OtherTriageVersion(version) => format!(
+            "their triage version is not the gate's, {version}; the workers and the submitter need \
+             the same release of syncsim"
+        ),
     }
 }
 
@@ -48,6 +54,7 @@ impl Scheduler {
             .unwrap_or_default();
         status.lease_count = campaign.lease_count;
         status.oversized_tasks = self.find_oversized_tasks(id);
+        status.blocked_gates = self.list_blocked_gates(id, campaign);
         if let Some(rejections) = self.fleet.rejections.get(&campaign.build_key) {
             let is_connected = |id: &&_| self.fleet.workers.contains_key(id) && is_eligible(id);
             for &worker in rejections.times.keys().filter(is_connected) {
@@ -67,6 +74,49 @@ impl Scheduler {
         Some(status)
     }
 
+    /// Returns the campaign's gates whose queued tasks no worker can run, each with the reason.
+    fn list_blocked_gates(&self, id: CampaignId, campaign: &Campaign) -> Vec<(GateIndex, String)> {
+        let requirements = self.get_requirements(id, campaign);
+        let gates = campaign.triage.gates.iter();
+        gates
+            .filter(|&(&index, _)| campaign.triage.count_queued_gate_tasks(index) > 0)
+            .filter_map(|(&index, gate)| Some((index, self.find_gate_problem(gate, requirements)?)))
+            .collect()
+    }
+
+    /// The search ends at the first worker that may run the campaign and `gate`.
+    fn find_gate_problem(&self, gate: &Gate, requirements: Requirements) -> Option<String> {
+        let mut restriction = None;
+        let mut rejection = None;
+        for (id, worker) in &self.fleet.workers {
+            if self.fleet.find_restriction(worker, requirements).is_some() {
+                continue;
+            }
+            if let Some(found) = find_gate_restriction(worker, gate, requirements) {
+                restriction = Some(found);
+                continue;
+            }
+            let find_rejection = |key| {
+                let rejections = self.fleet.rejections.get(key)?;
+                rejections
+                    .times
+                    .contains_key(id)
+                    .then_some((key, &rejections.reason))
+            };
+            rejection = Some(gate.build_keys.iter().find_map(find_rejection)?);
+        }
+        Some(match rejection {
+            Some((key, reason)) => format!(
+                "no worker can start the gate's build {}: {reason}",
+                key.digest
+            ),
+            None => format!(
+                "no worker can run the gate: {}",
+                describe_restriction(restriction?)
+            ),
+        })
+    }
+
     /// Returns how many campaigns of `team` no worker takes, and why.
     pub(super) fn find_blocked_team(&self, team: &TeamName) -> Option<BlockedTeam> {
         let find_reason = |id| {
@@ -77,6 +127,11 @@ impl Scheduler {
             status
                 .rejection_reason
                 .filter(|_| is_blocked)
+                .or(status
+                    .blocked_gates
+                    .into_iter()
+                    .next()
+                    .map(|(_, reason)| reason))
                 .or_else(memory_reason)
         };
         let mut reasons = self

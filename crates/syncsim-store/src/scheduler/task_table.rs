@@ -5,6 +5,7 @@
 //! are checked against the tasks when they are taken.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -26,6 +27,8 @@ const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEPARATION_LOSS_COUNT: u8 = 2;
 /// After this many it runs alone on its worker, and a further loss can be a failed attempt.
 const ISOLATION_LOSS_COUNT: u8 = 3;
+/// A queue is sorted again once more than one in this many of its tasks is new.
+const MAX_UNSORTED_DIVISOR: u64 = 8;
 
 /// What all tasks of one lease have in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -277,6 +280,8 @@ pub(super) struct TaskTable {
     queued_count: u64,
     /// Since when a second execution has waited for another machine, and none has started on one.
     deferred_since: Option<Instant>,
+    /// The tasks that were queued since the latest sort.
+    unsorted_count: u64,
 }
 
 impl TaskTable {
@@ -378,6 +383,7 @@ impl TaskTable {
                 continue;
             }
             self.queued_count += 1;
+            self.unsorted_count += 1;
             let entry = QueueEntry {
                 indexes: index..index + 1,
                 exclusion,
@@ -395,6 +401,30 @@ impl TaskTable {
                 _ => queue.push_back(entry),
             }
         }
+    }
+
+    /// Orders the queue by descending `predict_cost`, after the urgent tasks. It does nothing until a
+    /// part of the queue is new, so that each task pays for a bounded number of sorts.
+    pub fn sort_queue(&mut self, predict_cost: impl Fn(u64) -> f64) {
+        if self.unsorted_count * MAX_UNSORTED_DIVISOR <= self.queued_count {
+            return;
+        }
+        self.unsorted_count = 0;
+        let split_entry = |entry: QueueEntry| {
+            entry.indexes.clone().map(move |index| QueueEntry {
+                indexes: index..index + 1,
+                ..entry
+            })
+        };
+        let mut entries = Vec::from_iter(self.queue.drain(..).flat_map(split_entry));
+        entries.sort_by_cached_key(|entry| {
+            let index = entry.indexes.start;
+            let task = self.tasks.get(&index);
+            let is_urgent = task.is_some_and(|task| task.class.is_urgent);
+            // The bits of costs order like the costs, which are not negative.
+            Reverse((is_urgent, predict_cost(index).to_bits()))
+        });
+        self.queue = entries.into();
     }
 
     /// Removes the first run of up to `max_count` tasks that `requester` may take from the queue.

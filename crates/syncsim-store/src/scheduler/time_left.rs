@@ -95,9 +95,7 @@ impl Scheduler {
             // Prefetched leases have no slot of their own.
             slot_count += worker.state.job_count.min(productive_count);
         }
-        if !triage_work.is_zero() {
-            longest = longest.max(campaign.estimate_mean_duration(TaskKind::Shrink));
-        }
+        longest = longest.max(campaign.estimate_longest_triage());
         let time = (work / slot_count.max(1)).max(longest);
         (campaign.is_measured() && campaign.lease_count > 0).then_some(time)
     }

@@ -6,9 +6,10 @@ use syncsim_farm::id::{CampaignId, LeaseId};
 use syncsim_farm::message::{BuildKey, BuildState, Lease, WorkerState};
 use tokio::time::Instant;
 
+use super::gate::Gate;
 use super::lease::ActiveLease;
 use super::pace::WorkerPace;
-use super::work_kind::get_work_policy;
+use super::work_kind::{get_work_policy, is_triage};
 
 pub(super) struct Worker {
     /// The latest request, without its leases, and with the builds offered since.
@@ -53,6 +54,21 @@ impl Worker {
     pub fn list_preemptible_leases(&self) -> impl DoubleEndedIterator<Item = &Lease> {
         self.list_leases()
             .filter(|lease| get_work_policy(lease.task.get_kind()).is_preemptible)
+    }
+
+    pub fn count_triage_leases(&self) -> usize {
+        let kinds = self.list_leases().map(|lease| lease.task.get_kind());
+        kinds.filter(|&kind| is_triage(kind)).count()
+    }
+
+    /// Returns whether the worker has the build `key` in any state.
+    pub fn has_build(&self, key: &BuildKey) -> bool {
+        self.state.builds.iter().any(|held| held.key == *key)
+    }
+
+    pub fn has_started_builds_of(&self, gate: &Gate) -> bool {
+        let is_ready = |key| self.list_builds(BuildState::Ready).any(|own| own == key);
+        gate.build_keys.iter().all(is_ready)
     }
 
     /// A worker that does not know its memory takes any task.

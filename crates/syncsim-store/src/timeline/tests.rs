@@ -36,6 +36,7 @@ fn create_shrink(start_seconds: i64, end_seconds: Option<i64>) -> TaskEvent {
         start_micros: (WORKER_CLOCK_SECONDS + start_seconds) * SECOND_MICROS,
         duration_micros: duration_micros.unwrap_or(0),
         cpu_micros: duration_micros,
+        cpu_parts: Vec::new(),
         disk_micros: 0,
         executions: Vec::new(),
     }

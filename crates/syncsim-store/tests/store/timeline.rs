@@ -24,6 +24,7 @@ fn create_execution(seed: u64, status: TaskStatus) -> TaskEvent {
         start_micros: 0,
         duration_micros: 1,
         cpu_micros: Some(1),
+        cpu_parts: Vec::new(),
         disk_micros: 0,
         executions: Vec::from_iter((status == TaskStatus::Completed).then_some(cost)),
     }

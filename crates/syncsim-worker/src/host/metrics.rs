@@ -17,6 +17,7 @@ pub(super) struct WorkerMetrics {
     execution_cpu_seconds: Counter<f64, AtomicU64>,
     failed_attempts: Counter,
     shrinks: Counter,
+    gate_tasks: Counter,
     queue_tasks: Counter,
     confirmed_records: Counter,
     failed_exchanges: Counter,
@@ -40,6 +41,7 @@ impl WorkerMetrics {
                 TaskOutcome::Attempt(Attempt::Failed(_)) => &self.failed_attempts,
                 TaskOutcome::Shrink(_) => &self.shrinks,
                 TaskOutcome::Output(_) => &self.queue_tasks,
+                TaskOutcome::FileCheck(_) | TaskOutcome::Judgement(_) => &self.gate_tasks,
             };
             counter.inc();
         }
@@ -74,6 +76,11 @@ impl WorkerMetrics {
                 "failed_attempts",
                 "Tasks that ended without a result",
                 &self.failed_attempts,
+            ),
+            (
+                "gate_tasks",
+                "Finished file checks and judgements",
+                &self.gate_tasks,
             ),
             ("shrinks", "Finished shrink tasks", &self.shrinks),
             (

@@ -5,6 +5,8 @@ mod chunk_server;
 mod core_claim;
 mod disk_probe;
 mod download;
+mod gate_cache;
+mod gate_job;
 mod history;
 mod known_hangs;
 #[cfg_attr(not(target_os = "linux"), path = "memory_unmeasured.rs")]
@@ -46,6 +48,7 @@ use tokio::task::JoinSet;
 use self::build_fetcher::BuildFetcher;
 use self::chunk_server::ChunkServer;
 use self::disk_probe::DiskProbe;
+use self::gate_cache::GateCache;
 use self::history::HistoryFile;
 use self::memory::MemoryMeter;
 use self::metrics::WorkerMetrics;
@@ -154,6 +157,7 @@ pub async fn run_worker(
         confinement_problem,
         random_seed: generate_random_u64(),
         memory_bytes,
+        triage_version: syncsim_gate::GATE_VERSION,
         drain_trigger,
         idle_timeout,
     };
@@ -200,6 +204,7 @@ fn create_backend(
     let directories = vec![config.cache_directory.clone(), std::env::temp_dir()];
     Ok(NativeBackend {
         disk_probe: DiskProbe::from_directories(directories),
+        gates: GateCache::new(client.clone()),
         fetcher: BuildFetcher {
             client,
             tls,

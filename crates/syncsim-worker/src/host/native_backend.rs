@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, Executor};
 use syncsim_farm::client::BoxFuture;
@@ -11,18 +11,23 @@ use syncsim_task::Fleet;
 
 use super::build_fetcher::{BuildFetcher, CachedBuild};
 use super::disk_probe::DiskProbe;
+use super::gate_cache::GateCache;
 use super::history::HistoryFile;
 use super::known_hangs::BuildHangs;
 use super::memory::MemoryMeter;
 use super::metrics::WorkerMetrics;
-use super::slot::{Slot, start_executor};
+use super::slot::{JobResources, Slot, start_executor};
 use crate::backend::{Backend, ExchangeEvent, Job, JobOutput, MemorySample};
 use crate::build_error::BuildError;
+
+/// The leader may grant a returned lease again at once, so a job without its input ends this late.
+const MISSING_INPUT_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct NativeBackend {
     pub disk_probe: DiskProbe,
     pub fetcher: BuildFetcher,
     pub fleet: Arc<Fleet>,
+    pub gates: GateCache,
     pub memory: Arc<MemoryMeter>,
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
@@ -65,19 +70,32 @@ impl NativeBackend {
         Ok(())
     }
 
-    /// Runs `job`, and again if its build could not start until the cache was repaired.
-    async fn run_job_with_repair(&self, job: Job, build: Build, hangs: BuildHangs) -> JobOutput {
+    /// Runs `job`, and again if one of its builds could not start until the cache was repaired.
+    async fn run_job_with_repair(&self, job: Job, mut resources: JobResources) -> JobOutput {
+        if let Some(input) = &job.gate_input {
+            match self.gates.fetch_data(job.campaign, input).await {
+                Ok(data) => resources.gate_data = Some(data),
+                Err(error) => {
+                    tracing::warn!(campaign = %job.campaign, %error, "cannot fetch the data of a gate");
+                    tokio::time::sleep(MISSING_INPUT_DELAY).await;
+                    return JobOutput {
+                        lacks_input: true,
+                        ..JobOutput::default()
+                    };
+                }
+            }
+        }
         let slot = &self.slots[job.slot_index];
-        let output = slot
-            .run_job(job.clone(), build.clone(), hangs.clone())
-            .await;
-        let root = build.list_blobs()[0].get_id();
-        // A blob that was found damaged has been deleted.
-        let is_repaired =
-            output.was_interrupted() && self.fetcher.fetch_build(root, &[]).await.is_ok();
+        let output = slot.run_job(job.clone(), resources.clone()).await;
+        let mut is_repaired = output.was_interrupted();
+        for build in &resources.builds {
+            // A blob that was found damaged has been deleted.
+            let root = build.list_blobs()[0].get_id();
+            is_repaired = is_repaired && self.fetcher.fetch_build(root, &[]).await.is_ok();
+        }
         match output.host_error {
             Some(_) if is_repaired && output.outcomes.is_empty() => {
-                slot.run_job(job, build, hangs).await
+                slot.run_job(job, resources).await
             }
             // If the fault remains, the next job reports it.
             Some(_) if is_repaired => JobOutput {
@@ -121,12 +139,18 @@ impl Backend for NativeBackend {
     }
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
-        let build = self
-            .lock_builds()
-            .get(&BuildKey::from(&*job.spec))
-            .map(|ready| (ready.build.clone(), ready.hangs.clone()));
-        let (build, hangs) = build.expect("a job starts only while its build is ready");
-        let output = self.run_job_with_repair(job, build, hangs);
+        let builds = self.lock_builds();
+        let get_build = |key| {
+            builds
+                .get(key)
+                .expect("a job starts only while its builds are ready")
+        };
+        let resources = JobResources {
+            builds: Vec::from_iter(job.builds.iter().map(|key| get_build(key).build.clone())),
+            hangs: get_build(&job.builds[0]).hangs.clone(),
+            gate_data: None,
+        };
+        let output = self.run_job_with_repair(job, resources);
         Box::pin(async {
             let kill_count = self.memory.count_kernel_kills();
             let mut output = output.await;

@@ -99,13 +99,18 @@ impl ShrinkHost {
         search.create_queue(backend)
     }
 
+    /// A job that uses spare cores must hold the result while it runs.
+    pub fn start_search(&self) -> CountGuard<'_> {
+        CountGuard::new(&self.running_shrink_count)
+    }
+
     pub fn run_shrink(
         &self,
         executor: &SharedExecutor,
         job: &Job,
         source: PlanSource<'_>,
     ) -> ShrinkResult {
-        let _guard = CountGuard::new(&self.running_shrink_count);
+        let _guard = self.start_search();
         let started_at = Instant::now();
         let timeout = job.spec.shrink_timeout_millis.map(Duration::from_millis);
         let backend = InlineBackend::new(executor.clone(), self.count_spare_jobs());
@@ -156,8 +161,8 @@ impl ShrinkHost {
         Ok(outcome)
     }
 
-    /// Returns one running shrink's share of the cores that no job uses.
-    fn count_spare_jobs(&self) -> usize {
+    /// Returns one running search's share of the cores that no job uses.
+    pub fn count_spare_jobs(&self) -> usize {
         let job_count = self.running_job_count.load(Ordering::Relaxed);
         let shrink_count = self.running_shrink_count.load(Ordering::Relaxed);
         self.core_count.saturating_sub(job_count) / shrink_count

@@ -1,4 +1,4 @@
-//! A job slot: one thread with the executors of its latest two builds.
+//! A job slot: one thread with the executors of its latest three builds.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
-use syncsim_farm::message::{BuildKey, Environment, Task};
-use syncsim_farm::record::{ShrinkResult, TaskKind};
+use syncsim_farm::message::{BuildKey, Environment, GateTaskInput, Task};
+use syncsim_farm::record::{JudgementOutcome, ShrinkResult, TaskKind};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_shrink::ShrinkOutcome;
@@ -16,6 +16,8 @@ use syncsim_task::{PlanTask, SharedExecutor, shrink_hang};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;
+use super::gate_cache::GateData;
+use super::gate_job::{GateJob, PurposeTimes, create_judgement_record};
 use super::known_hangs::{BuildHangs, KnownHangs};
 use super::queue_task::{encode_output, run_queue_task};
 use super::shrink_job::ShrinkHost;
@@ -31,11 +33,24 @@ const MIN_PINNED_SEED_COUNT: u64 = 64;
 /// A slot that has no job for this long gives its core back.
 const CORE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A gate's task needs three. With a fourth, the slot could also alternate with another campaign,
+/// but each idle runner holds memory.
+const MAX_EXECUTOR_COUNT: usize = 3;
+
+/// What the worker has prepared for a job.
+#[derive(Clone)]
+pub(super) struct JobResources {
+    /// One for each of the job's builds.
+    pub builds: Vec<Build>,
+    pub hangs: BuildHangs,
+    /// `None` unless the job is that of a gate.
+    pub gate_data: Option<GateData>,
+}
+
 enum Message {
     RunJob(
-        Job,
-        Build,
-        BuildHangs,
+        Box<Job>,
+        JobResources,
         Cancellation,
         oneshot::Sender<JobOutput>,
     ),
@@ -45,10 +60,14 @@ enum Message {
 enum JobInput {
     Scenario(Box<Scenario>),
     QueueTask(PlanTask),
+    Gate(Arc<GateTaskInput>, GateData),
 }
 
 impl JobInput {
-    fn from_job(job: &Job) -> Result<Self, String> {
+    fn from_job(job: &Job, resources: &JobResources) -> Result<Self, String> {
+        if let Some((input, data)) = job.gate_input.clone().zip(resources.gate_data.clone()) {
+            return Ok(Self::Gate(input, data));
+        }
         match &job.input {
             Some(input) if job.task == Task::Batch => {
                 (input.decode().map(Self::QueueTask)).map_err(|error| error.to_string())
@@ -59,14 +78,14 @@ impl JobInput {
     }
 }
 
-/// Lets the future of one job abort that job's executor call, and no other.
+/// Lets the future of one job abort that job's executor calls, and no other.
 #[derive(Clone, Default)]
 struct Cancellation(Arc<Mutex<CancellationState>>);
 
 #[derive(Default)]
 struct CancellationState {
     is_canceled: bool,
-    running_call: Option<AbortHandle>,
+    running_calls: Vec<AbortHandle>,
 }
 
 impl Cancellation {
@@ -74,9 +93,9 @@ impl Cancellation {
         self.0.lock().expect("no holder of the lock panics")
     }
 
-    fn set_running_call(&self, call: Option<AbortHandle>) -> Result<(), BuildError> {
+    fn set_running_calls(&self, calls: Vec<AbortHandle>) -> Result<(), BuildError> {
         let mut state = self.lock_state();
-        state.running_call = call;
+        state.running_calls = calls;
         if state.is_canceled {
             Err(BuildError::Canceled)
         } else {
@@ -91,7 +110,9 @@ impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         let mut state = self.0.lock_state();
         state.is_canceled = true;
-        state.running_call.take().inspect(AbortHandle::abort);
+        std::mem::take(&mut state.running_calls)
+            .iter()
+            .for_each(AbortHandle::abort);
     }
 }
 
@@ -107,8 +128,9 @@ impl Slot {
         thread.spawn(move || {
             let mut slot = SlotThread {
                 shrink_host,
-                executor: None,
-                previous_executor: None,
+                executors: Vec::new(),
+                failed_build: None,
+                purpose_times: PurposeTimes::default(),
                 core_claim: None,
                 runner_cpu_micros: 0,
             };
@@ -121,14 +143,16 @@ impl Slot {
     pub fn run_job(
         &self,
         job: Job,
-        build: Build,
-        hangs: BuildHangs,
+        resources: JobResources,
     ) -> impl Future<Output = JobOutput> + use<> {
         let (sender, receiver) = oneshot::channel();
         let guard = CancelOnDrop(Cancellation::default());
-        _ = self
-            .sender
-            .send(Message::RunJob(job, build, hangs, guard.0.clone(), sender));
+        _ = self.sender.send(Message::RunJob(
+            job.into(),
+            resources,
+            guard.0.clone(),
+            sender,
+        ));
         async move {
             let _guard = guard;
             let host_error = Some("the job slot's thread has ended".to_owned());
@@ -162,9 +186,11 @@ pub(super) fn start_executor(
 
 struct SlotThread {
     shrink_host: Arc<ShrinkHost>,
-    executor: Option<(BuildKey, SharedExecutor)>,
-    /// The gate alternates between a build and its baseline.
-    previous_executor: Option<(BuildKey, SharedExecutor)>,
+    /// The most recently used is the first.
+    executors: Vec<(BuildKey, SharedExecutor)>,
+    /// The build that has not started for the current job.
+    failed_build: Option<BuildKey>,
+    purpose_times: PurposeTimes,
     core_claim: Option<CoreClaim>,
     /// What the runners have used for the current job.
     runner_cpu_micros: u64,
@@ -174,17 +200,18 @@ impl SlotThread {
     fn serve_messages(&mut self, receiver: mpsc::Receiver<Message>) {
         while let Some(message) = self.receive_message(&receiver) {
             match message {
-                Message::RunJob(job, build, hangs, cancellation, sender) => {
-                    let hangs = hangs.get_campaign_hangs(&job);
+                Message::RunJob(job, resources, cancellation, sender) => {
+                    let hangs = resources.hangs.get_campaign_hangs(&job);
                     let meter = UsageMeter::start();
-                    let mut output = self.run_job(&job, &build, &hangs, &cancellation);
+                    let mut output = self.run_job(&job, &resources, &hangs, &cancellation);
                     output.usage = meter.finish(std::mem::take(&mut self.runner_cpu_micros));
+                    let purpose_times = std::mem::take(&mut self.purpose_times);
+                    let times = purpose_times.lock().expect("no holder of the lock panics");
+                    output.usage.cpu_parts = Vec::from_iter(times.clone());
+                    output.failed_build = self.failed_build.take();
                     _ = sender.send(output);
                 }
-                Message::ReleaseBuild(key) => {
-                    self.executor.take_if(|(held, _)| *held == key);
-                    self.previous_executor.take_if(|(held, _)| *held == key);
-                }
+                Message::ReleaseBuild(key) => self.end_executors(&[key]),
             }
         }
     }
@@ -202,8 +229,7 @@ impl SlotThread {
     /// A runner inherits the thread's cores when it starts, so a change needs a new one.
     fn set_core_claim(&mut self, core_claim: Option<CoreClaim>) {
         if core_claim.is_some() != self.core_claim.is_some() {
-            self.executor = None;
-            self.previous_executor = None;
+            self.executors.clear();
         }
         self.core_claim = core_claim;
     }
@@ -211,27 +237,20 @@ impl SlotThread {
     fn run_job(
         &mut self,
         job: &Job,
-        build: &Build,
+        resources: &JobResources,
         hangs: &KnownHangs,
         cancellation: &Cancellation,
     ) -> JobOutput {
         let started_at = Instant::now();
-        let key = BuildKey::from(&*job.spec);
-        if self.executor.as_ref().is_none_or(|(held, _)| *held != key) {
-            let executor = self.previous_executor.take_if(|(held, _)| *held == key);
-            if let Some(previous) = std::mem::replace(&mut self.executor, executor) {
-                self.previous_executor = Some(previous);
-            }
-        }
         if self.core_claim.is_none() && job.seeds.count >= MIN_PINNED_SEED_COUNT {
             self.set_core_claim(CoreClaim::acquire());
         }
-        let input = JobInput::from_job(job);
+        let input = JobInput::from_job(job, resources);
         let mut output = JobOutput::default();
         for seed in job.seeds.iter() {
             let outcome = match &input {
-                Ok(input) => self.run_task(job, build, hangs, input, seed, cancellation),
-                Err(message) => Ok(reject_input(job.task, message.clone())),
+                Ok(input) => self.run_task(job, resources, hangs, input, seed, cancellation),
+                Err(message) => Ok(reject_input(job, message.clone())),
             };
             match outcome {
                 Ok(outcome) => output.outcomes.push((seed, outcome)),
@@ -256,7 +275,7 @@ impl SlotThread {
     fn run_task(
         &mut self,
         job: &Job,
-        build: &Build,
+        resources: &JobResources,
         hangs: &KnownHangs,
         input: &JobInput,
         seed: Seed,
@@ -268,9 +287,21 @@ impl SlotThread {
         let shrink_host = self.shrink_host.clone();
         let _core = shrink_host.occupy_core();
         for _ in 0..MAX_HOST_FAULT_COUNT {
-            let executor = self.get_executor(job, build)?;
-            cancellation.set_running_call(Some(executor.lock_executor().get_abort_handle()))?;
-            let initial_cpu_micros = executor.lock_executor().get_total_cpu_micros();
+            let executors = self.start_executors(job, &resources.builds)?;
+            let list_executors = || {
+                executors
+                    .iter()
+                    .map(|(_, executor)| executor.lock_executor())
+            };
+            let sum_cpu_micros = || {
+                list_executors()
+                    .map(|it| it.get_total_cpu_micros())
+                    .sum::<u64>()
+            };
+            cancellation
+                .set_running_calls(list_executors().map(|it| it.get_abort_handle()).collect())?;
+            let initial_cpu_micros = sum_cpu_micros();
+            let executor = &executors[0].1;
             let call = AssertUnwindSafe(|| match input {
                 JobInput::Scenario(scenario) => call_executor(
                     executor,
@@ -280,21 +311,29 @@ impl SlotThread {
                     PlanSource::Seed(scenario, seed),
                 ),
                 JobInput::QueueTask(task) => run_queue_task(&mut executor.lock_executor(), task),
+                JobInput::Gate(input, data) => GateJob {
+                    job,
+                    input,
+                    data,
+                    executors: &executors,
+                    host: &shrink_host,
+                    purpose_times: &self.purpose_times,
+                }
+                .run_task(),
             });
             let result = catch_unwind(call);
-            let cpu_micros = executor.lock_executor().get_total_cpu_micros();
-            self.runner_cpu_micros += cpu_micros.saturating_sub(initial_cpu_micros);
+            self.runner_cpu_micros += sum_cpu_micros().saturating_sub(initial_cpu_micros);
             // An aborted executor refuses all later calls.
             cancellation
-                .set_running_call(None)
-                .inspect_err(|_| self.executor = None)?;
+                .set_running_calls(Vec::new())
+                .inspect_err(|_| self.end_executors(&job.builds))?;
             message = match result {
                 Ok(Ok(outcome)) => return Ok(outcome),
                 // An engine whose runtime no longer starts rejects every input, so a new runner
                 // must pass its self-test and agree.
                 Ok(Err(ExecutorError::InvalidInput(message))) => {
                     if std::mem::replace(&mut was_rejected, true) {
-                        return Ok(reject_input(job.task, message));
+                        return Ok(reject_input(job, message));
                     }
                     message
                 }
@@ -308,22 +347,42 @@ impl SlotThread {
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "the executor panicked; the worker's log has the location".to_owned(),
             };
-            self.executor = None;
+            self.end_executors(&job.builds);
         }
-        self.get_executor(job, build)?;
+        self.start_executors(job, &resources.builds)?;
         Ok(create_killed_attempt(message))
     }
 
-    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&SharedExecutor, BuildError> {
-        let started = match self.executor.take() {
-            Some(started) => started,
-            None => {
-                let executor = start_executor(build, &job.spec.environment)?;
-                self.runner_cpu_micros += executor.get_total_cpu_micros();
-                (BuildKey::from(&*job.spec), executor.into())
-            }
-        };
-        Ok(&self.executor.insert(started).1)
+    /// Returns one executor for each build of `job`, and ends the least recently used others.
+    fn start_executors(
+        &mut self,
+        job: &Job,
+        builds: &[Build],
+    ) -> Result<Vec<(BuildKey, SharedExecutor)>, BuildError> {
+        // Ending them first leaves their memory to the new ones.
+        let mut spare_count = MAX_EXECUTOR_COUNT.saturating_sub(job.builds.len());
+        self.executors.retain(|(key, _)| {
+            let is_spare = !job.builds.contains(key) && spare_count > 0;
+            spare_count -= usize::from(is_spare);
+            is_spare || job.builds.contains(key)
+        });
+        for (index, (key, build)) in std::iter::zip(&job.builds, builds).enumerate() {
+            let entry = match self.executors.iter().position(|(held, _)| held == key) {
+                Some(position) => self.executors.remove(position),
+                None => {
+                    let executor = start_executor(build, &key.environment)
+                        .inspect_err(|_| self.failed_build = Some(key.clone()))?;
+                    self.runner_cpu_micros += executor.get_total_cpu_micros();
+                    (key.clone(), executor.into())
+                }
+            };
+            self.executors.insert(index, entry);
+        }
+        Ok(self.executors[..builds.len()].to_vec())
+    }
+
+    fn end_executors(&mut self, builds: &[BuildKey]) {
+        self.executors.retain(|(key, _)| !builds.contains(key));
     }
 }
 
@@ -361,11 +420,20 @@ fn call_executor(
 }
 
 /// Input that the build cannot run fails alike on every worker, so it is a result.
-fn reject_input(task: Task, message: String) -> TaskOutcome {
+fn reject_input(job: &Job, message: String) -> TaskOutcome {
+    let task = job.task;
+    let judgement = job
+        .gate_input
+        .as_ref()
+        .and_then(|input| input.judgement.as_ref());
+    if let (Task::Judge { gate, is_thorough }, Some(input)) = (task, judgement) {
+        let outcome = JudgementOutcome::Unjudged(message);
+        return TaskOutcome::Judgement(create_judgement_record(gate, is_thorough, input, outcome));
+    }
     if task == Task::Batch {
         return encode_output(&Err(ExecutorError::InvalidInput(message)));
     }
-    if task.get_kind() == TaskKind::Shrink {
+    if task.get_kind() != TaskKind::Execute {
         return create_killed_attempt(message);
     }
     let reason = HarnessErrorReason::InvalidPlan;

@@ -17,6 +17,7 @@ impl UsageMeter {
             cpu_micros: runner_cpu_micros + end.cpu_micros.saturating_sub(self.0.cpu_micros),
             // The kernel documents that `iowait` may decrease.
             disk_micros: end.disk_micros.saturating_sub(self.0.disk_micros),
+            cpu_parts: Vec::new(),
         }
     }
 }
@@ -29,6 +30,7 @@ fn read_counters() -> JobUsage {
     JobUsage {
         cpu_micros: time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000,
         disk_micros: get_recent_disk_micros(),
+        cpu_parts: Vec::new(),
     }
 }
 

@@ -59,10 +59,12 @@ impl ActivityRecorder {
             purpose: lease.task.get_purpose(),
             status: TaskStatus::Running,
             slot_index: slot_index as u32,
-            seed: (lease.task != Task::Batch).then_some(lease.seeds.first),
+            seed: (!matches!(lease.task, Task::Batch | Task::CheckFiles { .. }))
+                .then_some(lease.seeds.first),
             start_micros: self.get_micros(now),
             duration_micros: 0,
             cpu_micros: None,
+            cpu_parts: Vec::new(),
             disk_micros: 0,
             executions: Vec::new(),
         };
@@ -164,7 +166,8 @@ impl ActivityRecorder {
 }
 
 fn add_output(event: &mut TaskEvent, output: &JobOutput) {
-    let mut has_failed = output.host_error.is_some() || output.campaign_error.is_some();
+    let mut has_failed =
+        output.host_error.is_some() || output.campaign_error.is_some() || output.lacks_input;
     let is_execution = event.purpose.get_phase() == Phase::Execution;
     for (_, outcome) in &output.outcomes {
         let cost = match outcome {
@@ -178,7 +181,10 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
                 peak_memory_bytes: 0,
                 has_result: false,
             },
-            TaskOutcome::Shrink(_) | TaskOutcome::Output(_) => continue,
+            TaskOutcome::Shrink(_)
+            | TaskOutcome::Output(_)
+            | TaskOutcome::FileCheck(_)
+            | TaskOutcome::Judgement(_) => continue,
         };
         if is_execution {
             event.executions.push(cost);
@@ -189,6 +195,7 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
     let execution_micros = event.executions.iter().map(|cost| cost.cpu_micros);
     let execution_micros = execution_micros.fold(0, u64::saturating_add);
     event.cpu_micros = Some(output.usage.cpu_micros.max(execution_micros));
+    event.cpu_parts.clone_from(&output.usage.cpu_parts);
     event.disk_micros = output.usage.disk_micros;
     event.status = if has_failed {
         TaskStatus::Failed

@@ -13,7 +13,8 @@ use crate::build_error::BuildError;
 
 /// Builds without a lease are released, least recently used first, beyond either bound.
 const MAX_BUILD_COUNT: usize = 16;
-const MAX_TOTAL_BYTES: u64 = 2 * MAX_BUILD_BYTES;
+/// A gate's task needs up to three builds.
+const MAX_TOTAL_BYTES: u64 = 3 * MAX_BUILD_BYTES;
 const UNUSED_BUILD_TIMEOUT: Duration = Duration::from_secs(600);
 /// After this long the worker accepts a rejected build again, because the cause may have passed.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(10);

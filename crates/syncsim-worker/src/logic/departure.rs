@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::drain::Drain;
+use super::local_lease::LocalLease;
 use super::state::WorkerLogic;
 
 impl WorkerLogic {
@@ -26,13 +28,18 @@ impl WorkerLogic {
         self.advance_drain(now);
     }
 
-    /// Returns each lease without a running job at once, so that another worker can start it.
+    /// Returns each lease without a running job at once, so that another worker can start it. So it
+    /// does with triage, whose outcomes and progress a drain's signal may have altered.
     pub(super) fn advance_drain(&mut self, now: Instant) {
         let Some(drain) = self.drain else {
             return;
         };
         let is_over = now >= drain.job_deadline;
-        self.remove_leases(|local| is_over || !local.is_running(), now);
+        let is_triage = |local: &LocalLease| local.lease.task.get_kind() != TaskKind::Execute;
+        self.remove_leases(
+            |local| is_over || !local.is_running() || is_triage(local),
+            now,
+        );
         if self.leases.is_empty()
             && self.outbox.is_empty()
             && let Some(drain) = &mut self.drain

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use syncsim_farm::id::SeedRange;
-use syncsim_farm::message::{BuildKey, CampaignSpec, Lease, Payload};
+use syncsim_farm::message::{BuildKey, CampaignSpec, GateTaskInput, Lease, Payload};
 use syncsim_task::HelperMachines;
 
 use crate::backend::JobProgress;
@@ -12,10 +12,12 @@ pub(super) struct LocalLease {
     /// Its seeds are those without a record.
     pub lease: Lease,
     pub input: Option<Payload>,
+    pub gate_input: Option<Arc<GateTaskInput>>,
     pub job_progress: JobProgress,
     pub helpers: HelperMachines,
     pub spec: Arc<CampaignSpec>,
-    pub build_key: BuildKey,
+    /// The distinct builds of its jobs. The campaign's own is the first.
+    pub builds: Vec<BuildKey>,
     pub progress: LeaseProgress,
     /// Whether another job ran at any time during its latest one.
     pub has_run_beside_others: bool,
@@ -50,18 +52,30 @@ pub(super) enum KillHandling {
 }
 
 impl LocalLease {
-    pub fn new(lease: Lease, input: Option<Payload>, spec: Arc<CampaignSpec>) -> Self {
+    /// Returns `None` for the task of a gate without a valid `input`.
+    pub fn new(lease: Lease, mut input: Option<Payload>, spec: Arc<CampaignSpec>) -> Option<Self> {
+        let gate_input: Option<GateTaskInput> = match lease.task.get_kind().get_gate() {
+            Some(_) => Some(input.take()?.decode().ok()?),
+            None => None,
+        };
+        let mut builds = vec![BuildKey::from(&*spec)];
+        for key in gate_input.iter().flat_map(|gate| gate.spec.list_builds()) {
+            if !builds.contains(key) {
+                builds.push(key.clone());
+            }
+        }
         let progress = if lease.is_isolated {
             LeaseProgress::Deferred
         } else {
             LeaseProgress::Runnable
         };
-        Self {
+        Some(Self {
             lease,
             input,
+            gate_input: gate_input.map(Arc::new),
             job_progress: JobProgress::default(),
+            builds,
             helpers: HelperMachines::default(),
-            build_key: BuildKey::from(&*spec),
             spec,
             progress,
             has_run_beside_others: false,
@@ -69,7 +83,7 @@ impl LocalLease {
             is_exclusive: false,
             runs_single_seeds: false,
             min_memory_bytes: 0,
-        }
+        })
     }
 
     pub fn is_running(&self) -> bool {

@@ -53,6 +53,8 @@ pub struct WorkerOptions {
     pub random_seed: u64,
     /// The memory of the worker and all its jobs. Without it, every job is admitted.
     pub memory_bytes: Option<u64>,
+    /// The version of the gates whose tasks the backend runs, or 0 if it runs none.
+    pub triage_version: u32,
     pub drain_trigger: DrainTrigger,
     /// The worker leaves once the farm has had no work for it for this long.
     pub idle_timeout: Option<Duration>,

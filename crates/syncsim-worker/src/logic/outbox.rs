@@ -9,7 +9,10 @@ use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::limits::MAX_NAME_BYTES;
 use syncsim_farm::message::{Lease, Task, TaskIndex};
-use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_farm::record::{
+    AttemptRecord, JudgementOutcome, JudgementRecord, RecordBatch, ResultRecord, ShrinkRecord,
+    ShrinkResult,
+};
 use syncsim_runner::failure::{ShrunkFailure, TRUNCATION_MARKER};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_task::HelperMachines;
@@ -121,6 +124,16 @@ impl Outbox {
                 let output_bytes = output.count_bytes();
                 batch.outputs.push((seed.0 as TaskIndex, output));
                 output_bytes
+            }
+            TaskOutcome::FileCheck(mut record) => {
+                let size_bytes = record.file_checks.count_bytes();
+                record.helper_machines = helper_machines;
+                batch.file_checks.push(record);
+                size_bytes
+            }
+            TaskOutcome::Judgement(mut record) => {
+                record.helper_machines = helper_machines;
+                add_judgement(batch, record)
             }
         };
         open.size_bytes += RECORD_BYTES + text_bytes + helper_bytes;
@@ -268,6 +281,16 @@ fn add_shrink(
         result,
     });
     text_bytes
+}
+
+fn add_judgement(batch: &mut RecordBatch, mut record: JudgementRecord) -> usize {
+    let text_bytes = match &mut record.outcome {
+        JudgementOutcome::Concluded { conclusion, .. } => conclusion.as_str().len(),
+        JudgementOutcome::Unjudged(message) => truncate_text(message, MAX_TEXT_BYTES),
+    };
+    let key_bytes = size_of_val(&record.sample_keys[..]);
+    batch.judgements.push(record);
+    text_bytes + key_bytes
 }
 
 /// A failure that is too large for the farm gets the truncated texts that its result has.

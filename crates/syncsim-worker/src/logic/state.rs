@@ -193,7 +193,6 @@ impl WorkerLogic {
         });
         self.sent_shortage_count = self.memory_shortages.len().min(MAX_HELD_LEASE_COUNT);
         let mut worker = WorkerState {
-            triage_version: 0,
             id: self.id,
             sequence: self.sequence,
             machine: self.options.machine,
@@ -226,6 +225,7 @@ impl WorkerLogic {
             memory_shortages: self.memory_shortages[..self.sent_shortage_count].to_vec(),
             displaceable_job_count: (job_count - short_job_count).saturating_sub(shared_count),
             activity: Some(self.activity.create_activity(now)),
+            triage_version: self.options.triage_version,
         };
         if self.refuses_leases() || self.is_waiting_for_memory {
             worker.prefetch_count = 0;
@@ -333,11 +333,18 @@ impl WorkerLogic {
                     wall_micros: (now - started_at).as_micros() as u64,
                 });
         }
-        let build_key = local.build_key.clone();
-        let campaign = local.lease.campaign;
+        let Lease { id, campaign, .. } = local.lease;
+        for key in &local.builds {
+            self.builds.use_build(key, now);
+        }
+        let build_key = output
+            .failed_build
+            .unwrap_or_else(|| local.builds[0].clone());
         self.record_outcomes(index, output.outcomes, output.has_kernel_kill, now);
-        self.builds.use_build(&build_key, now);
         self.remove_finished_leases(now);
+        if output.lacks_input {
+            self.remove_leases(|local| local.lease.id == id, now);
+        }
         if let Some(reason) = output.campaign_error {
             self.builds.reject_campaign(campaign, reason, now);
             self.remove_leases(|local| local.lease.campaign == campaign, now);
@@ -345,7 +352,7 @@ impl WorkerLogic {
         if let Some(reason) = output.host_error {
             self.builds
                 .set_result(&build_key, Err(BuildError::Restart { reason }), now);
-            self.remove_leases(|local| local.build_key == build_key, now);
+            self.remove_leases(|local| local.builds.contains(&build_key), now);
         }
         self.start_jobs(now);
     }
@@ -396,15 +403,19 @@ impl WorkerLogic {
         let Some(spec) = self.campaigns.get(&lease.campaign).cloned() else {
             return;
         };
-        let build_key = BuildKey::from(&*spec);
-        if lease.seeds.count == 0
-            || self.has_lease(lease.id)
-            || !self.builds.use_build(&build_key, now)
-        {
+        let local = LocalLease::new(lease, input, spec).filter(|local| {
+            local.lease.seeds.count > 0
+                && !self.has_lease(local.lease.id)
+                && local
+                    .builds
+                    .iter()
+                    .all(|key| self.builds.use_build(key, now))
+        });
+        let Some(local) = local else {
             self.has_urgent_update = true;
             return;
-        }
-        self.leases.push(LocalLease::new(lease, input, spec));
+        };
+        self.leases.push(local);
         self.has_urgent_update |= self.find_next_isolated_lease().is_some();
     }
 
@@ -494,7 +505,7 @@ impl WorkerLogic {
             // Prefer the slot whose executor has this build, then one without an executor.
             let Some((slot_index, slot)) = idle_slots.min_by_key(|(slot_index, slot)| {
                 (
-                    slot.build_key.as_ref() != Some(&local.build_key),
+                    slot.build_key.as_ref() != local.builds.first(),
                     *slot_index >= job_count,
                     slot.build_key.is_some(),
                 )
@@ -507,7 +518,7 @@ impl WorkerLogic {
             }
             *slot = Slot {
                 busy_since: Some(now),
-                build_key: Some(local.build_key.clone()),
+                build_key: local.builds.first().cloned(),
             };
             local.progress = LeaseProgress::Running { slot_index };
             self.activity.start_task(slot_index, &local.lease, now);
@@ -519,11 +530,14 @@ impl WorkerLogic {
             let spec = local.spec.clone();
             self.commands.push(Command::RunJob(Job {
                 slot_index,
+                campaign: local.lease.campaign,
                 spec,
+                builds: local.builds.clone(),
                 task: local.lease.task,
                 seeds: local.select_job_seeds(),
                 limits,
                 input: local.input.clone(),
+                gate_input: local.gate_input.clone(),
                 progress: local.job_progress.clone(),
                 machine: self.options.machine,
                 owner: QueueOwner {
@@ -538,7 +552,7 @@ impl WorkerLogic {
     /// Runs only when a request is created, so the leader never grants on the basis of a build or
     /// specification that is gone.
     fn evict_unused(&mut self, now: Instant) {
-        let has_lease = |key: &BuildKey| self.leases.iter().any(|local| local.build_key == *key);
+        let has_lease = |key: &BuildKey| self.leases.iter().any(|local| local.builds.contains(key));
         let evicted = self.builds.evict_builds(has_lease, now);
         self.commands
             .extend(evicted.into_iter().map(Command::ReleaseBuild));

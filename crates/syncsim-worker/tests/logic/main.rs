@@ -1,6 +1,7 @@
 //! The worker's logic against a leader that each test plays, under paused time.
 
 mod departure;
+mod gates;
 mod memory;
 
 use std::sync::{Arc, Mutex};
@@ -26,6 +27,7 @@ const ENDLESS_SEED: u64 = 100;
 const TIMEOUT_SEED: u64 = 200;
 const VERBOSE_SEED: u64 = 300;
 const HOST_ERROR_SEED: u64 = 400;
+const MISSING_INPUT_SEED: u64 = 401;
 const KILLED_SEED: u64 = 500;
 const KERNEL_KILLED_SEED: u64 = 501;
 /// It is killed only if another job is running.
@@ -94,6 +96,13 @@ impl Backend for FakeBackend {
                 HOST_ERROR_SEED => {
                     return JobOutput {
                         host_error: Some("disk full".into()),
+                        failed_build: job.builds.get(1).cloned(),
+                        ..JobOutput::default()
+                    };
+                }
+                MISSING_INPUT_SEED => {
+                    return JobOutput {
+                        lacks_input: true,
                         ..JobOutput::default()
                     };
                 }

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
-use syncsim_farm::id::{CampaignId, Digest, ExecutionId, MachineId, SeedRange, WorkerId};
+use syncsim_farm::id::{
+    CampaignId, Digest, ExecutionId, GateIndex, MachineId, SeedRange, WorkerId,
+};
 use syncsim_farm::message::*;
-use syncsim_farm::record::AttemptRecord;
+use syncsim_farm::record::{AttemptRecord, TaskKind};
 use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 use tokio::time::Instant;
 
@@ -19,6 +22,8 @@ pub const MANY_SEEDS: SeedRange = SeedRange {
     first: Seed(0),
     count: 1_000_000,
 };
+
+pub const TRIAGE_VERSION: u32 = 7;
 
 pub struct Fixture {
     pub scheduler: Scheduler,
@@ -42,6 +47,7 @@ pub fn create_worker(number: u64) -> WorkerState {
         job_count: 1,
         peer_address: Some(format!("worker-{number}:1")),
         protocol_version: ProtocolVersion::CURRENT,
+        triage_version: TRIAGE_VERSION,
         ..WorkerState::default()
     }
 }
@@ -132,6 +138,50 @@ impl Fixture {
                 has_coverage: false,
                 attempts: AttemptCounts::default(),
             },
+        });
+    }
+
+    pub fn add_failure(&mut self, campaign: CampaignId, seed: u64, kind: &str) {
+        let seed = Seed(seed);
+        let task = PendingShrink {
+            is_hang: false,
+            oracle: Oracle::Model,
+            kind: kind.to_owned(),
+            attempts: AttemptCounts::default(),
+        };
+        self.decide_seed(campaign, seed);
+        self.apply_event(SchedulerEvent::ShrinkPending {
+            campaign,
+            seed,
+            task,
+        });
+    }
+
+    pub fn add_gate(&mut self, campaign: CampaignId, gate: GateIndex, builds: &[&str]) {
+        let environment = &self.definitions[&campaign].spec.environment;
+        let describe_build = |build: &&str| {
+            (
+                BuildManifest::from_content(build.as_bytes()),
+                environment.clone(),
+            )
+        };
+        let definition = Box::new(GateDefinition {
+            triage_version: TRIAGE_VERSION,
+            builds: builds.iter().map(describe_build).collect(),
+        });
+        self.apply_event(SchedulerEvent::GateAdded {
+            campaign,
+            gate,
+            definition,
+        });
+    }
+
+    pub fn add_gate_task(&mut self, campaign: CampaignId, kind: TaskKind, seed: Seed) {
+        self.apply_event(SchedulerEvent::GateTaskPending {
+            campaign,
+            kind,
+            seed,
+            attempts: AttemptCounts::default(),
         });
     }
 

@@ -30,6 +30,7 @@ fn report_peak(fixture: &mut Fixture, campaign: CampaignId, peak_memory_bytes: u
         start_micros: 0,
         duration_micros: 1,
         cpu_micros: Some(1),
+        cpu_parts: Vec::new(),
         disk_micros: 0,
         executions: vec![ExecutionCost {
             cpu_micros: 1,

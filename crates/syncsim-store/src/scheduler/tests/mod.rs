@@ -1,11 +1,13 @@
 mod confinement;
 mod faults;
 pub(super) mod fixture;
+mod gates;
 mod losses;
 mod machines;
 mod memory;
 mod policy;
 mod priority;
+mod red_night;
 mod rejections;
 mod scale;
 mod sharing;

@@ -1,4 +1,4 @@
-//! Shrink tasks use the job slots that no execution needs.
+//! Shrink tasks use a share of their campaign's job slots, and those that no execution needs.
 
 use std::time::Duration;
 
@@ -14,30 +14,11 @@ use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent, SeedProgres
 
 const EARLY_SHRINK: Task = Task::Shrink { is_early: true };
 
-fn add_failure(fixture: &mut Fixture, campaign: CampaignId, seed: u64, kind: &str) {
-    let seed = Seed(seed);
-    let task = PendingShrink {
-        is_hang: false,
-        oracle: Oracle::Model,
-        kind: kind.to_owned(),
-        attempts: AttemptCounts::default(),
-    };
-    fixture.apply_event(SchedulerEvent::SeedsDecided {
-        campaign,
-        seeds: SeedRange::from_seed(seed),
-    });
-    fixture.apply_event(SchedulerEvent::ShrinkPending {
-        campaign,
-        seed,
-        task,
-    });
-}
-
 /// Adds a campaign of `seed_count` seeds whose last 10 have failed.
 fn add_failing_campaign(fixture: &mut Fixture, seed_count: u64) -> CampaignId {
     let campaign = fixture.add_seeds(seed_count);
     for seed in seed_count - 10..seed_count {
-        add_failure(fixture, campaign, seed, "frequent");
+        fixture.add_failure(campaign, seed, "frequent");
     }
     fixture.advance_time(Duration::from_secs(2));
     campaign
@@ -65,7 +46,7 @@ fn list_tasks(leases: &[Lease]) -> Vec<Task> {
 fn first_failures_of_each_kind_are_shrunk_first_and_only_one_before_the_executions() {
     let mut fixture = Fixture::new();
     let campaign = add_failing_campaign(&mut fixture, 12);
-    add_failure(&mut fixture, campaign, 1, "rare");
+    fixture.add_failure(campaign, 1, "rare");
     let leases = fixture.take_leases(&mut create_large_worker(20));
     let mut expected = vec![EARLY_SHRINK];
     expected.extend([true, false].map(|is_first| Task::Execute { is_first }));
@@ -77,7 +58,7 @@ fn first_failures_of_each_kind_are_shrunk_first_and_only_one_before_the_executio
 
 #[test]
 fn early_shrinks_take_a_bounded_share_of_the_slots_and_keep_it() {
-    for (job_count, expected_count) in [(1, 0), (2, 1), (99, 1), (200, 3)] {
+    for (job_count, expected_count) in [(1, 0), (2, 1), (4, 1), (20, 5)] {
         let mut fixture = Fixture::new();
         add_failing_campaign(&mut fixture, 1_000_000);
         let mut worker = create_large_worker(job_count);
@@ -132,7 +113,7 @@ fn start_last_execution(fixture: &mut Fixture) -> [WorkerState; 2] {
     for worker in &mut workers {
         fixture.take_leases(worker);
     }
-    (1..11).for_each(|seed| add_failure(fixture, campaign, seed, "frequent"));
+    (1..11).for_each(|seed| fixture.add_failure(campaign, seed, "frequent"));
     fixture.advance_time(Duration::from_secs(2));
     fixture.send_request(&mut workers[0]);
     fixture.save_results(&mut workers[1], 1);
@@ -209,7 +190,7 @@ fn hangs_share_the_early_slots() {
     }
     let mut worker = create_large_worker(8);
     fixture.take_leases(&mut worker);
-    assert_eq!(count_shrink_leases(&worker), 1);
+    assert_eq!(count_shrink_leases(&worker), 2);
     assert!(fixture.send_request(&mut worker).is_empty());
 }
 
@@ -220,7 +201,7 @@ fn last_killed_shrink_counts_only_if_no_healthy_machine_is_left() {
         let campaign = fixture.add_seeds(1);
         let mut faulty_worker = create_worker(1);
         fixture.run_round(std::slice::from_mut(&mut faulty_worker));
-        add_failure(&mut fixture, campaign, 0, "kind");
+        fixture.add_failure(campaign, 0, "kind");
         let mut other_worker = create_worker(2);
         fixture.send_request(&mut other_worker);
         let mut batch = RecordBatch::new(campaign, faulty_worker.machine);

@@ -36,7 +36,7 @@ fn create_machines(fast_count: u64, slow_count: u64) -> Vec<Machine> {
     (0..fast_count + slow_count).map(create_machine).collect()
 }
 
-fn report_cpu_time(fixture: &mut Fixture, worker: &WorkerState, cpu_time: Duration) {
+pub fn report_cpu_time(fixture: &mut Fixture, worker: &WorkerState, cpu_time: Duration) {
     let lease = &worker.leases[0].lease;
     let mut batch = RecordBatch::new(lease.campaign, worker.machine);
     batch.cpu_micros = cpu_time.as_micros() as u64;
@@ -111,7 +111,7 @@ fn slow_machines_make_a_campaign_no_slower_than_their_absence() {
 }
 
 /// Adds a campaign of the preset `release`, with its plan sizes.
-fn add_release_campaign(fixture: &mut Fixture, seed_count: u64) -> CampaignId {
+pub fn add_release_campaign(fixture: &mut Fixture, seed_count: u64) -> CampaignId {
     let campaign = fixture.add_seeds(seed_count);
     let mut spec = fixture.definitions[&campaign].spec.clone();
     spec.scenario = Document::from_value(&Scenario::get_preset("release").unwrap());
@@ -121,7 +121,7 @@ fn add_release_campaign(fixture: &mut Fixture, seed_count: u64) -> CampaignId {
 }
 
 /// Like those of Yjs, they follow the deliveries, which the default model presumes to matter little.
-fn compute_durations(seed_count: u64) -> Vec<Duration> {
+pub fn compute_durations(seed_count: u64) -> Vec<Duration> {
     let scenario = Scenario::get_preset("release").unwrap();
     let count_deliveries = |seed| estimate_plan_size(&scenario, Seed(seed)).delivery_count;
     (0..seed_count)

@@ -282,6 +282,7 @@ fn list_running_tasks(activity: &WorkerActivity) -> Vec<(CampaignId, TaskEvent)>
                 .start_micros
                 .saturating_sub(activity.time_micros)
                 .min(0),
+            cpu_parts: Vec::new(),
             executions: Vec::new(),
             ..*task
         };
@@ -304,7 +305,8 @@ fn record_ended_tasks(
 ) {
     for (position, (campaign, task)) in activity.ended_tasks.iter().enumerate() {
         let index = activity.first_task_index.saturating_add(position as u64);
-        if index < worker.next_task_index || task.executions.len() as u64 > MAX_LEASE_SEED_COUNT {
+        let list_length = task.executions.len().max(task.cpu_parts.len());
+        if index < worker.next_task_index || list_length as u64 > MAX_LEASE_SEED_COUNT {
             continue;
         }
         worker.next_task_index = index.saturating_add(1);

@@ -1,0 +1,94 @@
+//! When a campaign's triage gets job slots, and the events that change its tasks.
+//!
+//! While seeds are left, triage has a bounded share of the campaign's job slots, and spends it on
+//! failures of a new symptom or group first. The rest waits for the last seed, and then
+//! goes longest first, so that the fleet ends together (journal/triage-scheduling.md).
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::SeedRange;
+use syncsim_farm::record::TaskKind;
+use tokio::time::Instant;
+
+use super::campaign::Campaign;
+use super::event::{AttemptCounts, PendingShrink};
+use super::task_table::{Exclusion, TaskState};
+
+/// While seeds are left, triage gets one in this many of the campaign's job slots.
+const JOB_COUNT_PER_TRIAGE_SLOT: u64 = 4;
+
+impl Campaign {
+    /// Returns how many of `job_count` slots may do triage although executions wait. None may once
+    /// every seed has started, because the last verdict would then wait for such a task.
+    pub fn count_triage_slots(&self, job_count: u64) -> u64 {
+        if self.untouched.count_indexes() == 0 {
+            return 0;
+        }
+        (job_count / 2).min(job_count.div_ceil(JOB_COUNT_PER_TRIAGE_SLOT))
+    }
+
+    /// Returns whether triage precedes the next execution. The campaign may have only a part of the
+    /// `job_count` slots that have its build, so its own leases bound the share too.
+    pub fn is_triage_due(&self, job_count: u64) -> bool {
+        let lease_count = self.triage.lease_count;
+        lease_count < self.count_triage_slots(job_count)
+            && lease_count * JOB_COUNT_PER_TRIAGE_SLOT <= self.lease_count
+    }
+
+    pub fn set_shrink_pending(&mut self, seed: Seed, shrink: PendingShrink, now: Instant) {
+        let indexes = self.get_indexes(SeedRange::from_seed(seed));
+        if self
+            .get_table(TaskKind::Shrink)
+            .get_task(indexes.start)
+            .is_none()
+        {
+            let mut state = TaskState::new(1);
+            state.class.is_urgent = self.triage.add_failure(shrink.oracle, shrink.kind);
+            self.get_table(TaskKind::Shrink)
+                .insert_tasks(indexes.clone(), state);
+        }
+        let table = self.get_table(TaskKind::Shrink);
+        table.update_tasks(indexes, Exclusion::default(), now, |task| {
+            task.class.attempts = shrink.attempts;
+            task.class.is_hang = shrink.is_hang;
+        });
+    }
+
+    pub fn set_gate_task_pending(
+        &mut self,
+        kind: TaskKind,
+        seed: Seed,
+        attempts: AttemptCounts,
+        now: Instant,
+    ) {
+        if self.triage.find_gate(kind).is_none() {
+            return;
+        }
+        let indexes = self.get_indexes(SeedRange::from_seed(seed));
+        let mut state = TaskState::new(1);
+        state.class.is_urgent = self.triage.is_novel(seed);
+        let table = self.get_table(kind);
+        if table.get_task(indexes.start).is_none() {
+            table.insert_tasks(indexes.clone(), state);
+        }
+        table.update_tasks(indexes, Exclusion::default(), now, |task| {
+            task.class.attempts = attempts;
+        });
+    }
+
+    pub fn end_triage_task(&mut self, kind: TaskKind, seed: Seed) {
+        let indexes = self.get_indexes(SeedRange::from_seed(seed));
+        if let Some(table) = self.triage.tables.get_mut(&kind) {
+            table.remove_tasks(indexes);
+        }
+    }
+
+    /// Puts the longest seeds first in the queue of `kind`, once no seed is left to start.
+    pub fn order_triage_queue(&mut self, kind: TaskKind) {
+        if self.untouched.count_indexes() == 0
+            && let Some(costs) = &self.costs
+            && let Some(table) = self.triage.tables.get_mut(&kind)
+        {
+            table.sort_queue(|index| costs.predict_cost(index).unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A night in which a third of the seeds fail, on workers whose tasks take time.
+
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::{CampaignId, GateIndex, LeaseId};
+use syncsim_farm::message::{Lease, WorkerState};
+use syncsim_farm::record::TaskKind;
+use tokio::time::Instant;
+
+use super::fixture::{Fixture, create_worker};
+use super::tail::{add_release_campaign, compute_durations, report_cpu_time};
+use crate::scheduler::SchedulerEvent;
+
+const STEP: Duration = Duration::from_millis(500);
+const GATE: GateIndex = GateIndex(0);
+
+/// Each time is a multiple of the limit, which is the total work divided by the job slots.
+#[derive(Debug)]
+struct NightReport {
+    verdict_time: f64,
+    total_time: f64,
+    /// The parts of the failures that have a verdict, are shrunk and are judged, after a quarter of `total_time`.
+    early_shares: [f64; 3],
+    /// The predicted time left after a quarter of `total_time`, divided by the true one.
+    time_left_ratio: f64,
+}
+
+struct Night {
+    fixture: Fixture,
+    campaign: CampaignId,
+    durations: Vec<Duration>,
+    /// In the order of `early_shares`.
+    failure_counts: [u64; 3],
+}
+
+fn is_failing(seed: Seed) -> bool {
+    seed.0.is_multiple_of(3)
+}
+
+impl Night {
+    fn compute_duration(&self, kind: TaskKind, seed: Seed) -> Duration {
+        let factor = if kind == TaskKind::Judge(GATE) { 5 } else { 1 };
+        self.durations[seed.0 as usize] * factor
+    }
+
+    /// Ends the first task of the worker's lease, and sends the events that the store would.
+    fn end_task(&mut self, worker: &mut WorkerState, duration: Duration) {
+        let Lease { task, seeds, .. } = worker.leases[0].lease;
+        let (campaign, seed, kind) = (self.campaign, seeds.first, task.get_kind());
+        let fixture = &mut self.fixture;
+        if kind == TaskKind::Execute {
+            fixture.execution_duration = duration;
+            report_cpu_time(fixture, worker, duration);
+            fixture.save_results(worker, 1);
+            if is_failing(seed) && fixture.results[&(campaign, seed)].len() == 2 {
+                fixture.add_failure(campaign, seed.0, "kind");
+                self.failure_counts[0] += 1;
+            }
+            return;
+        }
+        worker.leases.clear();
+        if kind == TaskKind::Shrink {
+            fixture.apply_event(SchedulerEvent::ShrinkEnded { campaign, seed });
+            fixture.add_gate_task(campaign, TaskKind::Judge(GATE), seed);
+            self.failure_counts[1] += 1;
+        } else {
+            fixture.apply_event(SchedulerEvent::GateTaskEnded {
+                campaign,
+                kind,
+                seed,
+            });
+            self.failure_counts[2] += 1;
+        }
+    }
+}
+
+fn run_night(worker_count: u64, seed_count: u64) -> NightReport {
+    let mut fixture = Fixture::new();
+    let campaign = add_release_campaign(&mut fixture, seed_count);
+    fixture.add_gate(campaign, GATE, &["baseline"]);
+    let start = fixture.now;
+    let mut night = Night {
+        fixture,
+        campaign,
+        durations: compute_durations(seed_count),
+        failure_counts: [0; 3],
+    };
+    let create_slot = |number| (create_worker(number), None::<(LeaseId, Instant)>);
+    let mut slots = Vec::from_iter((0..worker_count).map(create_slot));
+    let failure_count = seed_count.div_ceil(3);
+    let mut steps = Vec::new();
+    let mut verdict_time = Duration::ZERO;
+    while night.failure_counts[2] < failure_count {
+        let now = night.fixture.now;
+        for (worker, job) in &mut slots {
+            if let Some((_, started_at)) = *job {
+                let Lease { task, seeds, .. } = worker.leases[0].lease;
+                let duration = night.compute_duration(task.get_kind(), seeds.first);
+                if now + STEP / 2 >= started_at + duration {
+                    night.end_task(worker, duration);
+                    *job = None;
+                }
+            }
+            night.fixture.take_leases(worker);
+            let id = worker.leases.first().map(|held| held.lease.id);
+            if id != job.map(|(id, _)| id) {
+                *job = id.map(|id| (id, now));
+            }
+        }
+        if night.fixture.count_pending_seeds() > 0 {
+            verdict_time = now + STEP - start;
+        }
+        let time_left = night.fixture.scheduler.estimate_time_left(campaign, now);
+        steps.push((night.failure_counts, time_left));
+        night.fixture.advance_time(STEP);
+    }
+    let compute_work =
+        |seed: Seed| night.durations[seed.0 as usize] * if is_failing(seed) { 8 } else { 2 };
+    let work: Duration = (0..seed_count).map(Seed).map(compute_work).sum();
+    let limit = work / worker_count as u32;
+    let total_time = night.fixture.now - start;
+    let (counts, time_left) = steps[steps.len() / 4];
+    NightReport {
+        verdict_time: verdict_time.div_duration_f64(limit),
+        total_time: total_time.div_duration_f64(limit),
+        early_shares: counts.map(|count| count as f64 / failure_count as f64),
+        time_left_ratio: time_left.unwrap().div_duration_f64(total_time * 3 / 4),
+    }
+}
+
+#[test]
+fn red_night_shrinks_failures_from_its_start_and_has_no_long_tail() {
+    let report = run_night(100, 5_000);
+    // That is four failures of a bug in 1 seed of 1,000, if the night has 50,000.
+    let [_, shrunk_share, _] = report.early_shares;
+    assert!(shrunk_share >= 0.08, "{report:?}");
+    assert!(report.verdict_time <= 0.75, "{report:?}");
+    assert!(report.total_time <= 1.1, "{report:?}");
+    assert!((0.5..=2.0).contains(&report.time_left_ratio), "{report:?}");
+}
+
+#[test]
+fn short_night_ends_with_the_triage_of_its_longest_seed() {
+    // Its execution, shrink and judgement take 1.90 times the limit.
+    let report = run_night(100, 1_000);
+    assert!(report.total_time <= 2.0, "{report:?}");
+}

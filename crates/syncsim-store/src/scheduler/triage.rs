@@ -1,0 +1,140 @@
+//! The tasks that follow a campaign's failing verdicts, and the order in which they get leases.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+use syncsim_farm::id::GateIndex;
+use syncsim_farm::record::{ShrinkRecord, ShrinkResult, TaskKind};
+use syncsim_runner::failure::FailureGroupKey;
+
+use super::gate::Gate;
+use super::task_table::TaskTable;
+
+/// How many failures of each symptom are shrunk first, and how many of each group are judged first.
+const URGENT_FAILURE_COUNT: u64 = 3;
+/// The failures of further groups are not judged first. An engine chooses the groups' kinds.
+const MAX_GROUP_COUNT: usize = 1024;
+
+/// A table from which the next lease may come.
+#[derive(Clone, Copy)]
+pub(super) struct TaskSource {
+    pub kind: TaskKind,
+    pub is_urgent_only: bool,
+}
+
+impl From<TaskKind> for TaskSource {
+    fn from(kind: TaskKind) -> Self {
+        Self {
+            kind,
+            is_urgent_only: false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Triage {
+    pub gates: BTreeMap<GateIndex, Arc<Gate>>,
+    /// A table is created by its first use.
+    pub tables: BTreeMap<TaskKind, TaskTable>,
+    pub lease_count: u64,
+    /// The shrink tasks that this leader has seen.
+    pub failure_count: u64,
+    failure_counts: BTreeMap<(Oracle, String), u64>,
+    /// The number of `novel_seeds` in each group of shrunk failures.
+    group_counts: BTreeMap<FailureGroupKey, u64>,
+    /// The first seeds of each group that this leader has seen.
+    novel_seeds: BTreeSet<Seed>,
+}
+
+fn list_gate_kinds(gate: GateIndex) -> [TaskKind; 3] {
+    [
+        TaskKind::CheckFiles(gate),
+        TaskKind::Judge(gate),
+        TaskKind::JudgeThoroughly(gate),
+    ]
+}
+
+impl Triage {
+    pub fn count_tasks(&self, kind: TaskKind) -> u64 {
+        self.tables.get(&kind).map_or(0, TaskTable::count_tasks)
+    }
+
+    pub fn count_queued(&self, kind: TaskKind) -> u64 {
+        self.tables.get(&kind).map_or(0, TaskTable::count_queued)
+    }
+
+    pub fn count_all_queued(&self) -> u64 {
+        self.tables.values().map(TaskTable::count_queued).sum()
+    }
+
+    pub fn count_queued_gate_tasks(&self, gate: GateIndex) -> u64 {
+        let counts = list_gate_kinds(gate).map(|kind| self.count_queued(kind));
+        counts.iter().sum()
+    }
+
+    /// Returns the gate whose builds a task of `kind` needs.
+    pub fn find_gate(&self, kind: TaskKind) -> Option<&Arc<Gate>> {
+        self.gates.get(&kind.get_gate()?)
+    }
+
+    /// Must precede the event that makes the seed's judgement pending.
+    pub fn observe_shrink(&mut self, record: &ShrinkRecord) {
+        let ShrinkResult::Shrunk { group, .. } = &record.result else {
+            return;
+        };
+        if self.group_counts.len() < MAX_GROUP_COUNT && !self.group_counts.contains_key(group) {
+            self.group_counts.insert(group.clone(), 0);
+        }
+        if let Some(count @ ..URGENT_FAILURE_COUNT) = self.group_counts.get_mut(group) {
+            *count += u64::from(self.novel_seeds.insert(record.seed));
+        }
+    }
+
+    /// Counts a new shrink task, and returns whether it is one of the first with its symptom.
+    pub fn add_failure(&mut self, oracle: Oracle, kind: String) -> bool {
+        let failure_count = self.failure_counts.entry((oracle, kind)).or_default();
+        *failure_count += 1;
+        self.failure_count += 1;
+        *failure_count <= URGENT_FAILURE_COUNT
+    }
+
+    pub fn is_novel(&self, seed: Seed) -> bool {
+        self.novel_seeds.contains(&seed)
+    }
+
+    pub fn remove_gate(&mut self, gate: GateIndex) -> Option<Arc<Gate>> {
+        self.tables.retain(|kind, _| kind.get_gate() != Some(gate));
+        self.gates.remove(&gate)
+    }
+
+    /// Returns the tables with queued tasks, in their order of service.
+    pub fn list_task_sources(&self) -> Vec<TaskSource> {
+        let mut sources = Vec::new();
+        for (&kind, _) in self
+            .tables
+            .iter()
+            .filter(|(_, table)| table.count_queued() > 0)
+        {
+            sources.push(TaskSource::from(kind));
+            if matches!(kind, TaskKind::Shrink | TaskKind::Judge(_)) {
+                sources.push(TaskSource {
+                    kind,
+                    is_urgent_only: true,
+                });
+            }
+        }
+        sources.sort_by_key(|source| match source.kind {
+            // Every judgement of its gate waits for it.
+            TaskKind::CheckFiles(_) => 0,
+            // These are few, and the longest tasks of a campaign.
+            TaskKind::JudgeThoroughly(_) => 1,
+            _ if source.is_urgent_only => 2,
+            // A shrink is cheap, shows whether its failure is novel, and has a judgement to follow.
+            TaskKind::Shrink | TaskKind::Execute => 3,
+            TaskKind::Judge(_) => 4,
+        });
+        sources
+    }
+}
