@@ -155,6 +155,10 @@ pub fn replace_campaign_ids(request: &mut Request, campaigns: &[CampaignId]) {
         | Request::ListFailures { campaign, .. }
         | Request::ListMachines { campaign, .. }
         | Request::ListRevisions { campaign, .. }
+        | Request::AddGate { campaign, .. }
+        | Request::GetGate { campaign, .. }
+        | Request::GetGateData { campaign, .. }
+        | Request::ListJudgements { campaign, .. }
         | Request::SaveConclusions { campaign, .. }
         | Request::ListConclusions { campaign, .. } => replace_id(campaign),
         _ => {}

@@ -87,6 +87,21 @@ pub struct JudgementInput {
     pub shrunk_failure: Document,
 }
 
+impl JudgementInput {
+    pub fn compute_token(
+        file_checks: Digest,
+        result: &ResultRecord,
+        shrunk_failure: &Document,
+    ) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&file_checks.0);
+        // The trace hash identifies the failure, whichever execution has reported it.
+        hasher.update(&result.trace_hash.0.to_le_bytes());
+        hasher.update(shrunk_failure.as_str().as_bytes());
+        Digest(hasher.finalize().into())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GateState {

@@ -8,7 +8,8 @@ use syncsim_farm::document::Document;
 use syncsim_farm::id::{CampaignId, Digest, ExecutionId, GateIndex};
 use syncsim_farm::limits::{MAX_PAYLOAD_BYTES, MAX_SAMPLE_COUNT};
 use syncsim_farm::message::{
-    BuildKey, CampaignState, FarmError, GateSpec, GateState, GateSubmission, Payload, Request,
+    BuildKey, CampaignState, FarmError, GateSpec, GateState, GateSubmission, JudgementInput,
+    Payload, Request,
 };
 use syncsim_farm::record::{
     ConclusionClass, FileCheckRecord, JudgementOutcome, JudgementRecord, ShrinkRecord, ShrinkResult,
@@ -54,20 +55,17 @@ async fn save_shrunk_failures(farm: &TestFarm, campaign: CampaignId, seed_count:
         .await;
 }
 
-/// A worker gets the token with its lease. This repeats the store's formula, to judge without leases.
 fn create_judgement(seed: u64) -> JudgementRecord {
-    let trace_hash = create_failure(seed, 0).trace_hash.0.to_le_bytes();
-    let content = [
-        &Digest::from_content(FILE_CHECKS).0[..],
-        &trace_hash,
-        b"null",
-    ]
-    .concat();
+    let file_checks = Digest::from_content(FILE_CHECKS);
     JudgementRecord {
         gate: GATE,
         seed: Seed(seed),
         is_thorough: false,
-        token: Digest::from_content(&content),
+        token: JudgementInput::compute_token(
+            file_checks,
+            &create_failure(seed, 0),
+            &Document::from_value(&()),
+        ),
         outcome: JudgementOutcome::Concluded {
             class: ConclusionClass::Known,
             conclusion: Document::from_value(&seed),

@@ -5,10 +5,10 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
-use syncsim_farm::id::{CampaignId, Digest, ExecutionId, MachineId, SeedRange};
+use syncsim_farm::id::{CampaignId, Digest, ExecutionId, GateIndex, MachineId, SeedRange};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::*;
-use syncsim_farm::record::{RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_farm::record::*;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::protocol::encode_value;
@@ -37,7 +37,9 @@ pub fn check_postcard(input: &[u8]) {
 
 /// The input or output of a task. Other targets have the JSON of its plan, scenario and failure.
 pub fn check_payload(input: &[u8]) {
-    _ = Payload(input.to_vec().into()).decode::<serde::de::IgnoredAny>();
+    let payload = Payload(input.to_vec().into());
+    _ = payload.decode::<serde::de::IgnoredAny>();
+    _ = payload.decode::<GateTaskInput>();
 }
 
 pub fn list_payloads() -> Vec<Vec<u8>> {
@@ -59,7 +61,11 @@ fn check_request(request: Request) {
         Request::CommitBuild(manifest) => drop(manifest.validate()),
         Request::CommitBlobList(list) => drop(list.validate()),
         Request::ExchangeTasks(request) => drop(request.validate()),
-        Request::SubmitCampaign { spec, .. } => check_spec(&spec),
+        Request::SubmitCampaign { spec, gate, .. } => {
+            check_spec(&spec);
+            _ = gate.map(|gate| gate.validate());
+        }
+        Request::AddGate { gate, .. } => drop(gate.validate()),
         _ => {}
     }
 }
@@ -103,7 +109,7 @@ fn check_spec(spec: &CampaignSpec) {
 }
 
 pub fn list_json_inputs() -> Vec<Vec<u8>> {
-    let requests = [list_requests(), list_version_3_requests().concat()].concat();
+    let requests = [list_requests(), list_request_sequences().concat()].concat();
     let replies = list_replies();
     let requests = requests.iter().map(samples::encode_json);
     requests
@@ -112,7 +118,7 @@ pub fn list_json_inputs() -> Vec<Vec<u8>> {
 }
 
 pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
-    let requests = [list_requests(), list_version_3_requests().concat()].concat();
+    let requests = [list_requests(), list_request_sequences().concat()].concat();
     let replies = list_replies();
     requests
         .iter()
@@ -140,7 +146,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::CommitBuild(manifest),
         Request::SubmitCampaign {
             idempotency_key: "key".into(),
-gate: None,
+            gate: None,
             spec: Box::new(CampaignSpec {
                 build,
                 ..create_spec()
@@ -163,11 +169,12 @@ gate: None,
 }
 
 /// After those of [`list_requests`], a store accepts each of these sequences.
-pub fn list_version_3_requests() -> [Vec<Request>; 3] {
+pub fn list_request_sequences() -> [Vec<Request>; 4] {
     [
         list_blob_requests(),
         list_task_requests(),
         list_revision_requests(),
+        list_gate_requests(),
     ]
 }
 
@@ -277,6 +284,88 @@ fn list_revision_requests() -> Vec<Request> {
     ]
 }
 
+/// A later gate gets its file check and both judgements of a seed, which a discard then repeats.
+fn list_gate_requests() -> Vec<Request> {
+    let campaign = CampaignId(1);
+    let gate = GateIndex(0);
+    let data = Payload(b"data"[..].into());
+    let digest = Digest::from_content(&data.0);
+    let submission = GateSubmission {
+        spec: GateSpec {
+            inputs: digest,
+            triage_version: 1,
+            baseline: Some(BuildKey {
+                digest: BuildManifest::from_content(get_build_content()).digest,
+                environment: create_spec().environment,
+            }),
+            fixed_build: None,
+            sample_count: 1,
+        },
+        inputs: data.clone(),
+    };
+    let mut batch = RecordBatch {
+        machine: MachineId::from_name("a"),
+        machine_name: Some("a".into()),
+        ..create_batch()
+    };
+    batch.results[0].execution_id = ExecutionId(1);
+    let seed = batch.results[0].seed;
+    // `remove_documents` gives the shrink this document.
+    let document = Document::from_value(&());
+    let token = JudgementInput::compute_token(digest, &batch.results[0], &document);
+    batch.file_checks.push(FileCheckRecord {
+        gate,
+        file_checks: data,
+        helper_machines: vec![MachineId(1)],
+    });
+    batch.judgements = Vec::from([false, true].map(|is_thorough| JudgementRecord {
+        gate,
+        seed,
+        is_thorough,
+        token,
+        outcome: JudgementOutcome::Concluded {
+            class: ConclusionClass::Known,
+            conclusion: document.clone(),
+        },
+        sample_keys: vec![digest],
+        helper_machines: Vec::new(),
+    }));
+    let worker = WorkerState {
+        job_count: 1,
+        triage_version: 1,
+        ..WorkerState::default()
+    };
+    let add_gate = Request::AddGate {
+        campaign,
+        gate: Box::new(submission),
+    };
+    vec![
+        add_gate.clone(),
+        Request::Exchange(Box::new(ExchangeRequest {
+            batches: vec![batch],
+            worker,
+        })),
+        Request::GetGateData { campaign, digest },
+        Request::ListJudgements {
+            campaign,
+            gate,
+            first: seed,
+        },
+        Request::DiscardResults {
+            idempotency_key: "key".into(),
+            machine: "a".into(),
+        },
+        Request::GetGate {
+            campaign,
+            gate,
+            wait_millis: 1,
+        },
+        Request::CancelCampaign { campaign },
+        add_gate,
+        Request::DeleteCampaign { campaign },
+    ]
+}
+
 fn get_build_content() -> &'static [u8] {
     &samples::FAILURE_FILE.as_bytes()[..256]
 }
@@ -342,7 +431,7 @@ fn create_batch() -> RecordBatch {
         checkpoints: Default::default(),
     });
     batch.shrinks.push(ShrinkRecord {
-helper_machines: Vec::new(),
+        helper_machines: Vec::new(),
         seed: failure.seed,
         execution_id: Default::default(),
         result: ShrinkResult::Shrunk {

@@ -8,7 +8,7 @@ use syncsim_farm::message::{Reply, Request, Response};
 use syncsim_runner::protocol::{decode_value, encode_value};
 use tokio::time::{sleep, timeout};
 
-use super::farm::{list_requests, list_version_3_requests};
+use super::farm::{list_request_sequences, list_requests};
 use crate::framing::{join_frames, split_frames};
 use crate::peer_recording::{Farm, remove_documents, replace_campaign_ids};
 use crate::store_node::{NODE_COUNT, run_in_virtual_time};
@@ -80,6 +80,6 @@ pub fn list_inputs() -> Vec<Vec<u8>> {
     };
     // The scheduler parses the scenario, so one input keeps its documents.
     let whole_input = join_frames(&Vec::from_iter(list_requests().iter().map(encode_value)));
-    let inputs = list_version_3_requests().into_iter().map(create_input);
+    let inputs = list_request_sequences().into_iter().map(create_input);
     inputs.chain([whole_input]).collect()
 }

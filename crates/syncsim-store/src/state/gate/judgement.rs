@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, Digest, GateIndex, MachineId};
 use syncsim_farm::limits::{MAX_JUDGEMENT_BYTES, MAX_SAMPLE_KEY_COUNT};
+use syncsim_farm::message::JudgementInput;
 use syncsim_farm::record::{AttemptRecord, JudgementOutcome, JudgementRecord, TaskKind};
 
 use super::row::{Judgement, JudgementTask, TaskHistory, describe_exhaustion, truncate_reason};
@@ -36,11 +37,7 @@ impl JudgementId {
 fn create_judgement(file_checks: Option<Digest>, detail: &SeedDetail) -> Option<Judgement> {
     let file_checks = file_checks?;
     let (result, shrunk_failure) = detail.find_shrunk_failure()?;
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&file_checks.0);
-    hasher.update(&result.trace_hash.0.to_le_bytes());
-    hasher.update(shrunk_failure.as_str().as_bytes());
-    let token = Digest(hasher.finalize().into());
+    let token = JudgementInput::compute_token(file_checks, result, shrunk_failure);
     Some(Judgement::new(token, file_checks))
 }
 
