@@ -107,6 +107,11 @@ impl Rows {
         Ok(self.read_row(key, |_| ())?.is_some())
     }
 
+    /// Returns the size of a row's value, or 0 if there is no such row.
+    pub(super) fn count_row_bytes(&self, key: &[u8]) -> Result<usize, StoreError> {
+        Ok(self.read_row(key, <[u8]>::len)?.unwrap_or(0))
+    }
+
     pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
         let value = encode_versioned_value(&key, value, self.enabled_version).into_boxed_slice();
         self.record_change(key, Some(value.into()));

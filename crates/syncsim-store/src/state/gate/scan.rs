@@ -15,13 +15,21 @@ use crate::state::seed::SeedDetail;
 use crate::state::transaction::Transaction;
 
 /// One command ends its scan after this many seeds or bytes, so that it does not delay other entries.
-pub(super) const MAX_SCANNED_SEED_COUNT: usize = if cfg!(test) { 3 } else { 512 };
+const MAX_SCANNED_SEED_COUNT: usize = if cfg!(test) { 3 } else { 512 };
 const MAX_SCANNED_BYTES: usize = 4 << 20;
 
 impl Rows {
     pub fn has_gate_scan(&self) -> Result<bool, StoreError> {
         let first = self.get_first::<(CampaignId, GateIndex)>(key::GATE_SCANS)?;
         Ok(first.is_some())
+    }
+
+    fn count_judgement_bytes(
+        &self,
+        campaign: CampaignId,
+        id: JudgementId,
+    ) -> Result<usize, StoreError> {
+        self.count_row_bytes(&id.encode_key(campaign, CampaignData::Judgements))
     }
 }
 
@@ -74,7 +82,11 @@ impl Transaction<'_> {
                 next_scan = Some(GateScan { next_seed, ..scan });
                 return Ok(ControlFlow::Break(()));
             }
-            scanned_bytes += row.value.len();
+            let judgement_id = JudgementId {
+                gate,
+                seed: next_seed,
+            };
+            scanned_bytes += row.value.len() + self.rows.count_judgement_bytes(id, judgement_id)?;
             details.push((next_seed, row.decode()?));
             Ok(ControlFlow::Continue(()))
         })?;
@@ -108,14 +120,21 @@ impl Transaction<'_> {
         }
         let prefix = key::encode_machine_judgements(id, machine);
         let mut judgement_ids = Vec::new();
+        let mut scanned_bytes = 0;
         self.rows.scan(&prefix, &prefix, |row| {
             let (gate, seed) = row.decode()?;
-            judgement_ids.push(JudgementId { gate, seed });
-            Ok(if judgement_ids.len() < MAX_SCANNED_SEED_COUNT {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
+            let judgement_id = JudgementId { gate, seed };
+            scanned_bytes += self.rows.count_judgement_bytes(id, judgement_id)?;
+            judgement_ids.push(judgement_id);
+            Ok(
+                if judgement_ids.len() < MAX_SCANNED_SEED_COUNT
+                    && scanned_bytes <= MAX_SCANNED_BYTES
+                {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                },
+            )
         })?;
         for judgement_id in judgement_ids {
             let key = judgement_id.encode_key(id, CampaignData::Judgements);

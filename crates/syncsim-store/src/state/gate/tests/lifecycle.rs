@@ -172,6 +172,31 @@ fn a_discard_repeats_only_the_tasks_of_its_machine() {
 }
 
 #[test]
+fn one_command_of_a_discard_resets_one_large_conclusion() {
+    let mut fixture = Fixture::new(Some(create_gate("gate")));
+    let seeds = [Seed(66), Seed(69)];
+    fixture.run_tasks(HEALTHY_MACHINE, |kind, seed| {
+        kind != JUDGEMENT.0 || !seeds.contains(&seed)
+    });
+    for seed in seeds {
+        let mut batch = fixture.run_task((JUDGEMENT.0, seed), MachineId(2), Vec::new());
+        batch.judgements[0].outcome = JudgementOutcome::Concluded {
+            class: ConclusionClass::Known,
+            conclusion: Document::from_value(&"a".repeat(MAX_JUDGEMENT_BYTES - 2)),
+        };
+        fixture.save_batch(batch);
+    }
+    fixture.start_discard(MachineId(2));
+    let mut pending_counts = Vec::new();
+    while fixture.rows.has_pending_discard().unwrap() {
+        fixture.apply_operation(Operation::ContinueDiscard);
+        pending_counts.push(fixture.get_status().gates[0].counts.pending_count);
+    }
+    pending_counts.dedup();
+    assert_eq!(pending_counts, [0, 1, 2]);
+}
+
+#[test]
 fn a_campaign_has_a_bounded_number_of_gates() {
     let mut fixture = Fixture::new(None);
     for number in 0..MAX_GATE_COUNT {
