@@ -235,11 +235,8 @@ impl Fixture {
     ) -> RecordBatch {
         let is_faulty = machine == FAULTY_MACHINE || helper_machines.contains(&FAULTY_MACHINE);
         let text = if is_faulty { "wrong" } else { CORRECT_TEXT };
-        let violation = Violation::new(
-            Oracle::Model,
-            &format!("kind{}", seed.0 / 67),
-            String::new(),
-        );
+        let violation =
+            Violation::new(Oracle::Model, format!("kind{}", seed.0 / 67), String::new());
         self.record_count += 1;
         let execution_id = ExecutionId(self.record_count);
         let mut batch = RecordBatch::new(CAMPAIGN, machine);
