@@ -29,6 +29,11 @@ fn main() {
     add_rust_sdk(&mut rust_files, &root, &output_directory);
     write_file_list(&output_directory.join("rust_project.rs"), rust_files);
 
+    let mut app_files = FileList::new();
+    let app_template = crate_directory.join("templates/react-native");
+    add_files(&mut app_files, "", &app_template);
+    write_file_list(&output_directory.join("react_native_project.rs"), app_files);
+
     let mut process_files = FileList::new();
     add_files(
         &mut process_files,

@@ -15,8 +15,18 @@ mkdir -p "$template/.syncsim/sdk"
 cp -r "$sdk"/template/* "$template"
 cp -r "$sdk/src" "$template/.syncsim/sdk"
 
+react_native_projects=("$sdk/test/react-native" adapters/tinybase-expo/app)
+scripts/install-npm-packages "${react_native_projects[@]}"
+# This template needs packages too, which the adapter has.
+app_template=$sdk/target/react-native
+mkdir -p "$app_template/.syncsim/sdk"
+cp -r crates/syncsim-cli/templates/react-native/* "$app_template"
+cp -r "$sdk/src" "$app_template/.syncsim/sdk"
+ln -s "$PWD/adapters/tinybase-expo/app/node_modules" "$app_template"
+projects+=("${react_native_projects[@]}" "$app_template")
+
 sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce*.js)
-prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" "$sdk/template/src" adapters/pouchdb/server/*.js adapters/chromium.js "$sdk/test/isolation/src" tests/known-issues
+prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" "$sdk/template/src" crates/syncsim-cli/templates/react-native/src adapters/pouchdb/server/*.js adapters/chromium.js "$sdk/test/isolation/src" tests/known-issues
 printf '%s\0' "${projects[@]}" | xargs -0 -n 1 -P 4 tsc --project
 eslint --config "$sdk/eslint.config.js" --max-warnings 0 "${sources[@]}"
 

@@ -22,6 +22,7 @@ import { createMissingImportPlugin } from "./missing-imports.js";
 import { defineModuleObjects } from "./module-objects.js";
 import { createPlugin, resolveToFailure, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { bundlePolyfills } from "./polyfills.js";
+import { createPrelude, createReactNativePlugin, REACT_NATIVE_OPTIONS } from "./react-native.js";
 import { readSettings } from "./settings.js";
 import { splitSourceMap } from "./source-map-blocks.js";
 import {
@@ -64,13 +65,15 @@ function createLineTable(code, sourceMap) {
 
 /**
  * Bundles the module `entry` in memory. All code is strict unless there is a `strictModePlugin`.
- * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
+ * @param {Project} project @param {string} fileName @param {string} entry @param {import("./settings.js").Platform} platform
  * @param {import("esbuild").LogLevel} logLevel @param {import("esbuild").Plugin} [strictModePlugin]
  */
 function createBundle(project, fileName, entry, platform, logLevel, strictModePlugin) {
   const directive = strictModePlugin ? "" : '"use strict";';
   const mayRunOnNode =
     platform === "node" || (fileName === "engine.js" && !project.settings.backend);
+  const isApp = platform === "react-native";
+  const prelude = isApp ? createPrelude(project.directory) : "";
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
   return esbuild.build({
     absWorkingDir: project.directory,
@@ -82,23 +85,25 @@ function createBundle(project, fileName, entry, platform, logLevel, strictModePl
     format: "esm",
     // Positions in `error.stack` are then the same under every version of Node.
     target: NODE_TARGET,
-    platform,
+    platform: isApp ? "browser" : platform,
+    ...(isApp && REACT_NATIVE_OPTIONS),
     alias: project.settings.alias,
     external: WS_ADDONS,
     banner: { js: `(async function (syncsimImports, require) { ${directive}` },
     footer: { js: "})" },
-    define: LOCATION_MARKERS,
+    define: { ...LOCATION_MARKERS, ...(isApp && { "process.env.NODE_ENV": '"production"' }) },
     legalComments: "none",
     sourcemap: "external",
     sourcesContent: false,
     logLevel,
     plugins: [
       ...(strictModePlugin ? [strictModePlugin] : []),
+      ...(isApp ? [createReactNativePlugin(project.settings.alias)] : []),
       createPlugin(
         entry,
         project.outputDirectory,
         mayRunOnNode,
-        strictModePlugin ? STRICT_MODE_IMPORTS : "",
+        strictModePlugin ? STRICT_MODE_IMPORTS : prelude,
       ),
       createMissingImportPlugin(resolveToFailure),
     ],
@@ -107,7 +112,7 @@ function createBundle(project, fileName, entry, platform, logLevel, strictModePl
 
 /**
  * Writes the bundle `fileName` of the module `entry`, and returns its entry for bundles.json.
- * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
+ * @param {Project} project @param {string} fileName @param {string} entry @param {import("./settings.js").Platform} platform
  * @param {import("esbuild").LogLevel} logLevel
  */
 async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
@@ -138,7 +143,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     const position = positions.findEntry(line, column);
     const source = "originalSource" in position ? position.originalSource : "";
     return (
-      platform === "browser" && source.includes("node_modules/") && sloppyModules.includes(source)
+      platform !== "node" && source.includes("node_modules/") && sloppyModules.includes(source)
     );
   });
   const file = path.join(project.outputDirectory, fileName);
@@ -187,9 +192,8 @@ async function writeWorkerBundles(project) {
   return bundles;
 }
 
-/** @param {string} directory @param {string} outputDirectory */
-async function bundleProject(directory, outputDirectory) {
-  const settings = readSettings(directory);
+/** @param {string} directory @param {string} outputDirectory @param {import("./settings.js").Settings} settings */
+async function bundleProject(directory, outputDirectory, settings) {
   const assets = new Assets(directory, outputDirectory);
   const project = { directory, outputDirectory, settings, assets };
   const bundles = {
@@ -225,11 +229,12 @@ async function bundleHost(outputDirectory) {
   });
 }
 
-/** Writes the variant of each bundle of a page or a server that processes can share. @param {string} outputDirectory */
-async function writeSharedVariants(outputDirectory) {
-  const files = ["engine.js", BACKEND_BUNDLE, "indexed-db.js"].map((name) =>
-    path.join(outputDirectory, name),
-  );
+/** Writes the variant of each bundle of a page or a server that processes can share.
+ * @param {string} outputDirectory @param {import("./settings.js").Platform} platform */
+async function writeSharedVariants(outputDirectory, platform) {
+  // Each start of an app deletes and replaces globals, so it needs a context of its own.
+  const clientNames = platform === "react-native" ? [] : ["engine.js", "indexed-db.js"];
+  const files = [...clientNames, BACKEND_BUNDLE].map((name) => path.join(outputDirectory, name));
   async function writeVariant(/** @type {string} */ file) {
     const variant = await analyzeInWorker("shared-variant.js", readFileSync(file, "utf8"));
     if (typeof variant === "string") writeFileSync(`${file}.shared`, variant);
@@ -239,11 +244,12 @@ async function writeSharedVariants(outputDirectory) {
 
 try {
   const [projectDirectory = ".", outputDirectory = "."] = process.argv.slice(2);
-  await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory));
+  const settings = readSettings(projectDirectory);
+  await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory), settings);
   await bundleHost(path.resolve(outputDirectory));
   await bundleIndexedDb(path.resolve(outputDirectory), NODE_TARGET);
   await bundlePolyfills(path.resolve(outputDirectory), NODE_TARGET);
-  await writeSharedVariants(path.resolve(outputDirectory));
+  await writeSharedVariants(path.resolve(outputDirectory), settings.platform);
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

@@ -12,7 +12,7 @@ export const WS_ADDONS = ["bufferutil", "utf-8-validate"];
 const ADDON_PATTERN =
   /^(bindings|node-gyp-build.*|(@mapbox\/)?node-pre-gyp)$|\/(build|prebuilds)\/.*\.node$/;
 /** The namespace of generated modules. Stack traces omit their frames. */
-const NAMESPACE = "syncsim";
+export const NAMESPACE = "syncsim";
 
 /** Writes `bytes` to a file of the build, and returns its name. @param {Uint8Array} bytes @param {string} extension @param {string} outputDirectory */
 export function writeContent(bytes, extension, outputDirectory) {

@@ -3,10 +3,13 @@
 import { readFileSync } from "node:fs";
 import path from "node:path";
 
+/** @typedef {import("../src/host/bundle.js").Platform} Platform */
+/** @typedef {{ name?: string, dependencies?: Record<string, string>, syncsim?: Partial<Settings> }} Manifest */
+
 /**
  * @typedef {object} Settings
  * @property {string} entry The module whose default export is the engine.
- * @property {"browser" | "node"} platform The platform of `entry` and of the clients.
+ * @property {Platform} platform The platform of `entry` and of the clients.
  * @property {string} backend The server's own entry point, which is bundled for Node, or "".
  * @property {string[]} files Files and directories that the engine reads at run time.
  * @property {string[]} workers The scripts of workers that no `new URL(path, import.meta.url)` names.
@@ -31,7 +34,10 @@ const isObject = (/** @type {unknown} */ value) =>
 /** @type {Record<keyof Settings, [description: string, isValid: (value: unknown) => boolean]>} */
 const VALID_VALUES = {
   entry: ["a path", (value) => isText(value) && value !== ""],
-  platform: ['"browser" or "node"', (value) => value === "browser" || value === "node"],
+  platform: [
+    '"browser", "node" or "react-native"',
+    (value) => ["browser", "node", "react-native"].some((name) => name === value),
+  ],
   backend: ["a path", isText],
   files: ["an array of paths", isPathList],
   workers: ["an array of paths", isPathList],
@@ -48,13 +54,18 @@ function createValueError(key, value, description) {
   );
 }
 
-/** @param {string} projectDirectory @returns {Settings} */
-export function readSettings(projectDirectory) {
-  const bytes = readFileSync(path.join(projectDirectory, "package.json"));
+/** Reads the package.json in `directory`. @param {string} directory */
+export function readManifest(directory) {
+  const bytes = readFileSync(path.join(directory, "package.json"));
   // The decoder drops a byte order mark, which npm accepts too.
   /** @type {unknown} */
   const manifest = JSON.parse(new TextDecoder().decode(bytes));
-  const { syncsim: settings = {} } = /** @type {{ syncsim?: Partial<Settings> }} */ (manifest);
+  return /** @type {Manifest} */ (manifest);
+}
+
+/** @param {string} projectDirectory @returns {Settings} */
+export function readSettings(projectDirectory) {
+  const { syncsim: settings = {} } = readManifest(projectDirectory);
   if (!isObject(settings)) throw createValueError("syncsim", settings, "an object");
   const unknownKey = Object.keys(settings).find((key) => !Object.hasOwn(DEFAULT_SETTINGS, key));
   if (unknownKey !== undefined) {

@@ -115,6 +115,8 @@ pub struct InitArguments {
 pub enum Language {
     Rust,
     Typescript,
+    /// A TypeScript client on expo-sqlite, NetInfo and `AppState`, with a Node server.
+    ReactNative,
     /// Ordinary Linux executables on tokio, axum and SQLite.
     Process,
 }

@@ -13,6 +13,8 @@ use crate::terminal::{print_line, quote_path};
 const RUST_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/rust_project.rs"));
 const TYPESCRIPT_FILES: &[(&str, &str)] =
     include!(concat!(env!("OUT_DIR"), "/typescript_project.rs"));
+const REACT_NATIVE_FILES: &[(&str, &str)] =
+    include!(concat!(env!("OUT_DIR"), "/react_native_project.rs"));
 const PROCESS_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/process_project.rs"));
 const NAME_PLACEHOLDER: &str = "PROJECT_NAME";
 const SDK_PATH_PREFIX: &str = "vendor/";
@@ -40,6 +42,12 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
     let (files, manifest_name, install_line, test_command) = match language {
         Language::Rust => (RUST_FILES, "Cargo.toml", "", "\n  cargo test"),
         Language::Process => (PROCESS_FILES, "Cargo.toml", "", ""),
+        Language::ReactNative => (
+            REACT_NATIVE_FILES,
+            "package.json",
+            "  npm install\n",
+            "\n  npm test",
+        ),
         Language::Typescript => (
             TYPESCRIPT_FILES,
             "package.json",
@@ -95,7 +103,7 @@ fn update_project_sdk(
 
 /// Returns the directory of the SDK.
 fn write_sdk(directory: &Path, language: Language) -> CliResult<PathBuf> {
-    if let Language::Typescript = language {
+    if let Language::Typescript | Language::ReactNative = language {
         return write_typescript_sdk(directory).map_err(CliError::from_io("write to", directory));
     }
     let sdk_directory = directory.join(SDK_PATH_PREFIX).join("syncsim");

@@ -29,6 +29,7 @@ mod process_host;
 #[cfg(target_os = "linux")]
 mod process_tree;
 mod project;
+mod react_native;
 mod schemas;
 mod stdio_calls;
 mod storage_faults;

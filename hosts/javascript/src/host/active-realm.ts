@@ -35,7 +35,7 @@ export interface RealmServices {
   readonly webCrypto: WebCrypto;
   /** Whether an API that both platforms have behaves as in a browser, and not as in Node. */
   readonly isBrowser: boolean;
-  /** Only a browser keeps cookies. */
+  /** Node keeps no cookies. */
   getCookieJar(): Cookies | undefined;
   createWorkerRealm(bundle: Bundle): RealmServices & { evaluateBundle(): Promise<unknown> };
 }

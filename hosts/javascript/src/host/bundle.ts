@@ -8,7 +8,7 @@ import { BlockSourceMap, type SourceMapBlocks } from "./source-map.js";
 
 import { changeHostObjects, guardHostObject } from "./isolation/host-objects.js";
 
-export type Platform = "browser" | "node";
+export type Platform = "browser" | "node" | "react-native";
 
 /** What the bundler writes to `bundles.json`, by the file name of each bundle. */
 type BundleIndex = Record<string, { platform: Platform; entryPath: string; sources: string[] }>;

@@ -9,15 +9,19 @@ const WRITABLE_BROWSER_GLOBALS =
 
 /** Call it before the variable `name` is evaluated. It ends the execution even if the engine catches. */
 export function checkGlobalRead({ global, isBrowser, runtime }: RealmServices, name: string): void {
+  if (runtime.platform === "react-native") return;
   const api = !Object.hasOwn(global, name) && findPortableGlobal(name, isBrowser);
   if (api) runtime.rejectUnsupported(`\`${name}\``, api.advice);
 }
 
 /** Throws as a strict assignment to the variable `name` does, unless the real platform has that global. */
-export function checkGlobalWrite({ global, isBrowser }: RealmServices, name: string): void {
+export function checkGlobalWrite(
+  { global, isBrowser, runtime }: RealmServices,
+  name: string,
+): void {
   const isDeclared =
     name in global ||
-    isMissingGlobal(name, isBrowser) ||
+    (runtime.platform !== "react-native" && isMissingGlobal(name, isBrowser)) ||
     (isBrowser && WRITABLE_BROWSER_GLOBALS.test(name));
   if (!isDeclared) throw new global.ReferenceError(`${name} is not defined`);
 }

@@ -2,6 +2,7 @@
 
 import { inspect } from "node:util";
 
+import { getEngineBundle } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { findMissingApi, type MissingApi } from "./missing-api.js";
 import type { Failure } from "./protocol.js";
@@ -20,6 +21,12 @@ export class UnsupportedError extends Error {
 }
 
 function findApiOfError(error: Partial<Error>): MissingApi | undefined {
+  // An app has a trap for each global and member that the simulation lacks, so any other is the engine's error.
+  const isLookupError = error.name === "ReferenceError" || error.name === "TypeError";
+  if (isLookupError && getEngineBundle().platform === "react-native") {
+    const [frame] = mapStack(getStack(error));
+    if (frame?.bundle.platform !== "node") return undefined;
+  }
   const readThrowingLine = (): string => {
     const [frame] = mapStack(getStack(error));
     return frame?.bundle.readLine(frame.bundleLine) ?? "";

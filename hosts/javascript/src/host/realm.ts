@@ -7,6 +7,7 @@ import { dirname } from "node:path/posix";
 import type { Script } from "node:vm";
 
 import type { Engine } from "../engine.js";
+import type { Device } from "../react-native/device-interface.js";
 import { type RealmServices, registerRealm } from "./active-realm.js";
 import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
@@ -30,6 +31,7 @@ import { CloseEvent, MessageEvent } from "./network/events.js";
 import { Network, type ProcessIdentity } from "./network/network.js";
 import { createRequire, loadModule } from "./node/modules.js";
 import { createConsole, createProcess } from "./node/process.js";
+import { createDevice } from "./react-native-device.js";
 import type { Runtime } from "./runtime.js";
 import { enterProcess } from "./shared-classes.js";
 import type { SharedContext } from "./sharing/shared-context.js";
@@ -53,6 +55,8 @@ interface BundleImports {
   checkedGlobals: object;
   checkGlobalRead(name: string): void;
   checkAliasUse(value: unknown, members: string[]): void;
+  /** Only a bundle for React Native has it. */
+  device?: Device;
 }
 
 type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
@@ -99,7 +103,7 @@ export class Realm implements RealmServices {
   }
 
   getCookieJar(): CookieJar | undefined {
-    return this.isBrowser ? loadCookieJar().openCookieJar(this) : undefined;
+    return this.runtime.platform === "node" ? undefined : loadCookieJar().openCookieJar(this);
   }
 
   createWorkerRealm(bundle: Bundle): Realm {
@@ -131,6 +135,7 @@ export class Realm implements RealmServices {
       checkGlobalRead: (name) => checkGlobalRead(this, name),
       checkAliasUse: (value, members) => checkAliasUse(this, value, members),
     };
+    if (this.bundle.platform === "react-native") imports.device = createDevice(this);
     await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
     shared?.finishEvaluation();
     return exports;
@@ -148,6 +153,11 @@ export class Realm implements RealmServices {
     if (findBundle(BACKEND_BUNDLE) && engine.startBackend) {
       throw new TypeError(
         "package.json has `syncsim.backend`, so `startBackend` must be an export of that module",
+      );
+    }
+    if (this.bundle.platform === "react-native" && engine.startBackend) {
+      throw new TypeError(
+        "the entry module is bundled for React Native, so `startBackend` must be an export of the module `syncsim.backend` of package.json",
       );
     }
     return engine as Engine;

@@ -62,7 +62,8 @@ export class RunningNode {
     this.#realm = new Realm(this.#runtime, bundle, { node, name, services });
     this.#isTab = this.#realm.isBrowser && Boolean(contract.survivedFaults?.includes("tab"));
     this.#connections = new Connections(this.#runtime);
-    watchMissingApis(this.#realm);
+    // In an app, a global that is absent here is absent on the phone too.
+    if (bundle.platform !== "react-native") watchMissingApis(this.#realm);
     this.#realm.sharedContext?.finishSetup();
     this.#driver = new ClientDriver(this.#realm);
     this.#operations = new OperationRunner(this.#runtime);
@@ -154,6 +155,7 @@ export class RunningNode {
     this.#backgroundDeadlineMicros = this.#runtime.monotonicMicros + remainingMicros;
     const state = this.#getAppState();
     if (this.#realm.isBrowser) loadPage().setAppHidden(this.#realm, state.isBackground);
+    this.#runtime.deviceEvents.emit("app_state_changed", state.isBackground);
     this.#client?.onAppStateChange?.(state);
   }
 

@@ -107,6 +107,7 @@ export class Runtime implements Handler {
   readonly processEvents = new EventEmitter();
   /** What other processes and faults do to the device. */
   readonly deviceEvents = new EventEmitter<{
+    app_state_changed: [isBackground: boolean];
     lock_released: [];
     notification: [payload: Buffer];
     storage_evicted: [];
@@ -296,13 +297,13 @@ export class Runtime implements Handler {
     if (!isPrevented && !hasListener) this.fail(error);
   }
 
-  /** Without a listener, a browser logs `reason`, and a Node process fails. */
+  /** Without a listener, a browser or an app logs `reason`, and a Node process fails. */
   reportRejection(reason: unknown, promise: unknown): void {
     if (isUnsupported(reason)) return this.fail(reason);
     const fields = { reason, promise, error: reason };
     const isPrevented = this.#dispatchGlobalEvent("unhandledrejection", fields);
     if (this.#emitProcessEvent("unhandledRejection", reason, promise) || isPrevented) return;
-    if (this.platform === "browser") return this.writeLog("Uncaught (in promise)", reason);
+    if (this.platform !== "node") return this.writeLog("Uncaught (in promise)", reason);
     if (this.#emitProcessEvent("uncaughtException", reason, "unhandledRejection")) return;
     this.fail(reason);
   }

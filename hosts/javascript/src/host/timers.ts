@@ -97,6 +97,7 @@ export class Timers {
   /** The timers that are due and wait for the next period. */
   readonly #throttledTimeouts = new Set<Timeout>();
   #wakeUp: Timeout | undefined;
+  #isPaused = false;
 
   /** The functions for the global object and for `node:timers`. */
   readonly functions = {
@@ -137,6 +138,12 @@ export class Timers {
   setThrottlingStart(micros: number): void {
     this.#throttlingStartMicros = micros;
     this.#fireThrottledTimers();
+  }
+
+  /** While `isPaused`, the engine's timers that become due wait. */
+  setPaused(isPaused: boolean): void {
+    this.#isPaused = isPaused;
+    if (!isPaused) this.#fireThrottledTimers();
   }
 
   /** Starts a timeout of the host, which reports and traces call `name`. */
@@ -213,6 +220,10 @@ export class Timers {
 
   /** Returns true if `timeout`, which is due, has to wait for `#fireThrottledTimers`. */
   #throttleTimer(timeout: Timeout): boolean {
+    if (this.#isPaused) {
+      this.#throttledTimeouts.add(timeout);
+      return true;
+    }
     const now = this.#runtime.monotonicMicros;
     if (this.#throttledTimeouts.delete(timeout) || now < this.#throttlingStartMicros) return false;
     const delayMicros = THROTTLING_PERIOD_MICROS - (now % THROTTLING_PERIOD_MICROS);

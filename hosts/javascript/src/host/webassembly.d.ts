@@ -2,8 +2,9 @@
 declare const WebAssembly: {
   Module: {
     new (bytes: Uint8Array): object;
-    imports(module: object): { module: string }[];
+    imports(module: object): { module: string; name: string }[];
     exports(module: object): { name: string }[];
   };
+  Memory: new (limits: object) => { buffer: ArrayBuffer; grow(pageCount: number): number };
   Instance: new (module: object, imports?: object) => object;
 };

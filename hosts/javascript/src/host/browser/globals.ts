@@ -96,7 +96,7 @@ export function installBrowserGlobals(realm: RealmServices, isBrowserBundle: boo
     isSecureContext: true,
   });
   defineMembers(realm, global, PAGE_AND_WORKER_GLOBALS);
-  if (realm.isBrowser) installBrowserTimers(realm);
+  if (realm.runtime.platform !== "node") installBrowserTimers(realm);
   if (realm.page !== realm) return;
   Reflect.set(global, "window", global);
   installEventTarget(global, realm.runtime.globalEvents, PAGE_EVENT_TYPES);

@@ -7,7 +7,7 @@ import type { RealmServices } from "../active-realm.js";
 import type { Profile, Tab } from "../browser/profile.js";
 import { loadProfile } from "../lazy-modules.js";
 
-const MAX_CONNECTION_COUNTS = { browser: 6, node: Infinity };
+const MAX_CONNECTION_COUNTS = { browser: 6, node: Infinity, "react-native": 5 };
 
 /** Each key has the limit of its own process as its value. */
 interface OriginState {

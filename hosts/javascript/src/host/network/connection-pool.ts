@@ -1,7 +1,8 @@
 /**
  * The HTTP connections of one process. If a reused connection is reset or closed before the head
  * of the response, Chromium assumes that the server had closed it while it was idle, and sends the
- * request again, whatever its method. One `fetch` can therefore reach a handler twice. Node never resends.
+ * request again, whatever its method. One `fetch` can therefore reach a handler twice. So does OkHttp on Android.
+ * Node never resends.
  */
 
 import type { RealmServices } from "../active-realm.js";
@@ -16,7 +17,7 @@ import {
 import type { BodySource } from "./incoming-body.js";
 import { getPort } from "./network.js";
 
-const IDLE_TIMEOUT_MICROS = { browser: 300_000_000, node: 4_000_000 };
+const IDLE_TIMEOUT_MICROS = { browser: 300_000_000, node: 4_000_000, "react-native": 300_000_000 };
 const RESEND_ERROR_CODES = ["ECONNRESET", "ECONNABORTED", "EPIPE", CLOSED_ERROR_CODE];
 
 interface IdleConnection {
@@ -38,7 +39,7 @@ class ConnectionPool {
   }
 
   sendRequest(request: HttpRequest, listener: ResponseListener): BodySource {
-    const mayResend = this.page.isBrowser && isContent(request.body ?? "");
+    const mayResend = this.page.runtime.platform !== "node" && isContent(request.body ?? "");
     const { origin } = request.url;
     let attempt: BodySource | undefined;
     // Each resend removes an idle connection, so their number is bounded.

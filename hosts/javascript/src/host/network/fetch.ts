@@ -120,7 +120,7 @@ class FetchCall {
   /** Sends the request with `content`, and follows the redirects. */
   async run(content: HttpRequest["body"]): Promise<Response> {
     const { url, method, options } = this.request;
-    const body = this.realm.isBrowser ? content : this.#checkHeaders(content);
+    const body = this.realm.runtime.platform === "node" ? this.#checkHeaders(content) : content;
     if (body === STALLED) return this.#waitForAbort();
     const headers = listRequestHeaders(this.realm, this.request);
     let exchange: HttpRequest = { url, method, headers, body };
@@ -167,7 +167,8 @@ class FetchCall {
   }
 
   #checkHeaderSize({ head, body }: HttpResponse): void {
-    if (this.realm.isBrowser || head.headers.flat().join("").length < MAX_NODE_HEADER_BYTES) return;
+    if (this.realm.runtime.platform !== "node") return;
+    if (head.headers.flat().join("").length < MAX_NODE_HEADER_BYTES) return;
     body.cancel();
     throw this.#convertError(createNodeError("UND_ERR_HEADERS_OVERFLOW", "Headers Overflow Error"));
   }

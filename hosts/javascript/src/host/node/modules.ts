@@ -241,7 +241,8 @@ export function createRequire(realm: RealmServices, origin: unknown): (name: str
   const text = String(origin);
   const directory = dirname(text.startsWith("file:") ? fileURLToPath(text) : text);
   return (name) => {
-    if (isBuiltin(name)) return loadModule(realm, name.replace(/^node:/, ""));
+    const hasBuiltins = realm.bundle.platform !== "react-native";
+    if (hasBuiltins && isBuiltin(name)) return loadModule(realm, name.replace(/^node:/, ""));
     const content = name.endsWith(".json") && readAsset(resolve(directory, name));
     if (content) return realm.global.JSON.parse(content.toString()) as unknown;
     throw createNodeError("MODULE_NOT_FOUND", `Cannot find module '${name}'`);

@@ -95,7 +95,9 @@ function convertSignal(signal: unknown): RequestState["abortSource"] {
 
 function createHeaders(mode: string, inherited: HeaderTable | undefined, init: unknown) {
   const browserGuard = mode === "no-cors" ? "request-no-cors" : "request";
-  const headers = new HeaderTable(getActiveRuntime().platform === "node" ? "none" : browserGuard);
+  const headers = new HeaderTable(
+    getActiveRuntime().platform === "browser" ? browserGuard : "none",
+  );
   if (init !== undefined) headers.appendInit(init);
   else if (inherited) headers.appendAll(inherited.listEntries());
   return headers;

@@ -13,7 +13,7 @@ const caches = { browser: new Map<string, URL>(), node: new Map<string, URL>() }
  * is shared, so it must not be changed or given to the engine.
  */
 export function parseUrl(text: string, platform = getActiveRuntime().platform): URL {
-  const cache = caches[platform];
+  const cache = caches[platform === "browser" ? "browser" : "node"];
   let url = cache.get(text);
   if (url) return url;
   try {
