@@ -225,7 +225,8 @@ pub(crate) fn has_regressed_timings(
         }
         Ok(counts.baseline_count > 0 || counts.current_count == CONCLUSIVE_TIMING_COUNT)
     };
-    let mut search = VariantSearch::with_random_variants(plan, TIMING_COUNT);
+    let mut search = VariantSearch::with_random_variants(plan, TIMING_COUNT)
+        .with_min_count(CONCLUSIVE_TIMING_COUNT.into());
     search.find_variant(executor, BuildRole::Current, violation, is_decided)?;
     Ok(counts.current_count == CONCLUSIVE_TIMING_COUNT && counts.shared_count == 0)
 }

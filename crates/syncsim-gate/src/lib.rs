@@ -11,6 +11,7 @@ mod comparison;
 mod conclusion;
 mod crash_samples;
 mod execution;
+mod inputs;
 mod judgement;
 mod known;
 mod restoration;
@@ -26,6 +27,7 @@ pub use self::conclusion::{
     UndecidedReason,
 };
 pub use self::execution::{BuildRole, GateError, PlanExecutor};
+pub use self::inputs::{FileChecks, GateBuild, GateInputs, GateInputsError, MAX_GATE_INPUTS_BYTES};
 pub use self::judgement::{FailingSeed, Judgement, judge_seed};
 pub use self::known::{
     FileCheck, KnownFailure, SavedFailure, SavedPlanStatus, SeedKey, check_saved_failure,

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::Witness;
+use syncsim_runner::failure::get_step_kind_name;
 
 /// Ten minutes, in which heartbeat timeouts and retries still happen.
 const MAX_GAP_MICROS: u64 = 600_000_000;
@@ -21,10 +22,11 @@ pub(crate) fn has_enough_edits(plan: &Plan, whole_plan: &Plan) -> bool {
     count_edits(plan) * 100 >= count_edits(whole_plan) * MIN_REMAINING_EDIT_PERCENT
 }
 
-/// Removes the faults whose kind is in `kind_names`, and those that the shrinker weakens to one.
-pub(crate) fn remove_fault_kinds(plan: &mut Plan, kind_names: &BTreeSet<String>) {
+/// Removes the edits and faults whose kind is in `kind_names`, and the faults that the shrinker weakens to one.
+pub(crate) fn remove_named_kinds(plan: &mut Plan, kind_names: &BTreeSet<String>) {
     plan.steps.retain(|step| {
-        !list_weakened_faults(step).any(|action| kind_names.contains(action.get_kind_name()))
+        !kind_names.contains(&get_step_kind_name(step))
+            && !list_weakened_faults(step).any(|action| kind_names.contains(action.get_kind_name()))
     });
 }
 
@@ -81,6 +83,19 @@ pub(crate) fn remove_edits(plan: &mut Plan, witness: &Witness, mut count: usize)
         count -= usize::from(is_removed);
         !is_removed
     });
+}
+
+/// Returns `plan` with shortened gaps, if it lacks a long step of `whole_plan`. Without its suspensions, a pause between two
+/// sessions has months of heartbeats.
+pub(crate) fn shorten_exposed_gaps(plan: &Plan, whole_plan: &Plan) -> Option<Plan> {
+    let count_long_steps = |plan: &Plan| {
+        let is_long = |step: &&Step| {
+            let mut durations = step.action.list_durations();
+            durations.any(|duration| duration.0 > MAX_GAP_MICROS)
+        };
+        plan.steps.iter().filter(is_long).count()
+    };
+    shorten_gaps(plan).filter(|_| count_long_steps(plan) < count_long_steps(whole_plan))
 }
 
 /// Returns `plan` with at most `MAX_GAP_MICROS` before each step and before the barrier, or `None` if no gap is longer.

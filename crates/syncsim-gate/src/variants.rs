@@ -32,23 +32,35 @@ const FIRST_VARIANT_COUNT: usize = 64;
 pub(crate) struct VariantSearch<'a> {
     plan: &'a Plan,
     variants: Box<dyn Iterator<Item = Plan> + 'a>,
+    /// A search whose budget ends before this many variants executes none.
+    min_variant_count: u64,
 }
 
 impl<'a> VariantSearch<'a> {
     pub fn new(plan: &'a Plan) -> Self {
+        Self::from_variants(plan, list_variants(plan))
+    }
+
+    fn from_variants(plan: &'a Plan, variants: impl Iterator<Item = Plan> + 'a) -> Self {
         Self {
             plan,
-            variants: Box::new(list_variants(plan)),
+            variants: Box::new(variants),
+            min_variant_count: 1,
+        }
+    }
+
+    /// For a question that fewer than `min_variant_count` variants cannot answer.
+    pub fn with_min_count(self, min_variant_count: u64) -> Self {
+        Self {
+            min_variant_count,
+            ..self
         }
     }
 
     /// Has only `count` random variants. They depend on the plan's seed, so each failure tries others.
     pub fn with_random_variants(plan: &'a Plan, count: usize) -> Self {
         let variants = list_random_variants(plan).filter(|variant| is_variant(variant, plan));
-        Self {
-            plan,
-            variants: Box::new(variants.take(count)),
-        }
+        Self::from_variants(plan, variants.take(count))
     }
 
     /// Has random variants of whatever `latest_plan` holds when a batch starts. `key` selects the changes.
@@ -62,10 +74,7 @@ impl<'a> VariantSearch<'a> {
             Some(create_random_variant(&latest_plan, key.derive(index)))
                 .filter(|variant| is_variant(variant, &latest_plan))
         });
-        Self {
-            plan,
-            variants: Box::new(variants),
-        }
+        Self::from_variants(plan, variants)
     }
 
     /// Starts with the variants in which a crash that waits for an effect has the time that it has on the current
@@ -92,10 +101,10 @@ impl<'a> VariantSearch<'a> {
         let first_variants = Vec::from_iter(close_variants.by_ref().take(FIRST_VARIANT_COUNT));
         let varied_variants = vary_timed_variants(variants.clone());
         let variants = variants.into_iter().chain(first_variants);
-        Ok(Self {
+        Ok(Self::from_variants(
             plan,
-            variants: Box::new(variants.chain(varied_variants).chain(close_variants)),
-        })
+            variants.chain(varied_variants).chain(close_variants),
+        ))
     }
 
     /// Returns the next variant within `SEARCH_BUDGET` whose result on `build` `accept_variant` accepts. The
@@ -114,6 +123,10 @@ impl<'a> VariantSearch<'a> {
         let event_count =
             (executor.execute_plan(build, self.plan, None)?).map_or(0, |result| result.event_count);
         let event_limit = compute_variant_event_limit(self.plan, violation, event_count);
+        let variant_work = WORK_PER_VARIANT.saturating_add(event_count);
+        if variant_work.saturating_mul(self.min_variant_count - 1) >= SEARCH_BUDGET {
+            return Ok(None);
+        }
         let (mut work, mut batch_size) = (0, 1);
         while work < SEARCH_BUDGET {
             let mut batch = Vec::from_iter(self.variants.by_ref().take(batch_size));

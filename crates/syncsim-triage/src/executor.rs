@@ -10,14 +10,12 @@ use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::{ExecutorError, PlanSource};
-use syncsim_gate::{BuildRole, CheckedEdits, GateError, PlanExecutor};
+use syncsim_gate::{BuildRole, CheckedEdits, GateBuild, GateError, GateInputs, PlanExecutor};
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
 use syncsim_shrink::{EngineHost, Recording};
 use syncsim_task::{CandidateRunner, JobCounts, RetryOutcome, TaskPurpose, TaskQueue};
-
-use crate::inputs::{GateBuild, GateInputs};
 
 /// One queue for each build of a [`GateInputs`].
 pub struct GateQueues {

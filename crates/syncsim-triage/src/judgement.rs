@@ -2,13 +2,13 @@
 
 use syncsim_executor::PlanSource;
 use syncsim_gate::{
-    FailingSeed, GateError, Judgement, KnownFailure, SavedFailure, check_saved_failure, judge_seed,
+    FailingSeed, FileChecks, GateError, Judgement, KnownFailure, SavedFailure, check_saved_failure,
+    judge_seed,
 };
 use syncsim_runner::failure::Failure;
 use syncsim_task::map_concurrently;
 
 use crate::executor::QueueExecutor;
-use crate::inputs::FileChecks;
 
 /// How many committed files are checked at once.
 const FILE_BATCH_COUNT: usize = 256;

@@ -5,11 +5,12 @@
 //! needs only a task queue for each build, so it runs in a command and on a worker alike.
 
 mod executor;
-mod inputs;
 mod judgement;
 
-pub use syncsim_gate::{GATE_VERSION, Judgement, SAMPLE_COUNT, SampleKey};
+pub use syncsim_gate::{
+    FileChecks, GATE_VERSION, GateBuild, GateInputs, GateInputsError, Judgement,
+    MAX_GATE_INPUTS_BYTES, SAMPLE_COUNT, SampleKey,
+};
 
 pub use self::executor::{GateQueues, QueueExecutor};
-pub use self::inputs::{FileChecks, GateBuild, GateInputs, GateInputsError, MAX_GATE_INPUTS_BYTES};
 pub use self::judgement::{check_saved_failures, judge_failure};

@@ -10,6 +10,7 @@ use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::ReferenceEngine;
 use syncsim_runner::failure::Failure;
+use syncsim_runner::{ContainmentLevel, EngineDescription};
 
 pub const FAILURE_FILE: &str =
     include_str!("../../../crates/syncsim-runner/tests/fixtures/failure_v1.json");
@@ -36,6 +37,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
 
 pub fn get_contract() -> Contract {
     ReferenceEngine::default().get_contract()
+}
+
+pub fn get_description() -> EngineDescription {
+    EngineDescription {
+        engine_name: "reference".into(),
+        model_name: "notebook".into(),
+        checks_convergence_only: false,
+        contract: get_contract(),
+        platform: "wasm32".into(),
+        containment_level: ContainmentLevel::Wasm,
+        unknown_members: Default::default(),
+    }
 }
 
 pub fn get_failure() -> Failure {

@@ -24,6 +24,8 @@ use crate::shrinking::{add_difference_note, shrink_crash, shrink_difference, shr
 /// `BASE_DIFFERENCE_BUDGET`.
 const DIFFERENCE_BUDGET_FACTOR: u64 = 5;
 const BASE_DIFFERENCE_BUDGET: u64 = 300_000;
+/// If that budget leaves more steps, a reviewer gets the ordinary shrunk plan, although the baseline fails it too.
+const MAX_REVIEWED_STEP_COUNT: usize = 100;
 
 const CANNOT_RUN: BaselineEvidence =
     BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun);
@@ -259,7 +261,7 @@ impl Judge<'_, '_> {
             None => Some(self.find_evidence_in_files(plan, violation)),
             Some(Comparison::SameFailure) => Some(BaselineEvidence::Present),
             Some(Comparison::NoResult) => Some(CANNOT_RUN),
-            Some(_) if self.has_difference && is_covered => return Ok(()),
+            Some(_) if is_covered && self.is_further_difference(plan)? => return Ok(()),
             Some(_) => None,
         };
         if evidence == Some(BaselineEvidence::Present) && is_covered {
@@ -284,6 +286,12 @@ impl Judge<'_, '_> {
             self.judge_message(plan, violation)?;
         }
         Ok(())
+    }
+
+    /// Returns true if the difference of `plan` adds nothing to an earlier one. With a fixed build, that may have been explained.
+    fn is_further_difference(&mut self, plan: &Plan) -> Result<bool, GateError> {
+        Ok(self.has_difference
+            && (!self.executor.has_build(BuildRole::Fixed) || self.is_fixed(plan, plan)?))
     }
 
     /// Runs the variants of `plan`, which fails with `violation` and which the baseline passes. `ordinary_failure` is what
@@ -322,6 +330,12 @@ impl Judge<'_, '_> {
                 }
             };
             // A change of timing moves the trigger in many seeds, and a complete shrink of each would dominate the cost.
+            if evidence == MOVED_TRIGGER && failure.plan.steps.len() > MAX_REVIEWED_STEP_COUNT {
+                if ordinary_failure == self.failure {
+                    return self.record_own_finding(self.convert_evidence(evidence, violation));
+                }
+                return self.record_evidence(plan, ordinary_failure.clone(), (evidence, None));
+            }
             if evidence != MOVED_TRIGGER && failure.status == ShrinkStatus::Partial {
                 failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
             }

@@ -5,19 +5,21 @@
 use std::collections::BTreeSet;
 
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{Action, Plan};
+use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Outcome;
 use syncsim_runner::failure::Symptom;
 
 use super::{Interruption, Judge, list_actions};
 use crate::execution::{BuildRole, GateError, PlanExecutor};
-use crate::trigger::{has_enough_edits, remove_fault_kinds, remove_step_kinds, shorten_gaps};
+use crate::trigger::{
+    has_enough_edits, remove_named_kinds, remove_step_kinds, shorten_exposed_gaps,
+};
 
-/// The search ends once this many plans have passed. So it grows with the share of plans that known bugs fail, without
-/// a figure of the whole campaign.
-const PASSING_PLAN_COUNT: u64 = 2;
-const MAX_PLAN_COUNT: u64 = 12;
+/// Between these counts, the search ends once a plan has passed. So it grows with the share of plans that known bugs fail,
+/// without a figure of the whole campaign.
+const MIN_PLAN_COUNT: u64 = 2;
+const MAX_PLAN_COUNT: u64 = 9;
 
 /// Returns the plan of a seed on the current build.
 pub type PlanGenerator<'a> = &'a dyn Fn(Seed) -> Result<Plan, GateError>;
@@ -29,7 +31,7 @@ enum Avoidance {
     Nothing,
     /// The kinds of step of the seed's shrunk plan.
     OwnTrigger,
-    /// Those, and a kind of fault of each known failure with the seed's symptom.
+    /// Those, and a kind of step of each known failure with the seed's symptom.
     AllTriggers,
 }
 
@@ -41,29 +43,35 @@ const AVOIDANCES: [Avoidance; 3] = [
 
 impl Judge<'_, '_> {
     pub(super) fn search_extra_plans(&mut self) -> Result<(), Interruption> {
-        let (mut plan_count, mut pass_count) = (0, 0);
-        while pass_count < PASSING_PLAN_COUNT && plan_count < MAX_PLAN_COUNT {
-            // All plans of a batch are needed, whatever their results.
-            let end = MAX_PLAN_COUNT.min(plan_count + PASSING_PLAN_COUNT - pass_count);
-            let plans = (plan_count..end).map(|index| self.create_extra_plan(index));
-            let plans = plans.collect::<Result<Vec<_>, _>>()?;
-            plan_count = end;
-            for plan in &plans[1..] {
-                self.prefetch_plan(BuildRole::Current, plan);
+        let first_plans = (0..MIN_PLAN_COUNT).map(|index| self.create_extra_plan(index));
+        let first_plans = first_plans.collect::<Result<Vec<_>, _>>()?;
+        for plan in &first_plans[1..] {
+            self.prefetch_plan(BuildRole::Current, plan);
+        }
+        let mut has_passed = false;
+        for plan in &first_plans {
+            has_passed |= self.judge_extra_plan(plan)?;
+        }
+        for index in MIN_PLAN_COUNT..MAX_PLAN_COUNT {
+            if has_passed {
+                break;
             }
-            for plan in &plans {
-                let Some(result) = self.executor.execute_plan(BuildRole::Current, plan, None)?
-                else {
-                    continue;
-                };
-                self.judge_result(plan, &result)?;
-                if result.outcome == Outcome::Pass {
-                    pass_count += 1;
-                    self.add_cleared_edits(plan, &result)?;
-                }
-            }
+            has_passed = self.judge_extra_plan(&self.create_extra_plan(index)?)?;
         }
         Ok(())
+    }
+
+    /// Returns true if `plan` passes.
+    fn judge_extra_plan(&mut self, plan: &Plan) -> Result<bool, Interruption> {
+        let Some(result) = self.executor.execute_plan(BuildRole::Current, plan, None)? else {
+            return Ok(false);
+        };
+        self.judge_result(plan, &result)?;
+        let has_passed = result.outcome == Outcome::Pass;
+        if has_passed {
+            self.add_cleared_edits(plan, &result)?;
+        }
+        Ok(has_passed)
     }
 
     fn create_extra_plan(&self, index: u64) -> Result<Plan, GateError> {
@@ -79,13 +87,10 @@ impl Judge<'_, '_> {
             Avoidance::OwnTrigger => self.remove_own_trigger(&mut plan),
             Avoidance::AllTriggers => {
                 self.remove_own_trigger(&mut plan);
-                remove_fault_kinds(&mut plan, &self.select_fault_kinds(key));
+                self.remove_known_triggers(&mut plan, key);
             }
         }
-        // Without its suspensions, a pause between two sessions has months of heartbeats.
-        if count_suspensions(&plan) < count_suspensions(&whole_plan) {
-            plan = shorten_gaps(&plan).unwrap_or(plan);
-        }
+        let plan = shorten_exposed_gaps(&plan, &whole_plan).unwrap_or(plan);
         let is_usable = has_enough_edits(&plan, &whole_plan) && plan.validate().is_ok();
         Ok(if is_usable { plan } else { whole_plan })
     }
@@ -99,32 +104,43 @@ impl Judge<'_, '_> {
         remove_step_kinds(plan, &trigger, None);
     }
 
-    /// Returns kinds of fault among which each known signature with the seed's symptom has one. Removing all of their kinds
-    /// would leave a plan without faults if the problem is large.
-    fn select_fault_kinds(&self, key: RandomKey) -> BTreeSet<String> {
-        let symptom = Symptom::from(&self.failure.violation);
-        let mut triggers: Vec<_> = self
-            .known_failures
+    /// Removes one kind of step of each known signature with the seed's symptom, unless an earlier removal has covered it.
+    /// Removing all their kinds would leave no fault if the problem is large.
+    fn remove_known_triggers(&self, plan: &mut Plan, key: RandomKey) {
+        let violation = &self.failure.violation;
+        let symptom = Symptom::from(violation);
+        let files = self.known_failures.iter();
+        let files = Vec::from_iter(files.filter(|known| known.covers_symptom(violation)));
+        let own_signature = self.failure.get_signature();
+        // Only a plan has the sizes and characters that tell a trigger from the other edits of its kind.
+        let mut kept_edit_kinds = own_signature.edit_kinds;
+        for known in &files {
+            let signature = known.failure.get_signature();
+            if signature.fault_kinds.is_empty() {
+                remove_step_kinds(plan, &list_actions(&known.failure), None);
+                kept_edit_kinds.extend(signature.edit_kinds);
+            }
+        }
+        let mut triggers: Vec<_> = files
             .iter()
             .flat_map(|known| &known.signatures)
             .filter(|signature| signature.get_symptom().matches_other_build(&symptom))
-            .map(|signature| &signature.fault_kinds)
+            .map(|signature| {
+                if signature.fault_kinds.is_empty() {
+                    &signature.edit_kinds - &kept_edit_kinds
+                } else {
+                    signature.fault_kinds.clone()
+                }
+            })
             .collect();
-        triggers.sort_by_key(|kinds| (kinds.len(), *kinds));
-        let mut selected_kinds = self.failure.get_signature().fault_kinds;
+        triggers.sort_by_key(BTreeSet::len);
+        let mut removed_kinds = own_signature.fault_kinds;
         for (index, kinds) in (0..).zip(triggers) {
-            if !kinds.is_empty() && kinds.is_disjoint(&selected_kinds) {
+            if !kinds.is_empty() && kinds.is_disjoint(&removed_kinds) {
                 let kind_index = key.derive(index).draw_below(kinds.len() as u64);
-                selected_kinds.extend(kinds.iter().nth(kind_index as usize).cloned());
+                removed_kinds.extend(kinds.into_iter().nth(kind_index as usize));
             }
         }
-        selected_kinds
+        remove_named_kinds(plan, &removed_kinds);
     }
-}
-
-fn count_suspensions(plan: &Plan) -> usize {
-    let steps = plan.steps.iter();
-    steps
-        .filter(|step| matches!(step.action, Action::Suspend(_)))
-        .count()
 }

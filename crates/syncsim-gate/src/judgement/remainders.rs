@@ -13,7 +13,7 @@ use crate::known::is_covered;
 use crate::restoration::Restoration;
 use crate::shrinking::shrink_failure;
 use crate::trigger::{
-    has_enough_edits, remove_edits, remove_single_steps, remove_step_kinds, shorten_gaps,
+    has_enough_edits, remove_edits, remove_single_steps, remove_step_kinds, shorten_exposed_gaps,
 };
 use crate::variants::VariantSearch;
 
@@ -21,6 +21,8 @@ use crate::variants::VariantSearch;
 const BUDGET_FACTOR: u64 = 5;
 const BASE_BUDGET: u64 = 100_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 4;
+/// Remainders follow one another, so those of a long plan would delay the campaign's end. Extra plans find more there.
+const MAX_THOROUGH_ADDITION: u64 = 1_000_000;
 /// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
 /// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
 const REMAINDER_EVENT_FACTOR: u64 = 10;
@@ -160,14 +162,14 @@ impl Judge<'_, '_> {
         Ok(())
     }
 
-    /// Executes `plan` on the current build. If it has long gaps and exceeds the search's event limit, it is replaced by the
+    /// Executes `plan` on the current build. If it has lost the suspensions of a long gap and exceeds the search's event limit, it is replaced by the
     /// plan with shortened gaps.
     fn execute_remainder(
         &mut self,
         search: &mut RemainderSearch,
         plan: &mut Plan,
     ) -> Result<Option<ExecutionResult>, GateError> {
-        if let Some(shortened_plan) = shorten_gaps(plan) {
+        if let Some(shortened_plan) = shorten_exposed_gaps(plan, self.seed.plan) {
             let bounded_plan = Plan {
                 event_limit: self.get_event_limit(search)?.min(plan.event_limit),
                 ..plan.clone()
@@ -254,11 +256,11 @@ impl Judge<'_, '_> {
     }
 
     fn get_budget(&self) -> u64 {
-        let factor = if self.seed.is_thorough {
-            THOROUGH_BUDGET_FACTOR
+        let budget = BASE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
+        if self.seed.is_thorough {
+            (THOROUGH_BUDGET_FACTOR * budget).min(budget + MAX_THOROUGH_ADDITION)
         } else {
-            1
-        };
-        factor * (BASE_BUDGET + BUDGET_FACTOR * self.max_execution_work)
+            budget
+        }
     }
 }

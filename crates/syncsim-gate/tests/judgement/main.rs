@@ -2,6 +2,10 @@
 
 mod comparison;
 mod crashes;
+mod extra_plans;
+mod fixed_build;
+mod inputs;
+mod samples;
 
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId, TraceHash};
@@ -45,6 +49,10 @@ const SUSPEND: Action = Action::Suspend(Suspend {
     client: CLIENT,
     duration: VirtualDuration::from_secs(1),
 });
+const LONG_SUSPEND: Action = Action::Suspend(Suspend {
+    client: CLIENT,
+    duration: VirtualDuration::from_secs(14_000_000),
+});
 const JUDGED_SEED: SeedKey = SeedKey(Seed(0), [0; 32]);
 const KNOWN_KIND: &str = "known";
 const OTHER_KIND: &str = "other";
@@ -66,6 +74,7 @@ struct ScriptedExecutor {
     fixed: Option<Engine>,
     /// Returns the plan of another seed. Without it, every seed has the judged seed's plan.
     generate_plan: Option<fn(Seed) -> Plan>,
+    seed_key: SeedKey,
     executions: Vec<(BuildRole, Plan)>,
     known_failures: Vec<KnownFailure>,
     max_event_count: u64,
@@ -153,6 +162,7 @@ impl ScriptedExecutor {
             baseline: Some(baseline),
             fixed: None,
             generate_plan: None,
+            seed_key: JUDGED_SEED,
             executions: Vec::new(),
             known_failures: vec![create_known_failure(failure)],
             max_event_count: 0,
@@ -186,7 +196,7 @@ impl ScriptedExecutor {
         let failure = create_failure(plan, kind);
         let seed_kind = (self.current)(seed_plan).unwrap();
         let seed = FailingSeed {
-            key: JUDGED_SEED,
+            key: self.seed_key.clone(),
             plan: seed_plan,
             violation: &create_violation(seed_kind, seed_plan.seed.0),
             shrunk_failure: Some(&failure),
@@ -485,7 +495,7 @@ fn months_of_heartbeats_do_not_make_an_execution_long() {
     let mut executor = ScriptedExecutor::new(engine, engine);
     let plan = Plan {
         barrier: VirtualDuration::from_secs(15_000_000).into(),
-        ..create_plan(&[EDIT, SUSPEND])
+        ..create_plan(&[EDIT, LONG_SUSPEND])
     };
     assert_cleared(executor.judge_plan(plan));
     assert!(executor.max_event_count < 30_000);

@@ -12,7 +12,7 @@ use syncsim_farm::record::*;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::protocol::encode_value;
-use syncsim_runner::{ContainmentLevel, EngineDescription};
+use syncsim_runner::EngineDescription;
 
 use crate::samples;
 
@@ -391,15 +391,7 @@ fn list_replies() -> Vec<Reply> {
 
 fn create_spec() -> CampaignSpec {
     let failure = samples::get_failure();
-    let description = EngineDescription {
-        engine_name: "reference".into(),
-        model_name: "notebook".into(),
-        checks_convergence_only: false,
-        contract: samples::get_contract(),
-        platform: "wasm32".into(),
-        containment_level: ContainmentLevel::Wasm,
-        unknown_members: Default::default(),
-    };
+    let description = samples::get_description();
     CampaignSpec {
         name: "campaign".into(),
         build: failure.build,

@@ -4,6 +4,7 @@ mod build_file;
 mod executable;
 mod failure_file;
 mod farm;
+mod gate_inputs;
 mod http;
 mod layout;
 mod peer;
@@ -35,7 +36,7 @@ macro_rules! define_targets {
     };
 }
 
-pub const TARGETS: [Target; 21] = define_targets! {
+pub const TARGETS: [Target; 22] = define_targets! {
     scenario_toml: scenario::check_toml, scenario::list_toml_inputs;
     scenario_postcard: scenario::check_postcard, scenario::list_postcard_inputs;
     plan_json: plan::check_json, plan::list_json_inputs;
@@ -55,6 +56,7 @@ pub const TARGETS: [Target; 21] = define_targets! {
     stream_bytes: http::check_input, http::list_inputs;
     shrink_state: progress::check_shrink_state, progress::list_shrink_states;
     gate_conclusion: progress::check_conclusion, progress::list_conclusions;
+    gate_inputs: gate_inputs::check_input, gate_inputs::list_inputs;
     schema_toml: schema::check_input, schema::list_inputs;
     executable: executable::check_input, executable::list_inputs;
 };

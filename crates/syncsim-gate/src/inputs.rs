@@ -4,9 +4,10 @@ use std::io::Read;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use syncsim_gate::{FileCheck, KnownFailure, SavedFailure};
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::{BuildDigest, EngineDescription};
+
+use crate::known::{FileCheck, KnownFailure, SavedFailure};
 
 /// The limit of the encodings of [`GateInputs`] and [`FileChecks`]. Each fits into one message of a farm.
 pub const MAX_GATE_INPUTS_BYTES: usize = 6 << 20;
