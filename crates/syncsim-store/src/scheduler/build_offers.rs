@@ -168,7 +168,7 @@ impl Scheduler {
         })
     }
 
-    fn count_fair_jobs(&self) -> u64 {
+    pub(super) fn count_fair_jobs(&self) -> u64 {
         self.fleet.job_count.div_ceil(self.team_usages.len() as u64)
     }
 

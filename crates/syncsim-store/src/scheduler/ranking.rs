@@ -66,13 +66,18 @@ struct OldestCampaign {
 pub(super) struct TeamStanding {
     pub rank: TeamRank,
     oldest: Option<OldestCampaign>,
+    /// The team may expedite this many leases, however few `oldest` has. Beside long executions of
+    /// other teams, that can stay far below its share for many minutes.
+    min_expedited_count: u64,
 }
 
 impl TeamStanding {
-    /// Returns the oldest campaign, if it holds more than half of the team's leases.
+    /// Returns the oldest campaign, if the team may get another expedited lease.
     fn find_expediting_campaign(&self) -> Option<OldestCampaign> {
-        self.oldest
-            .filter(|oldest| self.rank.lease_count - oldest.lease_count < oldest.lease_count)
+        self.oldest.filter(|oldest| {
+            let expedited_count = self.rank.lease_count - oldest.lease_count;
+            expedited_count < oldest.lease_count.max(self.min_expedited_count)
+        })
     }
 
     /// Returns the team's rank for an expedited lease, which no other of its ranks precedes.
@@ -277,7 +282,8 @@ impl Scheduler {
         };
         let standing = self.get_standing(&campaign.definition.team, now);
         standing.oldest.is_some_and(|oldest| {
-            standing.rank.lease_count - oldest.lease_count <= oldest.lease_count + 1
+            let expedited_count = standing.rank.lease_count - oldest.lease_count;
+            expedited_count <= (oldest.lease_count + 1).max(standing.min_expedited_count)
                 && standing.is_short(id, campaign, now)
         })
     }
@@ -306,6 +312,10 @@ impl Scheduler {
                 remaining_work: campaign.estimate_remaining_work(now),
             }
         });
-        TeamStanding { rank, oldest }
+        TeamStanding {
+            rank,
+            oldest,
+            min_expedited_count: self.count_fair_jobs() / 2,
+        }
     }
 }

@@ -141,6 +141,17 @@ fn short_campaign_displaces_long_executions_within_seconds_and_each_only_once() 
 }
 
 #[test]
+fn short_campaign_starts_beside_a_night_of_its_team_that_has_no_lease() {
+    let mut fixture = Fixture::new();
+    let (mut worker, _) = fill_worker(&mut fixture);
+    fixture.add_campaign("other", "another night", MANY_SEEDS);
+    assert_eq!(run_seconds(&mut fixture, &mut worker, 10), []);
+    let short = fixture.add_campaign("other", "short", FEW_SEEDS);
+    let leases = run_seconds(&mut fixture, &mut worker, 10);
+    assert_eq!((leases.len(), count_leases(&leases, short)), (2, 2));
+}
+
+#[test]
 fn long_campaign_displaces_nothing() {
     let mut fixture = Fixture::new();
     let (mut worker, _) = fill_worker(&mut fixture);
