@@ -13,6 +13,8 @@
 //!
 //! For an expedited lease, a team counts as holding twice its expedited ones. So they get their half
 //! at once, and the oldest campaign gives it back as its leases end (journal/pull-request-latency.md).
+//! Where many teams share a fleet, half of a share is few slots. So a team also *borrows* some for
+//! its expedited leases, which its rank does not count.
 
 use std::cmp::Ordering;
 use std::ops::Bound;
@@ -34,6 +36,9 @@ use super::worker::Worker;
 /// How many campaigns that a worker cannot run are skipped in one lane, and how many campaigns
 /// without a task for it are tried for one slot.
 pub(super) const MAX_SKIPPED_CAMPAIGN_COUNT: usize = 128;
+
+/// A team borrows at most one in this many of the fleet's job slots, and half of its share.
+const JOB_COUNT_PER_BORROWED_LEASE: u64 = 100;
 
 /// The fields are in the order of their precedence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -300,7 +305,7 @@ impl Scheduler {
 
     /// The backlog must be up to date.
     pub(super) fn get_standing(&self, name: &TeamName, now: Instant) -> TeamStanding {
-        let rank = self.rank_team(name);
+        let mut rank = self.rank_team(name);
         let team = &self.campaigns.get_backlog().teams[name];
         let oldest = team.unblocked_campaigns.first().map(|&position| {
             let campaign = &self.campaigns[&position.campaign];
@@ -312,10 +317,16 @@ impl Scheduler {
                 remaining_work: campaign.estimate_remaining_work(now),
             }
         });
+        let half_share = self.count_fair_jobs() / 2;
+        if let Some(oldest) = oldest {
+            let max_borrowed_count =
+                half_share.min(self.fleet.job_count / JOB_COUNT_PER_BORROWED_LEASE);
+            rank.lease_count -= max_borrowed_count.min(rank.lease_count - oldest.lease_count);
+        }
         TeamStanding {
             rank,
             oldest,
-            min_expedited_count: self.count_fair_jobs() / 2,
+            min_expedited_count: half_share,
         }
     }
 }

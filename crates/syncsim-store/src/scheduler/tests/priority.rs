@@ -79,6 +79,30 @@ fn short_campaign_gets_half_of_its_teams_share_before_any_lease_of_that_team_end
     assert_eq!(count_leases(&leases, short), 4);
 }
 
+#[test]
+fn short_campaign_borrows_a_hundredth_of_the_fleet_beyond_half_of_its_teams_share() {
+    let mut fixture = Fixture::new();
+    let night = fixture.add_campaign("notes", "build", MANY_SEEDS);
+    let other = fixture.add_campaign("search", "build", MANY_SEEDS);
+    let seeds = SeedRange {
+        count: 200,
+        ..FEW_SEEDS
+    };
+    let short = fixture.add_campaign("notes", "build", seeds);
+    let timing = Timing {
+        execution_count: 1,
+        wall_micros: 5_000_000,
+    };
+    let mut worker = WorkerState {
+        job_count: 404,
+        timings: Vec::from([night, other, short].map(|id| (id, timing))),
+        ..create_worker(1)
+    };
+    let leases = fixture.take_leases(&mut worker);
+    let counts = [night, other, short].map(|id| count_leases(&leases, id));
+    assert_eq!(counts, [100, 200, 104]);
+}
+
 /// Returns a worker whose 4 slots have executions of 10 minutes, and their campaign.
 fn fill_worker(fixture: &mut Fixture) -> (WorkerState, CampaignId) {
     let night = fixture.add_campaign("notes", "night", MANY_SEEDS);
