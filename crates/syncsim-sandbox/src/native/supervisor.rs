@@ -148,9 +148,9 @@ impl Supervisor {
             if platform::exit_with_parent(self.process_id).is_err()
                 || task::redirect_engine_output(settings.shows_output).is_err()
             {
-                libc::raise(libc::SIGKILL);
-                // If the signal was not delivered, the task must still not outlive its server.
-                libc::_exit(1);
+                // `raise` would return, because the filter answers its `tgkill` with `ENOSYS`. An
+                // exit status would count as a crash of the engine.
+                libc::kill(platform::get_process_id(), libc::SIGKILL);
             }
         }
         Ok(Fork::Child(writer))
