@@ -8,7 +8,9 @@ mod lock_files;
 mod manifest;
 mod node_runtime;
 mod npm_packages;
+mod patch;
 mod process;
+mod project_copy;
 mod services;
 mod source_record;
 mod typescript;
@@ -18,8 +20,7 @@ use std::path::Path;
 pub use self::cargo::CargoOptions;
 pub use self::command::TEMPORARY_FILE_PREFIX;
 pub use self::typescript::{find_node_versions, write_typescript_sdk};
-use syncsim_executor::add_checkout_paths;
-use syncsim_executor::{Build, ExecutorError};
+use syncsim_executor::{Build, ExecutorError, add_checkout_paths, find_user_cache_directory};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildTarget {
@@ -49,6 +50,29 @@ pub fn build_project(
         build_engine_project(directory, target, options)
     })?;
     add_checkout_paths(build, directory)
+}
+
+/// Like [`build_project`], on a copy of `directory` to which the unified diff in `patch_path` is applied.
+pub fn build_patched_project(
+    directory: &Path,
+    patch_path: &Path,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
+    let patch = patch::Patch::load(patch_path)?;
+    let cache_directory = find_user_cache_directory().ok_or_else(|| {
+        ExecutorError::InvalidInput("a patch needs a cache directory; set XDG_CACHE_HOME".into())
+    })?;
+    let copies_directory = cache_directory.join("patched-projects");
+    let copy =
+        project_copy::ProjectCopy::create(directory, &copies_directory).map_err(|error| {
+            ExecutorError::InvalidInput(format!(
+                "cannot copy {} to {}: {error}",
+                directory.display(),
+                copies_directory.display()
+            ))
+        })?;
+    patch.apply_to_copy(&copy)?;
+    build_project(&copy.project_directory, BuildTarget::Native, cargo_options)
 }
 
 /// Like [`build_project`], but ignores a manifest that names other projects.

@@ -1,0 +1,124 @@
+use tempfile::TempDir;
+
+use super::*;
+
+const SOURCE: &str = "one\ntwo\nthree\n";
+const HUNK: &str = "@@ -1,3 +1,3 @@\n one\n-two\n+2\n three\n";
+
+/// A git checkout with the project `engine`, beside the directory `library`.
+struct Fixture {
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let fixture = Self {
+            directory: tempfile::tempdir().unwrap(),
+        };
+        fixture.write_file("checkout/.git/HEAD", "");
+        fixture.write_file("checkout/engine/src/main.txt", SOURCE);
+        fixture.write_file("library/main.txt", SOURCE);
+        fixture
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.get_path(name).parent().unwrap()).unwrap();
+        fs::write(self.get_path(name), text).unwrap();
+    }
+
+    fn apply_patch(&self, text: &str) -> Result<ProjectCopy, String> {
+        self.write_file("fix.patch", text);
+        let copy = ProjectCopy::create(&self.get_path("checkout/engine"), &self.get_path("cache"));
+        let copy = copy.unwrap();
+        Patch::load(&self.get_path("fix.patch"))
+            .and_then(|patch| patch.apply_to_copy(&copy))
+            .map_err(|error| error.to_string())?;
+        Ok(copy)
+    }
+}
+
+fn read_copied_file(copy: &ProjectCopy, name: &str) -> Option<String> {
+    fs::read_to_string(copy.project_directory.join(name)).ok()
+}
+
+#[test]
+fn every_header_format_and_encoding_changes_only_the_copy() {
+    let headers = [
+        "diff --git a/engine/src/main.txt b/engine/src/main.txt\nindex 1..2 100644\n\
+         --- a/engine/src/main.txt\n+++ b/engine/src/main.txt\n",
+        "diff --git a/src/main.txt b/src/main.txt\n--- a/src/main.txt\n+++ b/src/main.txt\n",
+        "A description.\n\n--- a/src/main.txt\n+++ b/src/main.txt\n",
+        "--- src/main.txt.orig\t2027-01-01 00:00:00 +0000\n+++ src/main.txt\t2027-01-02 00:00:00 +0000\n",
+        "diff -ru old/src/main.txt new/src/main.txt\n--- old/src/main.txt\n+++ new/src/main.txt\n",
+    ];
+    let encodings: [fn(&str) -> String; 3] = [
+        |text| text.to_owned(),
+        |text| text.replace('\n', "\r\n"),
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
+    ];
+    let fixture = Fixture::new();
+    for header in headers {
+        for encode_patch in encodings {
+            for encode_source in encodings {
+                fixture.write_file("checkout/engine/src/main.txt", &encode_source(SOURCE));
+                let copy = fixture.apply_patch(&encode_patch(&format!("{header}{HUNK}")));
+                let text = read_copied_file(&copy.unwrap(), "src/main.txt");
+                assert_eq!(text, Some(encode_source("one\n2\nthree\n")), "{header}");
+                let original = fs::read_to_string(fixture.get_path("checkout/engine/src/main.txt"));
+                assert_eq!(original.unwrap(), encode_source(SOURCE));
+            }
+        }
+    }
+}
+
+#[test]
+fn later_patch_starts_from_the_current_sources() {
+    let fixture = Fixture::new();
+    fixture.write_file("checkout/engine/old.txt", "old\n");
+    let patch = format!(
+        "diff --git a/engine/new.sh b/engine/new.sh\nnew file mode 100755\n--- /dev/null\n+++ b/engine/new.sh\n\
+         @@ -0,0 +1 @@\n+new\n\
+         diff --git a/engine/old.txt b/engine/old.txt\ndeleted file mode 100644\n--- a/engine/old.txt\n+++ /dev/null\n\
+         @@ -1 +0,0 @@\n-old\n\
+         diff --git a/engine/src/main.txt b/engine/src/moved.txt\nsimilarity index 70%\n\
+         rename from engine/src/main.txt\nrename to engine/src/moved.txt\n\
+         --- a/engine/src/main.txt\n+++ b/engine/src/moved.txt\n{HUNK}"
+    );
+    let names = ["new.sh", "old.txt", "src/main.txt", "src/moved.txt"];
+    let list_existing = |copy: ProjectCopy| names.map(|it| read_copied_file(&copy, it).is_some());
+    let copy = fixture.apply_patch(&patch).unwrap();
+    assert_eq!(
+        read_copied_file(&copy, "../../library/main.txt").unwrap(),
+        SOURCE
+    );
+    assert_eq!(list_existing(copy), [true, false, false, true]);
+    let copy = fixture.apply_patch(&format!("--- a/src/main.txt\n+++ b/src/main.txt\n{HUNK}"));
+    assert_eq!(list_existing(copy.unwrap()), [false, true, true, false]);
+}
+
+#[test]
+fn unusable_patch_is_refused_with_its_cause() {
+    let fixture = Fixture::new();
+    let link = fixture.get_path("checkout/engine/linked");
+    std::os::unix::fs::symlink(fixture.get_path("library"), link).unwrap();
+    let format_patch = |name: &str| format!("--- a/{name}\n+++ b/{name}\n{HUNK}");
+    for (patch, expected) in [
+        ("no diff\n".to_owned(), "no unified diff"),
+        (format_patch("src/other.txt"), "no file"),
+        (
+            format_patch("src/main.txt").replace("-two", "-four"),
+            "update the patch",
+        ),
+        (format_patch("../../library/main.txt"), "outside"),
+        (format_patch("linked/main.txt"), "outside"),
+    ] {
+        let error = fixture.apply_patch(&patch).err().unwrap();
+        assert!(error.contains(expected), "{error}");
+    }
+    let library = fs::read_to_string(fixture.get_path("library/main.txt"));
+    assert_eq!(library.unwrap(), SOURCE);
+}
