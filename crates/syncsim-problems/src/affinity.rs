@@ -77,7 +77,11 @@ pub struct Observation<'a> {
 
 /// The distinct passing neighbors of all samples.
 pub struct PassingExecutions {
-    executions: Vec<FixedBitSet>,
+    execution_count: usize,
+    /// For each feature, the executions that lack it.
+    lacking_executions: Vec<FixedBitSet>,
+    /// The features that some execution lacks.
+    varying_features: FixedBitSet,
     /// For each feature, the square of its inverse document frequency.
     weights: Vec<f64>,
 }
@@ -93,17 +97,31 @@ impl PassingExecutions {
                 .ln()
                 .powi(2)
         };
+        let mut lacking_executions =
+            vec![FixedBitSet::with_capacity(executions.len()); feature_count];
+        let mut varying_features = FixedBitSet::with_capacity(feature_count);
+        for (index, features) in executions.iter().enumerate() {
+            for feature in features.zeroes() {
+                lacking_executions[feature].insert(index);
+                varying_features.insert(feature);
+            }
+        }
         Self {
             weights: counts.into_iter().map(compute_weight).collect(),
-            executions: Vec::from_iter(executions),
+            execution_count: executions.len(),
+            lacking_executions,
+            varying_features,
         }
     }
 
+    /// Most triggers are those of plans that were not executed, which have few features. So this visits the trigger's
+    /// features, and not the executions.
     fn compute_share_with(&self, trigger: &FixedBitSet) -> f64 {
-        let count = (self.executions.iter())
-            .filter(|features| trigger.is_subset(features))
-            .count();
-        (count + 1) as f64 / (self.executions.len() + 1) as f64
+        let mut lacking = FixedBitSet::with_capacity(self.execution_count);
+        for feature in (trigger & &self.varying_features).ones() {
+            lacking.union_with(&self.lacking_executions[feature]);
+        }
+        (lacking.count_zeroes(..) + 1) as f64 / (self.execution_count + 1) as f64
     }
 
     fn sum_weights(&self, indexes: impl Iterator<Item = usize>) -> f64 {

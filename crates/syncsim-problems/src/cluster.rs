@@ -16,6 +16,9 @@ use crate::symptom::Symptom;
 /// clusters have grown.
 const IMMEDIATE_AFFINITY: f64 = 1.0;
 
+/// A set with fewer than one in this many features, such as that of a plan, is encoded by lookups.
+const SPARSE_FEATURE_FACTOR: usize = 16;
+
 /// Gives each feature its bit.
 struct FeatureIndexes<'a>(BTreeMap<&'a Feature, usize>);
 
@@ -31,6 +34,10 @@ impl<'a> FeatureIndexes<'a> {
 
     fn encode_features(&self, features: &BTreeSet<Feature>) -> FixedBitSet {
         let mut bits = FixedBitSet::with_capacity(self.0.len());
+        if features.len() * SPARSE_FEATURE_FACTOR < self.0.len() {
+            bits.extend(features.iter().map(|feature| self.0[feature]));
+            return bits;
+        }
         // Both are sorted, and an execution has most features.
         let mut features = features.iter().peekable();
         let entries =
@@ -116,12 +123,16 @@ pub fn cluster_samples(
     let mut origins = collect_origins(&clusters, &executed);
     // These lack the features of an execution, so they join a cluster without changing its trigger.
     let mut unmatched = Vec::new();
-    for (observation, samples) in &unexecuted {
-        match find_closest_cluster(
+    let find_closest = |(observation, _): &(Observation<'_>, _)| {
+        find_closest_cluster(
             &comparator.create_cluster(vec![observation]),
             &clusters,
             &comparator,
-        ) {
+        )
+    };
+    let closest_clusters: Vec<_> = unexecuted.par_iter().map(find_closest).collect();
+    for ((observation, samples), closest_cluster) in unexecuted.iter().zip(closest_clusters) {
+        match closest_cluster {
             Some((index, affinity)) if affinity > -IMMEDIATE_AFFINITY => {
                 origins[index].extend(samples)
             }
