@@ -42,7 +42,7 @@ fn get_default_engine() -> CliResult<&'static Path> {
     }
 }
 
-fn is_project(path: &Path) -> bool {
+pub fn is_project(path: &Path) -> bool {
     path.as_os_str() != REFERENCE_ENGINE_NAME && path.is_dir()
 }
 
@@ -92,12 +92,12 @@ impl EngineArguments {
         {
             self.cargo.check_unused()?;
         }
-        let options = self.cargo.to_options();
-        let build = add_previous_engines(
-            open_engine(path, &options)?,
-            &self.previous_engine,
-            &options,
-        )?;
+        self.add_versions_and_options(open_engine(path, &self.cargo.to_options())?)
+    }
+
+    /// Applies `--previous-engine` and `--engine-option` to `build`.
+    pub fn add_versions_and_options(&self, build: Build) -> CliResult<Build> {
+        let build = add_previous_engines(build, &self.previous_engine, &self.cargo.to_options())?;
         add_engine_options(build, &self.engine_options)
     }
 

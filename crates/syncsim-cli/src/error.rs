@@ -11,21 +11,24 @@ use syncsim_farm::message::FarmError;
 use syncsim_report::summary::CampaignOutcome;
 use syncsim_store::StoreError;
 
-/// A command exits with the highest status that applies.
+/// A command exits with the greatest variant that applies. That is not the order of the codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExitStatus {
-    Success = 0,
-    Failure = 1,
-    InvalidInput = 2,
-    HarnessError = 3,
-    Incomplete = 4,
+    Success,
+    Review,
+    Failure,
+    InvalidInput,
+    HarnessError,
+    Incomplete,
 }
 
 impl From<CampaignOutcome> for ExitStatus {
     fn from(outcome: CampaignOutcome) -> Self {
         match outcome {
             CampaignOutcome::Pass | CampaignOutcome::KnownFailures => Self::Success,
+            CampaignOutcome::Review => Self::Review,
             CampaignOutcome::Fail => Self::Failure,
+            CampaignOutcome::InvalidFix => Self::InvalidInput,
             CampaignOutcome::HarnessError => Self::HarnessError,
             CampaignOutcome::Incomplete => Self::Incomplete,
         }
@@ -43,10 +46,22 @@ impl From<&Outcome> for ExitStatus {
 }
 
 impl ExitStatus {
+    pub fn get_code(self) -> u8 {
+        match self {
+            Self::Success => 0,
+            Self::Failure => 1,
+            Self::InvalidInput => 2,
+            Self::HarnessError => 3,
+            Self::Incomplete => 4,
+            Self::Review => 5,
+        }
+    }
+
     /// Returns the value of `outcome` in JSON output.
     pub fn get_outcome_name(self) -> &'static str {
         match self {
             Self::Success => "pass",
+            Self::Review => "review",
             Self::Failure => "fail",
             Self::InvalidInput => "invalid_input",
             Self::HarnessError => "harness_error",

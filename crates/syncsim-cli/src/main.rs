@@ -28,5 +28,5 @@ fn main() -> ExitCode {
             error.get_exit_status()
         });
     syncsim_executor::delete_own_extractions();
-    ExitCode::from(status as u8)
+    ExitCode::from(status.get_code())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
-use crate::problem::{GateOutcome, MaskedHarnessError, Problem};
+use crate::problem::{FailureStatus, GateOutcome, KnownFailureFile, MaskedHarnessError, Problem};
 use crate::summary::{
     HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
 };
@@ -41,6 +41,12 @@ pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Resu
             .map(|problem| create_problem_case(summary, problem)),
     );
     cases.extend(create_known_failures_case(summary));
+    let files = summary.known_failures.iter().flat_map(|it| &it.files);
+    cases.extend(
+        files
+            .filter(|file| file.fails_with_fix)
+            .map(create_unfixed_file_case),
+    );
     let masked_errors = (summary.known_failures.iter()).flat_map(|it| &it.masked_harness_errors);
     cases.extend(masked_errors.map(create_masked_error_case));
     cases.extend(
@@ -98,12 +104,15 @@ fn create_problem_case(summary: &Summary, problem: &Problem) -> TestCase {
             .iter()
             .map(|suspect| format!("\nSuspect: {suspect}")),
     );
-    let (mut status, kind) = match problem.is_known {
-        true => (TestCaseStatus::skipped(), "known_failure".to_owned()),
-        false => (
-            TestCaseStatus::non_success(NonSuccessKind::Failure),
-            problem.oracle.to_string(),
-        ),
+    for reason in problem.list_review_reasons() {
+        description += &format!("\n{reason}");
+    }
+    let failure = TestCaseStatus::non_success(NonSuccessKind::Failure);
+    let (mut status, kind) = match problem.status {
+        Some(FailureStatus::Explained) => (TestCaseStatus::skipped(), "explained".to_owned()),
+        _ if problem.is_known => (TestCaseStatus::skipped(), "known_failure".to_owned()),
+        Some(FailureStatus::Review) => (failure, "review".to_owned()),
+        _ => (failure, problem.oracle.to_string()),
     };
     status
         .set_type(kind)
@@ -127,6 +136,13 @@ fn create_known_failures_case(summary: &Summary) -> Option<TestCase> {
     let mut case = TestCase::new("half of the seeds pass without known failures", status);
     case.set_system_out(notes);
     Some(case)
+}
+
+fn create_unfixed_file_case(file: &KnownFailureFile) -> TestCase {
+    let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+    status.set_type("invalid_fix");
+    let name = format!("known failure {} passes with the fix", file.name);
+    TestCase::new(escape_control_characters(&name).as_ref(), status)
 }
 
 fn create_masked_error_case(error: &MaskedHarnessError) -> TestCase {

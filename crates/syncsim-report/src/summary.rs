@@ -15,7 +15,7 @@ use syncsim_timeline::Timeline;
 
 use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
-use crate::problem::{GateOutcome, KnownFailures, Problem};
+use crate::problem::{FailureStatus, GateOutcome, GateTally, KnownFailures, Problem};
 use crate::text::{format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
@@ -130,13 +130,17 @@ pub struct HarnessErrorGroup {
     pub divergence: Option<Divergence>,
 }
 
-/// The overall result, ordered as the exit statuses are: the highest that applies.
+/// The overall result: the last variant that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CampaignOutcome {
     Pass,
     /// Every failure is known, and enough seeds pass without their triggers.
     KnownFailures,
+    /// Nothing is shown to be new, but not every failure is known.
+    Review,
     Fail,
+    /// A known failure does not pass on the fixed build.
+    InvalidFix,
     HarnessError,
     Incomplete,
 }
@@ -151,11 +155,42 @@ impl CampaignOutcome {
         }
     }
 
-    /// Turns a pass that checked nothing into a harness error.
-    pub fn require_checked_edit(self, engine: &EngineDescription, coverage: &Coverage) -> Self {
-        match self {
-            Self::Pass if has_checked_nothing(engine, coverage) => Self::HarnessError,
-            outcome => outcome,
+    /// Combines the outcome of the verdicts with that of their gate.
+    pub fn apply_gate(self, gate_outcome: GateOutcome) -> Self {
+        match (self, gate_outcome) {
+            (Self::Incomplete, _) | (_, GateOutcome::Incomplete) => Self::Incomplete,
+            (Self::HarnessError, _) | (_, GateOutcome::HarnessError) => Self::HarnessError,
+            (_, GateOutcome::FilesFailWithFix) => Self::InvalidFix,
+            (Self::Fail, GateOutcome::Accepted) => Self::KnownFailures,
+            (Self::Fail, GateOutcome::Review) => Self::Review,
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Turns a campaign that is accepted or only needs review into a harness error, if it checked nothing. The edits
+    /// that the failing seeds of `gate_tally` check without their known failures count too.
+    pub fn require_checked_edit(
+        self,
+        engine: &EngineDescription,
+        coverage: &Coverage,
+        gate_tally: Option<GateTally>,
+    ) -> Self {
+        if !matches!(self, Self::Pass | Self::KnownFailures | Self::Review) {
+            return self;
+        }
+        let mut coverage = coverage.clone();
+        if let Some(tally) = gate_tally.filter(|tally| tally.count_tested_seeds() > 0) {
+            // An earlier release has cleared seeds without counting their edits.
+            let Some(edits) = tally.cleared_edits else {
+                return self;
+            };
+            coverage.required_edit_count += edits.required_edit_count;
+            coverage.checked_edit_count += edits.checked_edit_count;
+        }
+        if has_checked_nothing(engine, &coverage) {
+            Self::HarnessError
+        } else {
+            self
         }
     }
 
@@ -163,7 +198,9 @@ impl CampaignOutcome {
         match self {
             Self::Pass => "PASS",
             Self::KnownFailures => "KNOWN FAILURES",
+            Self::Review => "REVIEW",
             Self::Fail => "FAIL",
+            Self::InvalidFix => "INVALID FIX",
             Self::HarnessError => "HARNESS ERROR",
             Self::Incomplete => "INCOMPLETE",
         }
@@ -180,6 +217,13 @@ impl Summary {
             (parent_index.unwrap_or(index), parent_index.is_some())
         });
         problems
+    }
+
+    pub(crate) fn count_problems_to_review(&self) -> u64 {
+        let needs_review = |problem: &&Problem| {
+            problem.status == Some(FailureStatus::Review) && problem.variant_of.is_none()
+        };
+        self.problems.iter().filter(needs_review).count() as u64
     }
 
     /// Returns the number of problems, and of variants if there are any.
@@ -200,24 +244,17 @@ impl Summary {
     }
 
     pub fn get_outcome(&self) -> CampaignOutcome {
-        match CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
-        {
-            _ if !self.is_finished() => CampaignOutcome::Incomplete,
-            _ if self.count_masked_harness_errors() > 0 => CampaignOutcome::HarnessError,
+        let outcome =
+            CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count);
+        let outcome = match self.get_gate_outcome().map(|it| outcome.apply_gate(it)) {
             // The summary of an earlier release has no counts of new failures, only their problems.
-            CampaignOutcome::Fail
-                if self.get_gate_outcome() == Some(GateOutcome::Accepted)
-                    && self.problems.iter().all(|problem| problem.is_known) =>
-            {
-                let coverage = self.add_cleared_edits();
-                match coverage.is_some_and(|coverage| has_checked_nothing(&self.engine, &coverage))
-                {
-                    true => CampaignOutcome::HarnessError,
-                    false => CampaignOutcome::KnownFailures,
-                }
+            Some(CampaignOutcome::KnownFailures) if self.problems.iter().any(|it| !it.is_known) => {
+                CampaignOutcome::Fail
             }
-            outcome => outcome.require_checked_edit(&self.engine, &self.coverage),
-        }
+            gated_outcome => gated_outcome.unwrap_or(outcome),
+        };
+        let tally = self.known_failures.as_ref().map(|known| known.tally);
+        outcome.require_checked_edit(&self.engine, &self.coverage, tally)
     }
 
     /// Returns true if the campaign is complete, and so is its gate.
@@ -228,22 +265,6 @@ impl Summary {
     /// Returns the number of seeds in which a known failure masks a harness error that the baseline lacks.
     pub fn count_masked_harness_errors(&self) -> u64 {
         (self.known_failures.as_ref()).map_or(0, |known| known.tally.harness_error_seed_count)
-    }
-
-    /// Returns `coverage` with the edits that the failing seeds check without the triggers of known failures.
-    /// Returns `None` if an earlier release has cleared seeds without counting those.
-    fn add_cleared_edits(&self) -> Option<Coverage> {
-        let mut coverage = self.coverage.clone();
-        if let Some(known) = self
-            .known_failures
-            .as_ref()
-            .filter(|known| known.tally.count_tested_seeds() > 0)
-        {
-            let edits = known.tally.cleared_edits?;
-            coverage.required_edit_count += edits.required_edit_count;
-            coverage.checked_edit_count += edits.checked_edit_count;
-        }
-        Some(coverage)
     }
 
     /// Returns `None` without `--known-failures`.
@@ -318,8 +339,13 @@ impl Summary {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
         text += &describe_excuses(&self.coverage);
-        if self.get_outcome() == CampaignOutcome::KnownFailures {
-            text += "; only known failures";
+        match self.get_outcome() {
+            CampaignOutcome::KnownFailures => text += "; only known failures",
+            CampaignOutcome::Review => {
+                let count = self.count_problems_to_review();
+                text += &format!("; {} to review", format_quantity(count, "problem"));
+            }
+            _ => {}
         }
         text + &describe_reduced_checks(&self.engine)
     }
@@ -435,6 +461,28 @@ mod tests {
             let outcome =
                 CampaignOutcome::from_counts(is_complete, fail_count, harness_error_count);
             assert_eq!(outcome, expected);
+        }
+    }
+
+    #[test]
+    fn gate_changes_only_a_less_urgent_outcome() {
+        use CampaignOutcome::{
+            Fail, HarnessError, Incomplete, InvalidFix, KnownFailures, Pass, Review,
+        };
+        for (outcome, gate_outcome, expected) in [
+            (Pass, GateOutcome::Accepted, Pass),
+            (Fail, GateOutcome::Accepted, KnownFailures),
+            (Fail, GateOutcome::Review, Review),
+            (Fail, GateOutcome::TestedTooLittle, Fail),
+            (Fail, GateOutcome::NewFailures, Fail),
+            (Pass, GateOutcome::FilesFailWithFix, InvalidFix),
+            (HarnessError, GateOutcome::FilesFailWithFix, HarnessError),
+            (HarnessError, GateOutcome::Review, HarnessError),
+            (Fail, GateOutcome::HarnessError, HarnessError),
+            (HarnessError, GateOutcome::Incomplete, Incomplete),
+            (Incomplete, GateOutcome::Accepted, Incomplete),
+        ] {
+            assert_eq!(outcome.apply_gate(gate_outcome), expected);
         }
     }
 

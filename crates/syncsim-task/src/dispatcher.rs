@@ -120,12 +120,6 @@ impl Dispatcher {
         };
         TaskQueue::new(build.clone(), Arc::new(backend)).with_event_sink(options.event_sink.clone())
     }
-
-    /// Leaves `job_count` of this machine's cores to a local farm, but keeps one.
-    pub fn reserve_local_jobs(&self, job_count: u64) {
-        let remaining_count = self.options.job_count.saturating_sub(job_count as usize);
-        self.local_pool.set_job_count(remaining_count.max(1));
-    }
 }
 
 impl Drop for Dispatcher {

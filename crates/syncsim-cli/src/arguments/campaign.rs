@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Subcommand, value_parser};
+use clap::{ArgGroup, Args, Subcommand, value_parser};
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::MAX_SEED_COUNT;
 
-use super::value::{parse_duration, parse_seed, parse_store_count};
+use super::value::{parse_duration, parse_engine_option, parse_seed, parse_store_count};
 use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};
 
 pub const RUN_EXAMPLES: &str = "\
@@ -22,8 +22,9 @@ Examples:
 pub const CAMPAIGN_EXAMPLES: &str = "\
 Examples:
   syncsim campaign submit --farm client.toml --engine . --seed-count 50000
+  syncsim campaign submit --farm client.toml --engine . --known-failures known --baseline accepted
   syncsim campaign status 7402913358 --farm client.toml --watch
-  syncsim campaign export 7402913358 --farm client.toml --output-directory nightly";
+  syncsim campaign export 7402913358 --farm client.toml --wait --output-directory nightly";
 
 /// What a campaign runs.
 #[derive(Args)]
@@ -69,6 +70,12 @@ pub struct GateArguments {
     /// The last accepted build, or its output directory; a failure that it lacks is a regression
     #[arg(long, value_name = "BUILD", requires = "known_failures")]
     pub baseline: Option<PathBuf>,
+    /// An engine option that fixes the known bugs; a failure that passes with it is explained
+    #[arg(long = "fix-option", value_name = "KEY=VALUE", value_parser = parse_engine_option, requires = "known_failures")]
+    pub fix_options: Vec<(String, String)>,
+    /// A unified diff that fixes the known bugs; it is applied to a copy of the project
+    #[arg(long, value_name = "FILE", requires = "known_failures")]
+    pub fix_patch: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -121,6 +128,27 @@ pub struct CampaignArguments {
     pub client: ClientArguments,
 }
 
+#[derive(Args)]
+#[command(group = ArgGroup::new("waiting").args(["known_failures", "wait"]).multiple(true))]
+pub struct ExportArguments {
+    #[command(flatten)]
+    pub target: CampaignArguments,
+    /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub output_directory: Option<PathBuf>,
+    #[command(flatten)]
+    pub gate: GateArguments,
+    /// Wait until the campaign ends, and write its failures meanwhile
+    #[arg(long)]
+    pub wait: bool,
+    /// Stop waiting for the campaign or the gate after this time, and exit with status 4
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "waiting")]
+    pub timeout: Option<Duration>,
+    /// Delete the results of another campaign in the output directory
+    #[arg(long)]
+    pub overwrite: bool,
+}
+
 #[derive(Subcommand)]
 pub enum CampaignCommand {
     /// Submit a campaign and print its ID
@@ -130,6 +158,8 @@ pub enum CampaignCommand {
         /// Submitting again with the same key returns the same campaign [default: random]
         #[arg(long, value_name = "KEY")]
         idempotency_key: Option<String>,
+        #[command(flatten)]
+        gate: GateArguments,
         #[command(flatten)]
         spec: Box<SpecArguments>,
     },
@@ -152,21 +182,7 @@ pub enum CampaignCommand {
         timeout: Option<Duration>,
     },
     /// Write a campaign's output directory, and exit with the campaign's status
-    Export {
-        #[command(flatten)]
-        target: CampaignArguments,
-        /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
-        #[arg(long, value_name = "DIRECTORY")]
-        output_directory: Option<PathBuf>,
-        #[command(flatten)]
-        gate: GateArguments,
-        /// Stop comparing failures with the known ones after this time, and exit with status 4
-        #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "known_failures")]
-        timeout: Option<Duration>,
-        /// Delete the results of another campaign in the output directory
-        #[arg(long)]
-        overwrite: bool,
-    },
+    Export(ExportArguments),
     /// Stop a campaign and keep its verdicts
     Cancel(CampaignArguments),
     /// Delete a campaign that has ended, with its verdicts and failures

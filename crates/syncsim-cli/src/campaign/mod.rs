@@ -13,10 +13,12 @@ pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_fa
 pub use self::identity::{check_identity, find_campaign};
 pub use self::input::{CampaignInput, encode_description, parse_document};
 pub use self::problems::{EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_failure};
-pub use self::progress::{CampaignWatcher, describe_group};
+pub use self::progress::{
+    CampaignWatcher, describe_comparison, describe_conclusion, describe_group,
+};
 pub use self::progress_line::ProgressLine;
 pub use self::signal::{InterruptiblePhase, SignalListener, Watchdog};
 pub use self::status::{
-    OverviewJson, StatusJson, format_status, format_submission_time, get_elapsed_seconds,
-    get_exit_status, get_state_name,
+    OverviewJson, StatusJson, find_submitted_gate, format_status, format_submission_time,
+    get_elapsed_seconds, get_exit_status, get_state_name,
 };

@@ -3,18 +3,21 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, GateIndex};
 use syncsim_farm::message::{
-    CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup, SchedulingStatus,
+    CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup, GateCounts, GateStatus,
+    SchedulingStatus,
 };
+use syncsim_gate::{Conclusion, ConclusionClass};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds, join_items,
 };
 
 use super::{ProgressLine, check_identity};
-use crate::error::CliResult;
+use crate::error::{CliError, CliResult};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate is the average over this period, so it follows workers that join or leave.
@@ -30,12 +33,14 @@ pub struct CampaignWatcher {
     shrink_rate: RateEstimator,
     announced_signatures: BTreeSet<(Oracle, String)>,
     announced_reasons: BTreeSet<HarnessErrorReason>,
-    /// The gate's conclusions so far, if it runs.
-    pub judged_count: Option<u64>,
+    judgement_rate: RateEstimator,
+    gate: Option<GateIndex>,
+    announced_classes: BTreeSet<ConclusionClass>,
 }
 
 impl CampaignWatcher {
-    pub fn new(client: FarmClient, status: &CampaignStatus) -> Self {
+    /// `gate` is the one of the campaign's gates that is followed too.
+    pub fn new(client: FarmClient, status: &CampaignStatus, gate: Option<GateIndex>) -> Self {
         Self {
             client,
             campaign: status.overview.id,
@@ -45,18 +50,39 @@ impl CampaignWatcher {
             shrink_rate: RateEstimator::default(),
             announced_signatures: BTreeSet::new(),
             announced_reasons: BTreeSet::new(),
-            judged_count: None,
+            judgement_rate: RateEstimator::default(),
+            gate,
+            announced_classes: BTreeSet::new(),
         }
     }
 
-    /// Returns the status after a short interval, or as soon as the campaign has ended.
-    pub async fn poll_status(&mut self) -> CliResult<CampaignStatus> {
-        let status = self
-            .client
-            .wait_for_campaign(self.campaign, POLL_INTERVAL)
-            .await?;
-        let status = check_identity(status, &self.spec)?;
-        if status.overview.state.has_ended() {
+    /// Returns true if the campaign and the gate have ended.
+    pub fn has_ended(&self, status: &CampaignStatus) -> bool {
+        status.overview.state.has_ended()
+            && self.find_gate(status).is_none_or(|it| it.state.has_ended())
+    }
+
+    /// Returns the status that follows `previous` after a short interval, or as soon as it has ended.
+    pub async fn poll_status(&mut self, previous: &CampaignStatus) -> CliResult<CampaignStatus> {
+        let client = &self.client;
+        let status = match self.gate.filter(|_| previous.overview.state.has_ended()) {
+            Some(gate) => {
+                client
+                    .wait_for_gate(self.campaign, gate, POLL_INTERVAL)
+                    .await
+            }
+            None => client.wait_for_campaign(self.campaign, POLL_INTERVAL).await,
+        };
+        let status = check_identity(status?, &self.spec)?;
+        // A restore of the farm can lose a gate, and give its index to another one.
+        if self.find_gate(&status).map(|it| &it.spec) != self.find_gate(previous).map(|it| &it.spec)
+        {
+            return Err(CliError::Incomplete(format!(
+                "the farm has lost the gate of campaign {}; run the command again",
+                self.campaign
+            )));
+        }
+        if self.has_ended(&status) {
             return Ok(status);
         }
         for group in &status.harness_error_groups {
@@ -68,14 +94,17 @@ impl CampaignWatcher {
             }
         }
         let counts = status.overview.counts;
+        let gate_counts = self.find_gate(&status).map(|gate| gate.counts);
         let line = format!(
             "{}, {}",
-            self.describe_progress(counts, status.scheduling.as_ref()),
+            self.describe_progress(counts, gate_counts, status.scheduling.as_ref()),
             describe_workers(&status)
         );
+        let judged_count = gate_counts.map_or(0, |it| it.count_conclusions() + it.unjudged_count);
+        let shrink_count = counts.shrunk_count + counts.pending_shrink_count;
         self.progress.update_line(
-            counts.seed_count - counts.pending_count + counts.shrunk_count,
-            counts.seed_count + counts.shrunk_count + counts.pending_shrink_count,
+            counts.seed_count - counts.pending_count + counts.shrunk_count + judged_count,
+            counts.seed_count + shrink_count + gate_counts.map_or(0, |_| shrink_count),
             line,
         );
         Ok(status)
@@ -96,6 +125,31 @@ impl CampaignWatcher {
             .collect()
     }
 
+    /// Returns the gate and the classes of its conclusions that fail it and that no earlier call returned, if there are any.
+    pub fn take_new_classes(
+        &mut self,
+        status: &CampaignStatus,
+    ) -> Option<(GateIndex, BTreeSet<ConclusionClass>)> {
+        let gate = self.find_gate(status)?;
+        let counts = [
+            (ConclusionClass::Error, gate.counts.error_count),
+            (ConclusionClass::Regression, gate.counts.regression_count),
+            (ConclusionClass::New, gate.counts.new_count),
+            (ConclusionClass::Review, gate.counts.review_count),
+        ];
+        let classes = BTreeSet::from_iter(
+            counts
+                .into_iter()
+                .filter(|&(class, count)| count > 0 && self.announced_classes.insert(class))
+                .map(|(class, _)| class),
+        );
+        (!classes.is_empty()).then_some((gate.index, classes))
+    }
+
+    fn find_gate<'a>(&self, status: &'a CampaignStatus) -> Option<&'a GateStatus> {
+        status.get_gate(self.gate?)
+    }
+
     /// Prints a line above the progress bar.
     pub fn print_message(&self, message: &str) {
         self.progress.print_message(message);
@@ -104,6 +158,7 @@ impl CampaignWatcher {
     fn describe_progress(
         &mut self,
         counts: CampaignCounts,
+        gate_counts: Option<GateCounts>,
         scheduling: Option<&SchedulingStatus>,
     ) -> String {
         let verdict_count = counts.seed_count - counts.pending_count;
@@ -115,6 +170,17 @@ impl CampaignWatcher {
         )];
         let (rate, remaining_count) = if counts.pending_count > 0 {
             (verdict_rate, counts.pending_count)
+        } else if let Some(gate) = gate_counts.filter(|_| counts.pending_shrink_count == 0) {
+            let judged_count = gate.count_conclusions() + gate.unjudged_count;
+            parts = vec![format!(
+                "judging {}/{}",
+                format_count(judged_count),
+                format_count(counts.shrunk_count)
+            )];
+            (
+                self.judgement_rate.add_sample(Instant::now(), judged_count),
+                counts.shrunk_count.saturating_sub(judged_count),
+            )
         } else {
             let task_count = counts.shrunk_count + counts.pending_shrink_count;
             parts = vec![format!(
@@ -141,12 +207,7 @@ impl CampaignWatcher {
             parts.push(format!("{} left", format_seconds(seconds.ceil())));
         }
         parts.push(format!("{} failed", format_count(counts.fail_count)));
-        if let Some(count) = self.judged_count {
-            parts.push(format!(
-                "{} judged",
-                format_count(count.min(counts.fail_count))
-            ));
-        }
+        parts.extend(gate_counts.map(describe_gate_counts));
         if counts.harness_error_count > 0 {
             parts.push(format_quantity(counts.harness_error_count, "harness error"));
         }
@@ -176,7 +237,58 @@ pub fn describe_workers(status: &CampaignStatus) -> String {
     if let Some(tasks) = scheduling.oversized_tasks {
         text += &format!(" ({tasks})");
     }
+    for (_, reason) in &scheduling.blocked_gates {
+        text += &format!(" (a gate waits: {})", escape_control_characters(reason));
+    }
     text
+}
+
+/// Returns the number of conclusions, with those of each class that has any.
+pub fn describe_gate_counts(counts: GateCounts) -> String {
+    let classes = [
+        (counts.error_count, "masking a harness error"),
+        (counts.regression_count, "regressed"),
+        (counts.new_count, "new"),
+        (counts.review_count, "to review"),
+        (counts.explained_count, "explained"),
+        (counts.known_count, "known"),
+    ];
+    let parts = classes.into_iter().filter(|(count, _)| *count > 0);
+    let parts = join_items(parts.map(|(count, label)| format!("{} {label}", format_count(count))));
+    let mut text = format!("{} judged", format_count(counts.count_conclusions()));
+    if !parts.is_empty() {
+        text += &format!(" ({parts})");
+    }
+    if counts.unjudged_count > 0 {
+        text += &format!(", {} not judged", format_count(counts.unjudged_count));
+    }
+    text
+}
+
+/// Returns the line that announces a gate.
+pub fn describe_comparison(fail_count: u64, saved_conclusion_count: u64) -> String {
+    let seeds = format_quantity(fail_count, "failing seed");
+    let text = format!("Comparing {seeds} with the known failures");
+    match saved_conclusion_count {
+        0 => text,
+        count => format!(
+            "{text}, with {}",
+            format_quantity(count, "saved conclusion")
+        ),
+    }
+}
+
+/// Returns the line that announces the first conclusion of a class.
+pub fn describe_conclusion(seed: Seed, conclusion: &Conclusion) -> String {
+    let label = match conclusion.get_class() {
+        ConclusionClass::Error => "Masked harness error",
+        ConclusionClass::Regression => "Regression",
+        ConclusionClass::New => "New failure",
+        ConclusionClass::Review => "Failure to review",
+        ConclusionClass::Explained => "Explained failure",
+        ConclusionClass::Known => "Known failure",
+    };
+    format!("{label} in seed {seed}")
 }
 
 pub fn describe_group(group: &FailureGroup) -> String {

@@ -57,7 +57,7 @@ fn describe_timeout(timeout: Duration) -> String {
 fn exit_as_incomplete(message: String) -> ! {
     print_error(&CliError::Incomplete(message));
     syncsim_executor::delete_own_extractions();
-    std::process::exit(ExitStatus::Incomplete as i32);
+    std::process::exit(ExitStatus::Incomplete.get_code().into());
 }
 
 static RUNNING_PHASE_COUNT: AtomicUsize = AtomicUsize::new(0);

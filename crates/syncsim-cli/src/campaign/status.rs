@@ -6,9 +6,10 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
 use syncsim_farm::message::{
-    CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
-    HarnessErrorGroup, SchedulingStatus,
+    BuildKey, CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
+    FileCheckState, GateCounts, GateState, GateStatus, HarnessErrorGroup, SchedulingStatus,
 };
+use syncsim_gate::GateTally;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds,
@@ -19,7 +20,7 @@ use syncsim_report::untested::{
 use syncsim_runner::EngineDescription;
 
 use super::problems::{EstimatedProblem, list_ordered_groups};
-use super::progress::{describe_group, describe_workers};
+use super::progress::{describe_gate_counts, describe_group, describe_workers};
 use crate::error::ExitStatus;
 use crate::terminal::{apply_style, get_status_style};
 
@@ -73,10 +74,40 @@ pub struct StatusJson<'a> {
     harness_error_groups: &'a [HarnessErrorGroup],
     coverage: &'a Coverage,
     scheduling: Option<&'a SchedulingStatus>,
+    gates: Vec<GateJson>,
+    /// That of the submitted gate, once the campaign is complete.
+    gate_tally: Option<GateTally>,
+}
+
+#[derive(Serialize)]
+struct GateJson {
+    is_submitted: bool,
+    state: GateState,
+    baseline: Option<String>,
+    fixed_build: Option<String>,
+    #[serde(flatten)]
+    counts: GateCounts,
+}
+
+impl From<&GateStatus> for GateJson {
+    fn from(gate: &GateStatus) -> Self {
+        let format_digest = |key: &BuildKey| key.digest.to_string();
+        Self {
+            is_submitted: gate.is_submitted,
+            state: gate.state,
+            baseline: gate.spec.baseline.as_ref().map(format_digest),
+            fixed_build: gate.spec.fixed_build.as_ref().map(format_digest),
+            counts: gate.counts,
+        }
+    }
 }
 
 impl<'a> StatusJson<'a> {
-    pub fn new(status: &'a CampaignStatus, problems: &'a [EstimatedProblem]) -> Self {
+    pub fn new(
+        status: &'a CampaignStatus,
+        problems: &'a [EstimatedProblem],
+        gate_tally: Option<GateTally>,
+    ) -> Self {
         Self {
             overview: (&status.overview).into(),
             build: status.spec.build.to_string(),
@@ -93,11 +124,19 @@ impl<'a> StatusJson<'a> {
             harness_error_groups: &status.harness_error_groups,
             coverage: &status.coverage,
             scheduling: status.scheduling.as_ref(),
+            gates: status.gates.iter().map(Into::into).collect(),
+            gate_tally,
         }
     }
 }
 
-pub fn format_status(status: &CampaignStatus, problems: &[EstimatedProblem]) -> String {
+/// `gate_tally` is that of [`get_exit_status`].
+pub fn format_status(
+    status: &CampaignStatus,
+    problems: &[EstimatedProblem],
+    gate_tally: Option<GateTally>,
+) -> String {
+    let outcome = decide_outcome(status, gate_tally);
     let CampaignOverview {
         id,
         name,
@@ -106,10 +145,7 @@ pub fn format_status(status: &CampaignStatus, problems: &[EstimatedProblem]) -> 
         counts,
         ..
     } = &status.overview;
-    let state_name = apply_style(
-        get_status_style(get_exit_status(status)),
-        get_state_name(*state),
-    );
+    let state_name = apply_style(get_status_style(outcome.into()), get_state_name(*state));
     let label =
         parse_engine(status).map_or(String::new(), |engine| describe_reduced_checks(&engine));
     let mut lines = vec![
@@ -133,7 +169,11 @@ pub fn format_status(status: &CampaignStatus, problems: &[EstimatedProblem]) -> 
             format_seconds(get_elapsed_seconds(status)),
         ),
     ];
-    if !state.has_ended() {
+    lines.extend(status.gates.iter().map(format_gate));
+    if gate_tally.is_some() {
+        lines.push(format!("  Result: {}", outcome.get_label()));
+    }
+    if !state.has_ended() || status.gates.iter().any(|gate| !gate.state.has_ended()) {
         lines.push(format!("  {}", describe_workers(status)));
     }
     lines.extend(format_problems(status, problems));
@@ -144,13 +184,41 @@ pub fn format_status(status: &CampaignStatus, problems: &[EstimatedProblem]) -> 
             group.reason, group.example_seed
         ));
     }
-    if counts.harness_error_count == 0 && get_exit_status(status) == ExitStatus::HarnessError {
+    let masked_error_count = gate_tally.map_or(0, |tally| tally.harness_error_seed_count);
+    if counts.harness_error_count + masked_error_count == 0
+        && outcome == CampaignOutcome::HarnessError
+    {
         lines.push(format!("  {NOTHING_CHECKED_MESSAGE}"));
     }
     for line in describe_untested_features(&list_untested(status)) {
         lines.push(format!("  {}", escape_control_characters(&line)));
     }
     lines.join("\n")
+}
+
+fn format_gate(gate: &GateStatus) -> String {
+    let name = if gate.is_submitted {
+        "Gate"
+    } else {
+        "Later gate"
+    };
+    let progress = match (&gate.file_check, gate.state) {
+        (FileCheckState::Failed(error), _) => {
+            format!(
+                ", the known failures have no result: {}",
+                escape_control_characters(error)
+            )
+        }
+        (_, GateState::Canceled) => ", canceled".to_owned(),
+        (_, GateState::Complete) => String::new(),
+        (FileCheckState::Pending, GateState::Running) => {
+            ", executing the known failures".to_owned()
+        }
+        (FileCheckState::Saved(_), GateState::Running) => {
+            format!(", {} to judge", format_count(gate.counts.pending_count))
+        }
+    };
+    format!("  {name}: {}{progress}", describe_gate_counts(gate.counts))
 }
 
 /// Returns a line for each of the first problems, and then for the groups that belong to none.
@@ -200,18 +268,29 @@ pub fn get_state_name(state: CampaignState) -> &'static str {
     }
 }
 
-pub fn get_exit_status(status: &CampaignStatus) -> ExitStatus {
+/// Returns the gate that decides the campaign's exit status unless a command names another one.
+pub fn find_submitted_gate(status: &CampaignStatus) -> Option<&GateStatus> {
+    status.gates.iter().find(|gate| gate.is_submitted)
+}
+
+/// `gate_tally` is that of the submitted gate. It is `None` without one, or if the campaign is not complete.
+pub fn get_exit_status(status: &CampaignStatus, gate_tally: Option<GateTally>) -> ExitStatus {
+    decide_outcome(status, gate_tally).into()
+}
+
+fn decide_outcome(status: &CampaignStatus, gate_tally: Option<GateTally>) -> CampaignOutcome {
     let CampaignOverview { state, counts, .. } = status.overview;
     let outcome = CampaignOutcome::from_counts(
         state == CampaignState::Complete,
         counts.fail_count,
         counts.harness_error_count,
     );
+    let outcome = gate_tally.map_or(outcome, |tally| {
+        outcome.apply_gate(tally.decide_outcome(counts.pass_count, counts.seed_count))
+    });
     match parse_engine(status) {
-        Some(engine) => outcome
-            .require_checked_edit(&engine, &status.coverage)
-            .into(),
-        None => outcome.into(),
+        Some(engine) => outcome.require_checked_edit(&engine, &status.coverage, gate_tally),
+        None => outcome,
     }
 }
 

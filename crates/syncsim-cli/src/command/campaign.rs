@@ -1,25 +1,29 @@
 //! `syncsim campaign`.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::generate_random_u64;
-use syncsim_farm::message::CampaignStatus;
+use syncsim_farm::message::{CampaignOverview, CampaignState, CampaignStatus};
+use syncsim_gate::GateTally;
 use syncsim_report::text::{escape_control_characters, format_count};
 
 use crate::arguments::{
-    CampaignArguments, CampaignCommand, ClientArguments, GateArguments, SpecArguments,
+    CampaignArguments, CampaignCommand, ClientArguments, ExportArguments, GateArguments,
+    SpecArguments,
 };
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, ProblemEstimator, SignalListener,
-    StatusJson, WAITING_RETRY_TIMEOUT, describe_group, format_status, get_exit_status,
-    get_state_name,
+    StatusJson, WAITING_RETRY_TIMEOUT, Watchdog, describe_conclusion, describe_group,
+    find_submitted_gate, format_status, get_exit_status, get_state_name,
 };
-use crate::error::{CliResult, ExitStatus};
-use crate::gate::{Gate, check_gate_paths};
-use crate::output::{Analysis, CampaignRecord, OutputDirectory, print_summary};
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::gate::{Gate, check_gate_paths, download_gate_result, find_first_conclusions};
+use crate::output::{
+    Analysis, CampaignFollower, CampaignRecord, GateLocation, OutputDirectory, export_campaign,
+    print_summary,
+};
 use crate::terminal::{print_result, print_warning};
 
 /// A status that has arrived is printed without problems if the farm then stops answering.
@@ -30,8 +34,9 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
         CampaignCommand::Submit {
             client,
             idempotency_key,
+            gate,
             spec,
-        } => submit_campaign(&client, idempotency_key, &spec).await,
+        } => submit_campaign(&client, idempotency_key, &spec, &gate).await,
         CampaignCommand::Status {
             target,
             watch: false,
@@ -46,22 +51,7 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
         } => wait_for_campaign(&target, None).await,
         CampaignCommand::Wait { target, timeout } => wait_for_campaign(&target, timeout).await,
         CampaignCommand::List(client) => list_campaigns(&client).await,
-        CampaignCommand::Export {
-            target,
-            output_directory,
-            gate,
-            timeout,
-            overwrite,
-        } => {
-            export_results(
-                &target,
-                output_directory.as_deref(),
-                &gate,
-                timeout,
-                overwrite,
-            )
-            .await
-        }
+        CampaignCommand::Export(arguments) => export_results(&arguments).await,
         CampaignCommand::Cancel(target) => {
             let client = connect(&target.client)?.client;
             let status = client.cancel_campaign(target.campaign).await?;
@@ -90,6 +80,7 @@ async fn print_status(
     status: &CampaignStatus,
     is_json: bool,
 ) -> CliResult<ExitStatus> {
+    let gate_tally = download_gate_tally(&client, status).await?;
     let client = client.with_retry_timeout(PROBLEMS_RETRY_TIMEOUT);
     let result = ProblemEstimator::default()
         .estimate_problems(&client, status)
@@ -98,24 +89,59 @@ async fn print_status(
         print_warning(format_args!("the problems are not listed: {error}"));
         Vec::new()
     });
-    print_result(is_json, &StatusJson::new(status, &problems), || {
-        format_status(status, &problems)
-    })?;
-    Ok(get_exit_status(status))
+    print_result(
+        is_json,
+        &StatusJson::new(status, &problems, gate_tally),
+        || format_status(status, &problems, gate_tally),
+    )?;
+    Ok(get_exit_status(status, gate_tally))
+}
+
+/// Returns `None` unless the campaign is complete and was submitted with a gate.
+async fn download_gate_tally(
+    client: &FarmClient,
+    status: &CampaignStatus,
+) -> CliResult<Option<GateTally>> {
+    let CampaignOverview {
+        id,
+        state,
+        counts,
+        revision,
+        ..
+    } = status.overview;
+    let Some(gate) = find_submitted_gate(status).filter(|_| state == CampaignState::Complete)
+    else {
+        return Ok(None);
+    };
+    let result = download_gate_result(client, id, gate.index).await?;
+    if client.get_campaign(id).await?.overview.revision != revision {
+        return Err(CliError::Incomplete(format!(
+            "campaign {id} was revised while its conclusions were read; run the command again"
+        )));
+    }
+    result.print_errors();
+    let unshrunk_count = counts.fail_count.saturating_sub(counts.shrunk_count);
+    Ok(Some(result.count_seeds(counts.fail_count, unshrunk_count)))
 }
 
 async fn submit_campaign(
     arguments: &ClientArguments,
     idempotency_key: Option<String>,
     spec: &SpecArguments,
+    gate: &GateArguments,
 ) -> CliResult<ExitStatus> {
     let client = connect(arguments)?.client;
     let idempotency_key =
         idempotency_key.unwrap_or_else(|| format!("{:016x}", generate_random_u64()));
-    let status = CampaignInput::from_arguments(spec)?
-        .submit(&client, &idempotency_key)
-        .await?;
-    print_result(arguments.json, &StatusJson::new(&status, &[]), || {
+    let input = CampaignInput::from_arguments(spec)?;
+    let status = match Gate::load(gate, &input, Some(&spec.engine))? {
+        Some(gate) => {
+            gate.submit_campaign(&client, &idempotency_key, &input)
+                .await?
+        }
+        None => input.submit(&client, &idempotency_key).await?,
+    };
+    print_result(arguments.json, &StatusJson::new(&status, &[], None), || {
         status.overview.id.to_string()
     })?;
     Ok(ExitStatus::Success)
@@ -134,12 +160,19 @@ async fn wait_for_campaign(
         let client = client
             .clone()
             .with_retry_timeout(target.client.retry_timeout.unwrap_or(WAITING_RETRY_TIMEOUT));
-        let mut watcher = CampaignWatcher::new(client, status);
-        while !status.overview.state.has_ended() {
+        let gate = find_submitted_gate(status).map(|gate| gate.index);
+        let mut watcher = CampaignWatcher::new(client.clone(), status, gate);
+        while !watcher.has_ended(status) {
             for group in watcher.take_new_groups(status) {
                 watcher.print_message(&format!("Found {}", describe_group(group)));
             }
-            *status = watcher.poll_status().await?;
+            if let Some((gate, classes)) = watcher.take_new_classes(status) {
+                let conclusions = find_first_conclusions(&client, target.campaign, gate, classes);
+                for (seed, conclusion) in conclusions.await? {
+                    watcher.print_message(&describe_conclusion(seed, &conclusion));
+                }
+            }
+            *status = watcher.poll_status(status).await?;
         }
         CliResult::Ok(())
     };
@@ -199,38 +232,57 @@ async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
     Ok(ExitStatus::Success)
 }
 
-async fn export_results(
-    target: &CampaignArguments,
-    path: Option<&Path>,
-    gate_arguments: &GateArguments,
-    timeout: Option<Duration>,
-    should_overwrite: bool,
-) -> CliResult<ExitStatus> {
-    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
+    let ExportArguments {
+        target, timeout, ..
+    } = arguments;
+    let start = Instant::now();
+    let deadline = timeout.and_then(|timeout| start.checked_add(timeout));
     let FarmConnection { client, config, .. } = connect(&target.client)?;
     let client = client.with_deadline(deadline);
-    SignalListener::install()?.exit_on_signal("during the export");
-    let status = client.get_campaign(target.campaign).await?;
-    let input = CampaignInput::download(&client, status.spec).await?;
-    let gate = Gate::load(gate_arguments, &input, &Default::default())?;
+    let watchdog = Watchdog::start(None, Duration::ZERO, "nothing was exported")?;
+    let mut status = client.get_campaign(target.campaign).await?;
+    let input = CampaignInput::download(&client, status.spec.clone()).await?;
+    let gate = Gate::load(&arguments.gate, &input, None)?;
     let record = CampaignRecord::new(
         &input.spec,
         &input.scenario,
         Some(config.farm.cluster_id),
         Some(target.campaign),
     );
-    check_gate_paths(gate_arguments, path, &record, should_overwrite)?;
-    let directory = OutputDirectory::claim(path, record, should_overwrite)?;
+    let path = arguments.output_directory.as_deref();
+    check_gate_paths(&arguments.gate, path, &record, arguments.overwrite)?;
+    let directory = OutputDirectory::claim(path, record, arguments.overwrite)?;
     directory.prepare_inputs(&input.build, &input.scenario)()?;
-    let farm = client.clone().with_retry_timeout(WAITING_RETRY_TIMEOUT);
-    let analysis = Analysis {
+    let gate_location = match &gate {
+        Some(gate) => GateLocation::select(gate, &client, &mut status).await?,
+        None => find_submitted_gate(&status).map(|gate| GateLocation::Farm(gate.index, None)),
+    };
+    let mut signals = SignalListener::install()?;
+    drop(watchdog);
+    let retry_timeout = target.client.retry_timeout.unwrap_or(WAITING_RETRY_TIMEOUT);
+    let farm = client.clone().with_retry_timeout(retry_timeout);
+    let mut analysis = Analysis {
         input: &input,
         directory: &directory,
-        gate: gate.as_ref(),
+        gate: gate_location,
         farm: Some(&farm),
         job_count: None,
         deadline,
     };
-    let summary = (analysis.export_campaign(&client, target.campaign, Default::default())).await?;
+    let mut follower = CampaignFollower::new(analysis);
+    // A gate of the command's own options is always awaited, unless the campaign itself is unfinished.
+    if arguments.wait || (gate.is_some() && status.overview.state.has_ended()) {
+        tokio::select! {
+            biased;
+            reason = signals.wait_for_interruption(start, *timeout) => {
+                analysis.deadline = Some(Instant::now());
+                print_warning(format_args!("{reason}; the campaign and its gate continue on the farm"));
+            }
+            result = follower.follow_campaign(&farm, status, |_| Ok(())) => result?,
+        }
+    }
+    signals.exit_on_signal("during the export");
+    let summary = export_campaign(&client, target.campaign, &analysis, follower).await?;
     print_summary(&summary, &directory.path, target.client.json)
 }

@@ -5,26 +5,25 @@ use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::ClusterId;
-use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
+use syncsim_farm::message::{CampaignSpec, CampaignStatus};
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
 use crate::arguments::RunArguments;
 use crate::campaign::{
-    CampaignInput, CampaignWatcher, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT,
-    Watchdog, describe_group, find_campaign,
+    CampaignInput, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT, Watchdog, find_campaign,
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::{Gate, check_engine_paths, check_gate_paths};
 use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
-    Analysis, BackgroundTasks, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
-    FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport, OutputDirectory,
-    SavedResults, export_single_failure, has_unlisted_revision, has_unsaved_changes, print_summary,
+    Analysis, CampaignFollower, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
+    FARM_DIRECTORY_NAME, GateLocation, IntegrityError, OutputDirectory, SavedResults,
+    export_campaign, has_unlisted_revision, has_unsaved_changes, print_summary, rewrite_results,
 };
-use crate::terminal::{print_diagnostic, print_warning, quote_path};
+use crate::terminal::{print_diagnostic, print_warning};
 
 /// How long the engine's build may outlast `--timeout`. One that ends in time leaves a summary.
 const LOADING_GRACE_PERIOD: Duration = Duration::from_millis(4500);
@@ -64,8 +63,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence)?;
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     keep_released_cpu_timeout(arguments, &mut input, cluster_id);
-    let cargo_options = arguments.spec.engine.cargo.to_options();
-    let gate = Gate::load(&arguments.gate, &input, &cargo_options)?;
+    let gate = Gate::load(&arguments.gate, &input, Some(&arguments.spec.engine))?;
     // The campaign and the analysis of saved results replace it with their own listeners.
     let mut signal_watchdog = Some(Watchdog::start(
         None,
@@ -101,13 +99,13 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let analysis = Analysis {
         input: &input,
         directory: &directory,
-        gate,
+        gate: gate.map(GateLocation::ThisMachine),
         farm: remote_client.as_ref(),
         job_count: arguments.workers.jobs,
         deadline,
     };
     let (summary, _directory) = match (
-        load_current_summary(&analysis, &mut signal_watchdog).await?,
+        load_current_summary(&analysis, gate, &mut signal_watchdog).await?,
         remote_client,
     ) {
         (Some(summary), _) => {
@@ -172,9 +170,11 @@ fn keep_released_cpu_timeout(
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
-/// If the gate is unfinished or has other inputs, or a report is lost, it analyzes the saved failures again.
+/// If the gate is unfinished or has other inputs, or a report is lost, it analyzes the saved failures again. But it
+/// returns `None` if that needs the gate and a shared farm still has the campaign, because that farm keeps the gate.
 async fn load_current_summary(
     analysis: &Analysis<'_>,
+    gate: Option<&Gate>,
     signal_watchdog: &mut Option<Watchdog>,
 ) -> CliResult<Option<Summary>> {
     let directory = analysis.directory;
@@ -188,33 +188,32 @@ async fn load_current_summary(
             return Ok(None);
         }
     };
-    let mut is_gate_uncertain = false;
+    let saved_digest = results.summary.known_failures.as_ref().map(|it| &it.digest);
+    let digest = gate.map(|gate| Gate::compute_summary_digest(&gate.spec));
+    let is_gate_current = saved_digest == digest.as_ref()
+        && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete);
+    let file_error = results.check_derived_files().err();
+    if let Some(error) = &file_error {
+        print_warning(format_args!("{error}; writing the results again"));
+    }
+    let is_current = is_gate_current && file_error.is_none();
     if let Some(client) = analysis.farm
         && let client = client.clone().with_deadline(analysis.deadline)
         && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?
+        && (has_unsaved_changes(&client, &status, directory, &results.summary).await?
+            || (gate.is_some() && (!is_current || has_unlisted_revision(&client, &status).await?)))
     {
-        is_gate_uncertain =
-            analysis.gate.is_some() && has_unlisted_revision(&client, &status).await?;
-        // The gate's conclusions are saved under the summary's revision, which must be the farm's.
-        if has_unsaved_changes(&client, &status, directory, &results.summary).await?
-            || (is_gate_uncertain && status.overview.revision != results.summary.revision)
-        {
-            return Ok(None);
-        }
+        return Ok(None);
     }
-    let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
-    if let Err(error) = results.check_derived_files() {
-        print_warning(format_args!("{error}; writing the results again"));
-        directory.prepare_inputs(&analysis.input.build, &analysis.input.scenario)()?;
-    } else if !is_gate_uncertain
-        && saved_digest == analysis.gate.map(|gate| &gate.digest)
-        && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete)
-    {
+    if is_current {
         return Ok(Some(results.summary));
+    }
+    if file_error.is_some() {
+        directory.prepare_inputs(&analysis.input.build, &analysis.input.scenario)()?;
     }
     SignalListener::install()?.exit_on_signal("during the analysis; the same command resumes it");
     *signal_watchdog = None;
-    analysis.rewrite_results(results).await.map(Some)
+    rewrite_results(analysis, results).await.map(Some)
 }
 
 /// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
@@ -229,7 +228,7 @@ async fn find_saved_campaign(
     find_campaign(client, campaign, spec).await
 }
 
-impl CampaignRun<'_> {
+impl<'a> CampaignRun<'a> {
     /// Returns the directory too, so that it stays locked.
     async fn run_and_export(
         mut self,
@@ -245,22 +244,42 @@ impl CampaignRun<'_> {
             Some(_) => timeout.max(start.elapsed() + LOCAL_SUBMISSION_TIMEOUT),
             None => timeout,
         });
-        let status = tokio::select! {
-            status = self.submit_or_resume() => status?,
+        let (status, gate) = tokio::select! {
+            result = self.submit_or_resume() => result?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
             reason = signals.wait_for_interruption(start, submission_timeout) => {
                 return Err(CliError::Incomplete(format!("{reason} before the farm confirmed the campaign")));
             }
         };
         let campaign = status.overview.id;
-        self.client = self.client.with_retry_timeout(WAITING_RETRY_TIMEOUT);
-        let mut tasks = self.create_analysis().start_tasks();
+        let is_shared = self.arguments.farm.is_some();
+        let client = self
+            .client
+            .clone()
+            .with_retry_timeout(WAITING_RETRY_TIMEOUT);
+        let mut analysis = Analysis {
+            input: &self.input,
+            directory: &self.directory,
+            gate,
+            farm: is_shared.then_some(&client),
+            job_count: self.arguments.workers.jobs,
+            deadline: self.deadline,
+        };
+        let farm_path = self.directory.path.join(FARM_DIRECTORY_NAME);
+        let check_status = |status: &CampaignStatus| {
+            if !is_shared {
+                check_workers_accept_build(status)?;
+                check_free_disk_space(&farm_path)?;
+            }
+            Ok(())
+        };
+        let mut follower = CampaignFollower::new(analysis);
         tokio::select! {
-            result = self.follow_campaign(status, &mut tasks) => result?,
+            result = follower.follow_campaign(&client, status, check_status) => result?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
             reason = signals.wait_for_interruption(start, timeout) => {
                 // A signal ends the later phases as the timeout does.
-                self.deadline = Some(Instant::now());
+                analysis.deadline = Some(Instant::now());
                 self.report_interruption(&reason);
             }
         }
@@ -268,92 +287,40 @@ impl CampaignRun<'_> {
             farm.stop_workers().await;
         }
         signals.exit_on_signal("during the export");
-        self.client = self.client.with_deadline(self.deadline);
-        let analysis = self.create_analysis();
+        let client = client.clone().with_deadline(analysis.deadline);
+        analysis.farm = is_shared.then_some(&client);
         let summary = tokio::select! {
-            summary = analysis.export_campaign(&self.client, campaign, tasks) => summary?,
+            summary = export_campaign(&client, campaign, &analysis, follower) => summary?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
         Ok((summary, self.directory))
     }
 
-    fn create_analysis(&self) -> Analysis<'_> {
-        Analysis {
-            input: &self.input,
-            directory: &self.directory,
-            gate: self.gate,
-            farm: self.arguments.farm.as_ref().map(|_| &self.client),
-            job_count: self.arguments.workers.jobs,
-            deadline: self.deadline,
-        }
-    }
-
-    async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
+    async fn submit_or_resume(&mut self) -> CliResult<(CampaignStatus, Option<GateLocation<'a>>)> {
         let input = &self.input;
         let directory = &mut self.directory;
         // Writing a large build takes longer than uploading its changes.
         let saving =
             tokio::task::spawn_blocking(directory.prepare_inputs(&input.build, &input.scenario));
-        let status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
+        let mut status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
             None => {
                 directory.record.is_recomputing = EarlierVerdicts::find(directory).is_some();
-                input
-                    .submit(&self.client, &directory.record.idempotency_key)
-                    .await?
+                let key = &directory.record.idempotency_key;
+                match self.gate.filter(|gate| gate.find_size_error().is_none()) {
+                    Some(gate) => gate.submit_campaign(&self.client, key, input).await?,
+                    None => input.submit(&self.client, key).await?,
+                }
             }
         };
         directory.save_campaign_id(status.overview.id)?;
         saving.await.expect("saving the inputs does not panic")?;
         self.announce_campaign(&status);
-        Ok(status)
-    }
-
-    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind, rewrites
-    /// the report and feeds the gate.
-    async fn follow_campaign(
-        &self,
-        mut status: CampaignStatus,
-        tasks: &mut BackgroundTasks,
-    ) -> CliResult<()> {
-        let client = &self.client;
-        let campaign = status.overview.id;
-        let mut watcher = CampaignWatcher::new(client.clone(), &status);
-        let mut live_report = LiveReport::new(&self.input, &self.directory);
-        while !status.overview.state.has_ended() {
-            if self.arguments.farm.is_none() {
-                check_workers_accept_build(&status)?;
-                check_free_disk_space(&self.directory.path.join(FARM_DIRECTORY_NAME))?;
-            }
-            // The earlier results stay as they are until the new ones are known to agree.
-            if self.directory.record.is_recomputing {
-                status = watcher.poll_status().await?;
-                continue;
-            }
-            if let Err(error) = live_report.update_page(client, &status).await {
-                let reason = error.to_string();
-                let reason = escape_control_characters(&reason);
-                watcher.print_message(&format!("{HTML_REPORT_FILE_NAME} is not updated: {reason}"));
-            }
-            for group in watcher.take_new_groups(&status) {
-                let seed = group.example_seed;
-                export_single_failure(client, campaign, seed, &self.input, &self.directory).await?;
-                let path = quote_path(&self.directory.get_failure_path(seed));
-                watcher.print_message(&format!(
-                    "Found {}\n  syncsim replay {path}",
-                    describe_group(group)
-                ));
-            }
-            let analysis = self.create_analysis();
-            watcher.judged_count = analysis.feed_gate(tasks, client, &status).await?;
-            status = watcher.poll_status().await?;
-        }
-        if status.overview.state == CampaignState::Canceled {
-            print_warning(format_args!(
-                "campaign {campaign} was canceled; pass --overwrite to run it anew"
-            ));
-        }
-        Ok(())
+        let gate = match self.gate {
+            Some(gate) => GateLocation::select(gate, &self.client, &mut status).await?,
+            None => None,
+        };
+        Ok((status, gate))
     }
 
     fn announce_campaign(&self, status: &CampaignStatus) {
@@ -411,6 +378,11 @@ fn check_workers_accept_build(status: &CampaignStatus) -> CliResult<()> {
     {
         return Err(CliError::Incomplete(format!(
             "{tasks}; free memory, or use a larger machine"
+        )));
+    }
+    if let Some((_, reason)) = scheduling.blocked_gates.first() {
+        return Err(CliError::Incomplete(format!(
+            "the local workers cannot run the gate: {reason}"
         )));
     }
     let usable_worker_count = scheduling.ready_worker_count + scheduling.preparing_worker_count;

@@ -1,4 +1,4 @@
-//! The conclusions of an unfinished gate, from which the same command resumes.
+//! The judgements of an unfinished gate that runs without a farm, from which the same command resumes.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,16 +7,16 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use syncsim_farm::id::Digest;
-use syncsim_gate::Conclusion;
+use syncsim_gate::Judgement;
 
 use crate::error::{CliError, CliResult};
 use crate::output::write_file_atomically;
 
 #[derive(Serialize, Deserialize)]
 struct Line {
-    /// The digest of everything that the conclusion depends on, including the version of the gate.
+    /// The digest of everything that the judgement depends on, including the version of the gate.
     key: Digest,
-    conclusion: Conclusion,
+    judgement: Judgement,
     /// The digest of the other two fields.
     checksum: Digest,
 }
@@ -27,32 +27,31 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// Also returns the conclusions of the intact lines, by key.
-    pub fn open(path: &Path) -> CliResult<(Self, BTreeMap<Digest, Conclusion>)> {
-        let mut conclusions = BTreeMap::new();
+    /// Also returns the judgements of the intact lines, by key.
+    pub fn open(path: &Path) -> CliResult<(Self, BTreeMap<Digest, Judgement>)> {
+        let mut judgements = BTreeMap::new();
         let lines = File::open(path)
             .into_iter()
             .flat_map(|file| BufReader::new(file).split(b'\n'));
         for bytes in lines.map_while(Result::ok) {
             if let Ok(line) = serde_json::from_slice::<Line>(&bytes)
-                && line.checksum == compute_digest(&(line.key, &line.conclusion))
+                && line.checksum == compute_digest(&(line.key, &line.judgement))
             {
-                conclusions.insert(line.key, line.conclusion);
+                judgements.insert(line.key, line.judgement);
             }
         }
         // Replacing the file drops a torn last line, and does not write through a symbolic link.
-        let lines =
-            (conclusions.iter()).flat_map(|(&key, conclusion)| encode_line(key, conclusion));
+        let lines = (judgements.iter()).flat_map(|(&key, judgement)| encode_line(key, judgement));
         write_file_atomically(path, &Vec::from_iter(lines))?;
         let file = File::options()
             .append(true)
             .open(path)
             .map_err(CliError::from_io("open", path))?;
-        Ok((Self { file }, conclusions))
+        Ok((Self { file }, judgements))
     }
 
-    pub fn save_conclusion(&mut self, key: Digest, conclusion: &Conclusion) {
-        _ = self.file.write_all(&encode_line(key, conclusion));
+    pub fn save_judgement(&mut self, key: Digest, judgement: &Judgement) {
+        _ = self.file.write_all(&encode_line(key, judgement));
     }
 }
 
@@ -62,13 +61,13 @@ pub fn compute_digest(value: &impl Serialize) -> Digest {
     )
 }
 
-fn encode_line(key: Digest, conclusion: &Conclusion) -> Vec<u8> {
+fn encode_line(key: Digest, judgement: &Judgement) -> Vec<u8> {
     let line = Line {
         key,
-        conclusion: conclusion.clone(),
-        checksum: compute_digest(&(key, conclusion)),
+        judgement: judgement.clone(),
+        checksum: compute_digest(&(key, judgement)),
     };
-    let mut bytes = serde_json::to_vec(&line).expect("a conclusion has a JSON encoding");
+    let mut bytes = serde_json::to_vec(&line).expect("a judgement has a JSON encoding");
     bytes.push(b'\n');
     bytes
 }

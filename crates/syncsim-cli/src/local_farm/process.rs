@@ -106,7 +106,7 @@ pub fn exit_with_parent(parent_process_id: i32) {
         while Pid::as_raw(getppid()) == parent_process_id {
             std::thread::sleep(PARENT_POLL_INTERVAL);
         }
-        std::process::exit(ExitStatus::Incomplete as i32);
+        std::process::exit(ExitStatus::Incomplete.get_code().into());
     });
 }
 

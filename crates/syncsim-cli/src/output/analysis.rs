@@ -1,32 +1,36 @@
-//! Starts what executes plans beside a campaign: the gate, the line coverage and the analysis of failures.
+//! What a command does for a campaign besides running it: the gate, the line coverage and the analysis of failures.
 
 use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::CampaignStatus;
-use syncsim_problems::CoverageSampler;
-use syncsim_report::summary::Summary;
+use syncsim_farm::id::GateIndex;
+use syncsim_farm::message::{CampaignState, CampaignStatus, FileCheckState, GateState};
 use syncsim_task::{DispatchOptions, Fallback, OwnedQueue};
+use syncsim_timeline::Purpose;
 
 use super::directory::OutputDirectory;
-use super::earlier_verdicts::check_export;
-use super::export::export_campaign;
-use super::integrity::SavedResults;
+use super::exported_failures::ExportedFailures;
 use super::paths::GATE_PROGRESS_FILE_NAME;
-use super::results::ResultWriter;
 use super::timeline::ClientTasks;
-use crate::campaign::CampaignInput;
+use crate::campaign::{CampaignInput, describe_comparison};
 use crate::error::CliResult;
-use crate::gate::{FailureFeed, FarmConclusions, Gate, GateRun};
-use crate::task::{ANALYSIS_GRACE_PERIOD, create_dispatch_options, select_dispatch_options};
+use crate::gate::{Gate, GateResult, LocalGateOptions, judge_failures_locally};
+use crate::task::{ANALYSIS_GRACE_PERIOD, create_dispatch_options};
+use crate::terminal::{print_diagnostic, print_warning};
 
-const CONCLUSIONS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Where a campaign's failures are judged.
+#[derive(Clone, Copy)]
+pub enum GateLocation<'a> {
+    /// With the command's own gate, if it has one. This machine takes that over if a complete campaign's fleet is gone.
+    Farm(GateIndex, Option<&'a Gate>),
+    ThisMachine(&'a Gate),
+}
 
+#[derive(Clone, Copy)]
 pub struct Analysis<'a> {
     pub input: &'a CampaignInput,
     pub directory: &'a OutputDirectory,
-    pub gate: Option<&'a Gate>,
+    pub gate: Option<GateLocation<'a>>,
     /// A shared farm. Without one, plans run on `job_count` cores of this machine.
     pub farm: Option<&'a FarmClient>,
     pub job_count: Option<u32>,
@@ -34,15 +38,53 @@ pub struct Analysis<'a> {
     pub deadline: Option<Instant>,
 }
 
-/// What has started before the export.
-#[derive(Default)]
-pub struct BackgroundTasks {
-    coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
-    gate: Option<(GateRun, FailureFeed)>,
-    client_tasks: ClientTasks,
+impl<'a> GateLocation<'a> {
+    /// Adds `gate` to the campaign of `status`, or resumes it there, and updates `status`. Returns `None` for a canceled
+    /// campaign that lacks the gate.
+    pub async fn select(
+        gate: &'a Gate,
+        client: &FarmClient,
+        status: &mut CampaignStatus,
+    ) -> CliResult<Option<Self>> {
+        let state = status.overview.state;
+        let saved_gate = status.find_gate(&gate.spec);
+        let needs_restart = saved_gate.is_none_or(|saved| {
+            saved.state == GateState::Canceled
+                || saved.counts.unjudged_count > 0
+                || matches!(saved.file_check, FileCheckState::Failed(_))
+        });
+        let has_work = needs_restart || saved_gate.is_some_and(|it| it.state == GateState::Running);
+        if state != CampaignState::Canceled && has_work {
+            if let Some(error) = gate.find_size_error() {
+                print_warning(format_args!(
+                    "the gate runs on this machine, because {error}"
+                ));
+                return Ok(Some(Self::ThisMachine(gate)));
+            }
+            if needs_restart {
+                *status = gate.add_to_campaign(client, status.overview.id).await?;
+            }
+        }
+        let saved_gate = status.find_gate(&gate.spec);
+        let fail_count = status.overview.counts.fail_count;
+        if let Some(saved) = saved_gate.filter(|_| fail_count > 0) {
+            print_diagnostic(describe_comparison(
+                fail_count,
+                saved.counts.count_conclusions(),
+            ));
+        }
+        Ok(saved_gate.map(|saved| Self::Farm(saved.index, Some(gate))))
+    }
+
+    pub fn get_farm_index(self) -> Option<GateIndex> {
+        match self {
+            Self::Farm(index, _) => Some(index),
+            Self::ThisMachine(_) => None,
+        }
+    }
 }
 
-fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
+pub(super) fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
     DispatchOptions {
         fallback: Fallback::WithoutFreeWorkers,
         ..options
@@ -50,103 +92,30 @@ fn limit_waiting(options: DispatchOptions) -> DispatchOptions {
 }
 
 impl Analysis<'_> {
-    pub fn start_tasks(&self) -> BackgroundTasks {
-        let client_tasks = ClientTasks::default();
-        let options = client_tasks.record_tasks(create_dispatch_options(self.farm, Some(1)));
-        BackgroundTasks {
-            coverage_sampler: self.input.start_coverage_sampler(options, self.deadline),
-            gate: None,
-            client_tasks,
-        }
-    }
-
-    /// Starts the gate at the first failure, and gives it the failures that are shrunk. Returns its count of conclusions.
-    pub async fn feed_gate(
-        &self,
-        tasks: &mut BackgroundTasks,
-        client: &FarmClient,
-        status: &CampaignStatus,
-    ) -> CliResult<Option<u64>> {
-        if tasks.gate.is_none() && status.overview.counts.fail_count > 0 {
-            let options = create_dispatch_options(self.farm, self.job_count);
-            let run = self
-                .start_gate(tasks.client_tasks.record_tasks(options))
-                .await?;
-            tasks.gate = run.map(|run| (run, FailureFeed::new()));
-        }
-        let Some((run, feed)) = &mut tasks.gate else {
-            return Ok(None);
-        };
-        if let (None, Some(scheduling)) = (self.farm, &status.scheduling) {
-            run.dispatcher.reserve_local_jobs(scheduling.lease_count);
-        }
-        (feed.submit_new_failures(client, status, self.input, run)).await?;
-        Ok(Some(run.count_conclusions() as u64))
-    }
-
-    pub async fn export_campaign(
-        &self,
-        client: &FarmClient,
-        campaign: CampaignId,
-        tasks: BackgroundTasks,
-    ) -> CliResult<Summary> {
-        check_export(client, campaign, self.directory).await?;
-        let options = select_dispatch_options(self.farm, self.job_count).await;
-        let options = tasks.client_tasks.record_tasks(options);
-        let start_sampler =
-            || (self.input).start_coverage_sampler(limit_waiting(options.clone()), self.deadline);
-        let sampler = tasks.coverage_sampler.or_else(start_sampler);
-        let gate = match tasks.gate {
-            Some((run, _)) => Some(run),
-            None => self.start_gate(options.clone()).await?,
-        };
-        let queue = self.create_queue(options);
-        export_campaign(
-            client,
-            campaign,
-            &self.create_writer(&queue),
-            gate,
-            sampler,
-            tasks.client_tasks,
-        )
-        .await
-    }
-
-    /// Analyzes a complete campaign again, from its output directory.
-    pub async fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
-        let options = select_dispatch_options(self.farm, self.job_count).await;
-        let gate = self.start_gate(options.clone()).await?;
-        let queue = self.create_queue(options);
-        self.create_writer(&queue).rewrite_results(results, gate)
-    }
-
-    async fn start_gate(&self, options: DispatchOptions) -> CliResult<Option<GateRun>> {
-        let Some(gate) = self.gate else {
-            return Ok(None);
-        };
-        let farm = match self.farm.zip(self.directory.record.campaign_id) {
-            Some((client, campaign)) => {
-                let load = FarmConclusions::load(client, campaign);
-                let end = Instant::now() + CONCLUSIONS_TIMEOUT;
-                let end = self.deadline.map_or(end, |deadline| deadline.min(end));
-                tokio::time::timeout_at(end.into(), load).await.ok()
-            }
-            None => None,
-        };
-        let path = self.directory.path.join(GATE_PROGRESS_FILE_NAME);
-        (gate.start_run(self.input, &path, farm, options, self.deadline)).map(Some)
-    }
-
-    fn create_queue(&self, options: DispatchOptions) -> OwnedQueue {
+    pub(super) fn create_queue(&self, options: DispatchOptions) -> OwnedQueue {
         let deadline = self.deadline.map(|time| time + ANALYSIS_GRACE_PERIOD);
         self.input.create_queue(limit_waiting(options), deadline)
     }
 
-    fn create_writer<'a>(&'a self, queue: &'a OwnedQueue) -> ResultWriter<'a> {
-        ResultWriter {
-            input: self.input,
-            directory: self.directory,
-            queue,
-        }
+    /// Returns `None` unless the gate is that of this machine. Otherwise it also returns the gate's duration.
+    pub(super) fn run_local_gate(
+        &self,
+        failures: &ExportedFailures<'_>,
+        client_tasks: &ClientTasks,
+    ) -> CliResult<Option<(GateResult, Duration)>> {
+        let Some(GateLocation::ThisMachine(gate)) = self.gate else {
+            return Ok(None);
+        };
+        let start = Instant::now();
+        let seeds = failures.seeds.iter();
+        let paths = seeds.map(|&seed| (seed, failures.get_path(seed))).collect();
+        let options = LocalGateOptions {
+            dispatch: client_tasks.record_tasks(create_dispatch_options(None, self.job_count)),
+            progress_path: &self.directory.path.join(GATE_PROGRESS_FILE_NAME),
+            deadline: self.deadline,
+        };
+        let result = judge_failures_locally(gate, self.input, &paths, options)?;
+        client_tasks.add_phase(Purpose::Gate, start);
+        Ok(Some((result, start.elapsed())))
     }
 }

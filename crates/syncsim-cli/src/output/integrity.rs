@@ -6,6 +6,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
+use syncsim_core::id::Seed;
 use syncsim_farm::id::Digest;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
 use syncsim_runner::BuildDigest;
@@ -80,6 +81,11 @@ impl<'a> SavedResults<'a> {
             Some(path) => Err(IntegrityError::Missing(path)),
             None => Ok(results),
         }
+    }
+
+    /// Returns them in ascending order.
+    pub fn list_failing_seeds(&self) -> Vec<Seed> {
+        self.failing_verdicts.iter().map(|it| it.seed).collect()
     }
 
     /// Returns them by ascending seed.

@@ -12,7 +12,7 @@ use syncsim_report::problem::Problem;
 use syncsim_report::summary::HarnessErrorGroup;
 
 use super::directory::OutputDirectory;
-use super::export::export_single_failure;
+use super::failure_export::export_single_failure;
 use super::file::AtomicFile;
 use super::groups::format_replay_options;
 use super::paths::{HTML_REPORT_FILE_NAME, get_relative_failure_path};

@@ -1,8 +1,7 @@
 //! Finds the problems of an output directory's failures. All failures of a problem have one status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
@@ -13,28 +12,27 @@ use syncsim_problems::{
     find_problems, make_ids_unique,
 };
 use syncsim_report::problem::{
-    FailureStatus, KnownFailures, MaskedHarnessError, Problem, UndecidedFailure,
+    FailureStatus, KnownFailures, MaskedHarnessError, Problem, ReviewReason, UndecidedFailure,
 };
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
-use syncsim_runner::failure::{Failure, ShrunkFailure};
-use syncsim_task::TaskQueue;
+use syncsim_runner::failure::{Failure, FailureSignature, ShrunkFailure};
+use syncsim_task::{TaskQueue, map_concurrently};
 
 use super::file::AtomicFile;
 use super::paths::{MASKED_DIRECTORY_NAME, get_relative_failure_path, get_relative_masked_path};
 use super::record::CampaignRecord;
 use crate::error::CliResult;
 use crate::gate::GateResult;
-use crate::input::{list_saved_failures, load_failure, visit_failure_files};
+use crate::input::{list_saved_failures, load_failure};
 use crate::task::run_with_progress;
 use crate::terminal::quote_path;
 
-/// A sample costs about five executions of a shrunk plan.
+/// A sample costs about five executions of a shrunk plan. No timeout limits them, so that the problems are a function
+/// of the seeds.
 const SEEDS_PER_SAMPLE: u64 = 25;
 const MIN_SAMPLE_COUNT: u64 = 64;
 const MAX_SAMPLE_COUNT: u64 = 400;
-/// After this time no further sample is executed, so that a slow engine cannot hold back its results.
-const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct ProblemAnalysis {
     pub problems: Vec<Problem>,
@@ -54,21 +52,18 @@ impl ProblemAnalysis {
     /// Writes each problem's failure file with the signatures of its members, so that committing it covers them. It
     /// also writes the masked failures that `known_failures` names.
     pub fn write_problem_files(&self, directory: &Path) -> CliResult<()> {
-        let write_file = |seed, path: &str, shrunk_failure: &ShrunkFailure, problem_members| {
-            let failure = Failure {
-                shrunk_failure: Some(shrunk_failure.clone()),
-                problem_members,
-                ..load_failure(&directory.join(get_relative_failure_path(seed)))?
-            };
-            let mut file = AtomicFile::create_with_parents(&directory.join(path))?;
-            file.write_bytes(failure.to_json().as_bytes())?;
-            file.commit()
-        };
         for (seed, path, failure) in &self.masked_examples {
-            write_file(*seed, path, failure, [failure.get_signature()].into())?;
+            write_example_file(
+                directory,
+                *seed,
+                path,
+                failure,
+                [failure.get_signature()].into(),
+            )?;
         }
         (self.found.par_iter().zip(&self.problems)).try_for_each(|((_, found), problem)| {
-            write_file(
+            write_example_file(
+                directory,
                 problem.seed,
                 &problem.failure_file,
                 &found.example.1,
@@ -76,6 +71,24 @@ impl ProblemAnalysis {
             )
         })
     }
+}
+
+/// Writes the failure file of `seed` with another shrunk plan and members to `path`, which is relative to `directory`.
+pub(super) fn write_example_file(
+    directory: &Path,
+    seed: Seed,
+    path: &str,
+    shrunk_failure: &ShrunkFailure,
+    problem_members: BTreeSet<FailureSignature>,
+) -> CliResult<()> {
+    let failure = Failure {
+        shrunk_failure: Some(shrunk_failure.clone()),
+        problem_members,
+        ..load_failure(&directory.join(get_relative_failure_path(seed)))?
+    };
+    let mut file = AtomicFile::create_with_parents(&directory.join(path))?;
+    file.write_bytes(failure.to_json().as_bytes())?;
+    file.commit()
 }
 
 /// Returns the files in `masked_failures/` if `directory` is an output directory.
@@ -91,16 +104,13 @@ pub fn list_masked_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
 /// each group, if that is a masked one.
 fn group_rejections(
     known_failures: &mut KnownFailures,
-    conclusions: &BTreeMap<Seed, Option<Conclusion>>,
+    conclusions: &BTreeMap<Seed, Conclusion>,
     directory: &Path,
 ) -> CliResult<Vec<(Seed, String, ShrunkFailure)>> {
     let mut undecided_groups = BTreeMap::new();
     let mut error_groups = BTreeMap::new();
     let mut examples = Vec::new();
     for (&seed, conclusion) in conclusions {
-        let Some(conclusion) = conclusion else {
-            continue;
-        };
         let mut add_example = |(number, failure): (usize, &ShrunkFailure)| {
             let path = get_relative_masked_path(seed, number);
             examples.push((seed, path.clone(), failure.clone()));
@@ -141,6 +151,73 @@ fn group_rejections(
     Ok(examples)
 }
 
+/// Sorts a stream of failures by status. Each status is clustered on its own, so a failure that needs review is never
+/// inside a known problem.
+pub struct FailureSets<'a> {
+    gate: Option<&'a GateResult>,
+    sets: BTreeMap<FailureStatus, FailureSet>,
+}
+
+impl<'a> FailureSets<'a> {
+    pub fn new(gate: Option<&'a GateResult>) -> Self {
+        let mut sets = BTreeMap::<FailureStatus, FailureSet>::new();
+        if let Some(gate) = gate {
+            let status = match gate.known_failures.fixed_build {
+                Some(_) => FailureStatus::Explained,
+                None => FailureStatus::Known,
+            };
+            for (&index, known) in &gate.failing_files {
+                let set = sets.entry(status).or_default();
+                set.add_failure(Origin::Saved(index), &known.failure);
+            }
+        }
+        Self { gate, sets }
+    }
+
+    /// Also adds the failures that it masks. Seeds must ascend.
+    pub fn add_failure(&mut self, failure: &Failure) {
+        let seed = failure.seed;
+        let conclusion = self.gate.and_then(|gate| gate.conclusions.get(&seed));
+        if let Some(shrunk) = &failure.shrunk_failure {
+            let status = conclusion.map_or(FailureStatus::New, Conclusion::get_status);
+            let set = self.sets.entry(status).or_default();
+            set.add_failure(Origin::Seed(seed), shrunk);
+        }
+        let masked_failures = conclusion.map(Conclusion::list_masked_failures);
+        for (number, (status, masked)) in (1..).zip(masked_failures.unwrap_or_default()) {
+            let set = self.sets.entry(status).or_default();
+            set.add_failure(Origin::Remainder(seed, number), masked);
+        }
+    }
+
+    pub fn into_sets(self) -> BTreeMap<FailureStatus, FailureSet> {
+        self.sets
+    }
+}
+
+/// Returns how many of the failures at `origins` need review for each reason.
+fn count_review_reasons(
+    origins: &[Origin],
+    conclusions: &BTreeMap<Seed, Conclusion>,
+) -> BTreeMap<ReviewReason, u64> {
+    let find_finding = |origin: &Origin| match *origin {
+        Origin::Seed(seed) => Some(conclusions.get(&seed)?.finding),
+        Origin::Remainder(seed, number) => {
+            Some(conclusions.get(&seed)?.masked_failures[number - 1].finding)
+        }
+        Origin::Saved(_) => None,
+    };
+    let mut counts = BTreeMap::new();
+    for reason in origins
+        .iter()
+        .filter_map(find_finding)
+        .filter_map(ReviewReason::from_finding)
+    {
+        *counts.entry(reason).or_default() += 1;
+    }
+    counts
+}
+
 pub struct ProblemAnalyzer<'a> {
     /// `None` if the build does not run.
     pub queue: Option<&'a TaskQueue>,
@@ -156,28 +233,15 @@ impl ProblemAnalyzer<'_> {
         self.analyze_failure_sets(&BTreeMap::from([(FailureStatus::New, failures)]))
     }
 
-    /// Clusters the failures of each status on their own, including the masked ones.
-    pub fn analyze_judged_failures(&self, gate: GateResult) -> CliResult<ProblemAnalysis> {
-        let mut sets = BTreeMap::<FailureStatus, FailureSet>::new();
-        for (&index, known) in &gate.failing_files {
-            let set = sets.entry(FailureStatus::Known).or_default();
-            set.add_failure(Origin::Saved(index), &known.failure);
+    pub fn analyze_judged_failures(
+        &self,
+        sets: &BTreeMap<FailureStatus, FailureSet>,
+        gate: GateResult,
+    ) -> CliResult<ProblemAnalysis> {
+        let mut analysis = self.analyze_failure_sets(sets)?;
+        for ((_, found), problem) in std::iter::zip(&analysis.found, &mut analysis.problems) {
+            problem.review_reasons = count_review_reasons(&found.origins, &gate.conclusions);
         }
-        let paths = (gate.conclusions.keys())
-            .map(|&seed| self.directory.join(get_relative_failure_path(seed)));
-        visit_failure_files(&Vec::from_iter(paths), |failure| {
-            let conclusion = gate.conclusions.get(&failure.seed).and_then(Option::as_ref);
-            if let Some(shrunk) = &failure.shrunk_failure {
-                let status = conclusion.map_or(FailureStatus::New, Conclusion::get_status);
-                (sets.entry(status).or_default()).add_failure(Origin::Seed(failure.seed), shrunk);
-            }
-            let masked_failures = conclusion.map(Conclusion::list_masked_failures);
-            for (number, (status, masked)) in (1..).zip(masked_failures.unwrap_or_default()) {
-                (sets.entry(status).or_default())
-                    .add_failure(Origin::Remainder(failure.seed, number), masked);
-            }
-        })?;
-        let mut analysis = self.analyze_failure_sets(&sets)?;
         let known_failures = analysis.known_failures.insert(gate.known_failures);
         analysis.masked_examples =
             group_rejections(known_failures, &gate.conclusions, self.directory)?;
@@ -191,28 +255,34 @@ impl ProblemAnalyzer<'_> {
         Ok(analysis)
     }
 
-    fn analyze_failure_sets(
+    pub fn analyze_failure_sets(
         &self,
         sets: &BTreeMap<FailureStatus, FailureSet>,
     ) -> CliResult<ProblemAnalysis> {
-        let deadline = Some(Instant::now() + EVIDENCE_TIMEOUT);
-        let mut collector = (self.queue)
-            .map(|queue| EvidenceCollector::new(queue.with_deadline(deadline), self.limits));
         let sample_count =
             (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
-        let mut found = Vec::new();
-        for (&status, failures) in sets {
-            if let Some((collector, queue)) = collector.as_mut().zip(self.queue) {
-                run_with_progress("Grouping the failures into problems", queue, || {
-                    collector.gather_evidence(failures, sample_count as usize)
-                });
+        // Each status has its own evidence, so one is clustered while the plans of another still run.
+        let find_status_problems = |&(&status, failures): &(&FailureStatus, &FailureSet)| {
+            let mut collector = self
+                .queue
+                .map(|queue| EvidenceCollector::new(queue.clone(), self.limits));
+            if let Some(collector) = &mut collector {
+                collector.gather_evidence(failures, sample_count as usize);
             }
-            let problems = find_problems(failures, collector.as_ref()).into_iter();
-            found.extend(
-                (problems.filter(|problem| problem.count_seeds() > 0))
-                    .map(|problem| (status, problem)),
-            );
-        }
+            let mut problems = find_problems(failures, collector.as_ref());
+            problems.retain(|problem| problem.count_seeds() > 0);
+            problems.into_iter().map(move |problem| (status, problem))
+        };
+        let find_all_problems = || map_concurrently(&Vec::from_iter(sets), find_status_problems);
+        let found = match self.queue {
+            Some(queue) => run_with_progress(
+                "Grouping the failures into problems",
+                queue,
+                find_all_problems,
+            ),
+            None => find_all_problems(),
+        };
+        let mut found = Vec::from_iter(found.into_iter().flatten());
         make_ids_unique(found.iter_mut().map(|(_, problem)| problem));
         let mut problems = Vec::new();
         let mut problem_indexes = BTreeMap::new();
@@ -262,7 +332,7 @@ impl ProblemAnalyzer<'_> {
             title: problem.title.clone(),
             failure_count: problem.count_seeds() as u64,
             status: Some(status),
-            is_known: status == FailureStatus::Known,
+            is_known: matches!(status, FailureStatus::Known | FailureStatus::Explained),
             variant_of: None,
             groups: (0..self.groups.len())
                 .filter(|&index| has_group(&self.groups[index]))
@@ -322,6 +392,7 @@ pub fn create_problem(
         estimated_failure_count: Some(0),
         status: Some(FailureStatus::New),
         is_known: false,
+        review_reasons: BTreeMap::new(),
         variant_of: None,
         groups: Vec::new(),
         suspects: Vec::new(),

@@ -4,19 +4,18 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::time::Instant;
 
-use syncsim_core::id::Seed;
-use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::group::FailureGrouper;
 use syncsim_report::html::{ReportDetails, VerdictIndex, write_html_report};
 use syncsim_report::junit::write_junit_report;
 use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
-use syncsim_runner::failure::Failure;
 use syncsim_task::TaskQueue;
 use syncsim_timeline::Purpose;
 
+use super::analysis::Analysis;
 use super::deletion::delete_masked_failures;
 use super::directory::OutputDirectory;
+use super::exported_failures::{ExportedFailures, FailureCache};
 use super::file::{AtomicFile, commit_staged_files, remove_path};
 use super::groups::{GroupAnalyzer, format_replay_options};
 use super::integrity::SavedResults;
@@ -24,34 +23,42 @@ use super::paths::PROBLEM_IDS_FILE_NAME;
 use super::paths::*;
 use super::plan_details::create_plan_details;
 use super::problem_ids::ShownProblemIds;
-use super::problems::ProblemAnalyzer;
-use super::timeline::CampaignEvents;
+use super::problems::{FailureSets, ProblemAnalyzer};
+use super::timeline::{CampaignEvents, ClientTasks};
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::{CampaignInput, InterruptiblePhase};
 use crate::error::{CliError, CliResult};
-use crate::gate::GateRun;
-use crate::input::visit_failure_files;
+use crate::gate::GateResult;
+use crate::task::select_dispatch_options;
 
-/// What the analysis keeps of a stream of failures.
-#[derive(Default)]
-pub struct FailureCollector {
-    groups: FailureGrouper,
-    failures: FailureSet,
-    seeds: Vec<Seed>,
-    shrunk_count: u64,
-}
-
-impl FailureCollector {
-    /// Seeds must ascend.
-    pub fn add_failure(&mut self, failure: &Failure) {
-        self.groups.add_failure(failure);
-        self.seeds.push(failure.seed);
-        if let Some(shrunk) = &failure.shrunk_failure {
-            self.shrunk_count += 1;
-            self.failures
-                .add_failure(Origin::Seed(failure.seed), shrunk);
-        }
-    }
+/// Analyzes a complete campaign again, from its output directory. Its gate, if it has one, runs on this machine.
+pub async fn rewrite_results(
+    analysis: &Analysis<'_>,
+    results: SavedResults<'_>,
+) -> CliResult<Summary> {
+    let Analysis {
+        input, directory, ..
+    } = *analysis;
+    let failures = ExportedFailures {
+        directory: &directory.path,
+        seeds: results.list_failing_seeds(),
+        cache: FailureCache::default(),
+    };
+    let mut summary = results.summary;
+    let options = select_dispatch_options(analysis.farm, analysis.job_count).await;
+    let _phase = InterruptiblePhase::start();
+    let (gate, gate_duration) = analysis
+        .run_local_gate(&failures, &ClientTasks::default())?
+        .unzip();
+    summary.total_seconds += gate_duration.unwrap_or_default().as_secs_f64();
+    let path = directory.path.join(VERDICTS_FILE_NAME);
+    let verdicts = BufReader::new(File::open(&path).map_err(CliError::from_io("read", &path))?);
+    let writer = ResultWriter {
+        input,
+        directory,
+        queue: &analysis.create_queue(options),
+    };
+    writer.write_results(summary, failures, gate, verdicts, Vec::new(), None)
 }
 
 pub struct ResultWriter<'a> {
@@ -62,34 +69,13 @@ pub struct ResultWriter<'a> {
 }
 
 impl ResultWriter<'_> {
-    /// Analyzes a complete campaign again, without its farm.
-    pub fn rewrite_results(
-        &self,
-        results: SavedResults<'_>,
-        gate: Option<GateRun>,
-    ) -> CliResult<Summary> {
-        let mut collector = FailureCollector::default();
-        let paths = results.list_failure_paths();
-        visit_failure_files(&paths, |failure| collector.add_failure(&failure))?;
-        let path = self.directory.path.join(VERDICTS_FILE_NAME);
-        let verdicts = File::open(&path).map_err(CliError::from_io("read", &path))?;
-        self.write_results(
-            results.summary,
-            collector,
-            gate,
-            BufReader::new(verdicts),
-            Vec::new(),
-            None,
-        )
-    }
-
     /// Fills in what `summary` says about failures, and commits it last, after `files` and its own.
     /// Without `events`, the timeline stays that of the command which exported the campaign.
     pub fn write_results(
         &self,
         mut summary: Summary,
-        collector: FailureCollector,
-        gate: Option<GateRun>,
+        failures: ExportedFailures<'_>,
+        mut gate: Option<GateResult>,
         verdicts: impl BufRead,
         mut files: Vec<AtomicFile>,
         events: Option<CampaignEvents>,
@@ -100,23 +86,33 @@ impl ResultWriter<'_> {
             queue,
         } = *self;
         let _phase = InterruptiblePhase::start();
-        let start = Instant::now();
-        let judge_failures = |gate: GateRun| {
-            let paths = (collector.seeds.iter()).map(|&seed| directory.get_failure_path(seed));
-            gate.judge_failures(&Vec::from_iter(paths), summary.revision)
-        };
-        let gate_result = (gate.filter(|_| summary.complete))
-            .map(judge_failures)
-            .transpose()?;
-        if gate_result.is_some() {
-            summary.total_seconds += start.elapsed().as_secs_f64();
-            if let Some(events) = &events {
-                events.add_phase(Purpose::Gate, start);
-            }
-        }
         let analysis_start = Instant::now();
+        if let Some(gate) = &mut gate {
+            gate.print_errors();
+            // A running campaign has further conclusions by now.
+            gate.conclusions
+                .retain(|seed, _| failures.seeds.binary_search(seed).is_ok());
+        }
+        let mut grouper = FailureGrouper::default();
+        let mut sets = FailureSets::new(gate.as_ref());
+        let mut shrunk_count = 0;
+        failures.visit_failures(|failure| {
+            grouper.add_failure(&failure);
+            sets.add_failure(&failure);
+            shrunk_count += u64::from(failure.shrunk_failure.is_some());
+        })?;
+        let sets = sets.into_sets();
+        if let Some(gate) = &mut gate {
+            // Until the campaign's end, a failure may still be shrunk.
+            let unshrunk_count = if summary.complete {
+                summary.fail_count - shrunk_count
+            } else {
+                0
+            };
+            gate.known_failures.tally = gate.count_seeds(summary.fail_count, unshrunk_count);
+        }
         let (groups, group_details) = GroupAnalyzer::new(input, directory, queue)
-            .analyze_failure_groups(collector.groups.into_ordered_groups());
+            .analyze_failure_groups(grouper.into_ordered_groups());
         let analyzer = ProblemAnalyzer {
             queue: Some(queue),
             limits: input.spec.limits,
@@ -124,9 +120,9 @@ impl ResultWriter<'_> {
             directory: &directory.path,
             groups: &groups,
         };
-        let analysis = match gate_result {
-            Some(result) => analyzer.analyze_judged_failures(result)?,
-            None => analyzer.analyze_failures(collector.failures)?,
+        let analysis = match gate {
+            Some(result) => analyzer.analyze_judged_failures(&sets, result)?,
+            None => analyzer.analyze_failure_sets(&sets)?,
         };
         delete_masked_failures(&directory.path)?;
         analysis.write_problem_files(&directory.path)?;
@@ -153,7 +149,7 @@ impl ResultWriter<'_> {
                 Some(&problems.find(|problem| problem.groups.contains(&index))?.id)
             }),
         };
-        summary.shrunk_count = collector.shrunk_count;
+        summary.shrunk_count = shrunk_count;
         summary.failure_groups = groups;
         summary.problems = analysis.problems;
         summary.known_failures = analysis.known_failures;

@@ -133,6 +133,8 @@ fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String 
         problem.id,
     );
     lines.push(apply_style(DIM, escape_lines(&signature, "  ")));
+    let reasons = problem.list_review_reasons().into_iter();
+    lines.extend(reasons.map(|reason| format!("  {reason}")));
     let describe_suspect = |suspect| escape_lines(&format!("Suspect: {suspect}"), "  ");
     lines.extend(problem.suspects.iter().map(describe_suspect));
     let unreliable_check = summary.find_unreliable_plan(problem);

@@ -70,6 +70,16 @@ impl ClientTasks {
         }
     }
 
+    /// Records that this command has been working for `purpose` from `start` until now.
+    pub fn add_phase(&self, purpose: Purpose, start: Instant) {
+        let span = TaskSpan {
+            start,
+            end: Instant::now(),
+            cpu_micros: 0,
+        };
+        self.add_span(purpose, TaskStatus::Completed, span);
+    }
+
     fn add_span(&self, purpose: Purpose, status: TaskStatus, span: TaskSpan) {
         self.lock_spans()
             .entry((purpose, status))
@@ -122,15 +132,8 @@ impl CampaignEvents {
         }
     }
 
-    /// Records that this command has been working for `purpose` from `start` until now.
     pub fn add_phase(&self, purpose: Purpose, start: Instant) {
-        let span = TaskSpan {
-            start,
-            end: Instant::now(),
-            cpu_micros: 0,
-        };
-        self.client_tasks
-            .add_span(purpose, TaskStatus::Completed, span);
+        self.client_tasks.add_phase(purpose, start);
     }
 
     /// Returns the timeline, and `costs.jsonl` for the caller to commit.

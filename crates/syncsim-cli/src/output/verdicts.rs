@@ -1,5 +1,6 @@
 //! Streams `verdicts.jsonl` from the farm, one page at a time.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
@@ -64,8 +65,11 @@ pub struct VerdictTally {
     pub harness_error_count: u64,
     pub pending_count: u64,
     pub verified_count: u64,
-    /// Whether each seed, by index, was written with a verdict. The last ones may be missing.
-    pub has_verdict: Vec<bool>,
+    /// Ascending.
+    pub failing_seeds: Vec<Seed>,
+    /// Those of the failures and the harness errors.
+    pub trace_hashes: BTreeMap<Seed, Option<TraceHash>>,
+    entry_count: u64,
 }
 
 impl VerdictTally {
@@ -77,7 +81,16 @@ impl VerdictTally {
             None => &mut self.pending_count,
         } += 1;
         self.verified_count += u64::from(entry.verdict.is_some() && entry.execution_count >= 2);
-        self.has_verdict.push(entry.verdict.is_some());
+        self.entry_count += 1;
+        if let Some(Verdict::Fail(_)) = entry.verdict {
+            self.failing_seeds.push(entry.seed);
+        }
+        if entry
+            .verdict
+            .is_some_and(|verdict| verdict != Verdict::Pass)
+        {
+            self.trace_hashes.insert(entry.seed, entry.trace_hash);
+        }
     }
 }
 
@@ -133,7 +146,7 @@ pub async fn write_verdicts(
             ClientError::InvalidResponse(format!("the verdicts end before seed {seed}")).into(),
         );
     }
-    let unlisted_count = seeds.count - tally.has_verdict.len() as u64;
+    let unlisted_count = seeds.count - tally.entry_count;
     tally.pending_count += unlisted_count;
     write_omission(omitted_count + unlisted_count, &mut write_line)?;
     Ok(tally)

@@ -350,3 +350,63 @@ fn panic_has_one_kind_and_problem_in_checkouts_of_any_name() {
     let third = run_checkout("ci/notes", "--known-failures known --baseline notes/out");
     assert_eq!(third["status"], "known");
 }
+
+#[test]
+fn patch_of_a_source_and_of_a_package_explains_a_failure_only_as_a_whole() {
+    let workspace = Workspace::new();
+    let body = "validateLength();";
+    write_typescript_project(&workspace, "", body);
+    let edits_source = workspace.read_text("engine/src/edits.ts");
+    let write_edits = |text: &str| {
+        let import = "import { validateLength } from 'length';";
+        workspace.write_file(
+            "engine/src/edits.ts",
+            format!("{import}\n{edits_source}\n{text}"),
+        );
+    };
+    write_edits("");
+    let package = "export function validateLength(isFixed) {\nthrow new Error('too long');\n}\n";
+    workspace.write_file("engine/node_modules/length/index.js", package);
+    workspace.write_file(
+        "engine/node_modules/length/package.json",
+        r#"{"name": "length", "version": "1.0.0", "type": "module"}"#,
+    );
+    workspace.run_command(&format!("{RUN} --output-directory old"), 1);
+
+    let source_patch = "--- a/src/edits.ts\n+++ b/src/edits.ts\n@@ -2,3 +2,3 @@\n function normalize() {\n\
+                        -validateLength();\n+validateLength(true);\n }\n";
+    let package_patch = "--- a/node_modules/length/index.js\n+++ b/node_modules/length/index.js\n@@ -1,3 +1,3 @@\n \
+                         export function validateLength(isFixed) {\n-throw new Error('too long');\n\
+                         +if (!isFixed) throw new Error('too long');\n }\n";
+    let patch = format!("\u{feff}{source_patch}{package_patch}").replace('\n', "\r\n");
+    workspace.write_file("fix.patch", patch);
+    workspace.write_file("partial.patch", package_patch);
+    let run_gate = |patch_name: &str| {
+        let options = "--known-failures old --baseline old --output-directory new --json";
+        let mut command =
+            workspace.create_command(&format!("{RUN} {options} --fix-patch {patch_name}"));
+        command
+            .env("XDG_CACHE_HOME", workspace.get_path("cache"))
+            .output()
+            .unwrap()
+    };
+    let output = run_gate("partial.patch");
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "these do not: failures/0.json",
+    );
+    let output = run_gate("fix.patch");
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+    let summary = workspace.read_json("new/summary.json");
+    assert_eq!(summary["problems"][0]["status"], "explained");
+    assert_eq!(
+        workspace.read_text("engine/node_modules/length/index.js"),
+        package
+    );
+    // Equal sources give an equal fixed build, so the gate is not repeated.
+    assert_contains(
+        &String::from_utf8_lossy(&run_gate("fix.patch").stderr),
+        "already holds",
+    );
+}

@@ -117,7 +117,10 @@ fn gate_runs_again_after_a_discard_that_has_the_number_of_one_that_a_restore_has
         let command = format!("{run} --known-failures base/failures");
         let output = workspace.create_command(&command).output().unwrap();
         let messages = String::from_utf8_lossy(&output.stderr);
-        assert!(matches!(output.status.code(), Some(0 | 1)), "{messages}");
+        assert!(
+            matches!(output.status.code(), Some(0 | 1 | 5)),
+            "{messages}"
+        );
         assert_contains(&messages, "with the known failures");
     };
     let worker = start_worker(&workspace, "seeds");

@@ -45,7 +45,7 @@ fn new_bug_with_a_known_symptom_is_a_regression() {
     // With itself as the baseline, nothing is a regression, and without a file nothing is known.
     std::fs::create_dir(workspace.get_path("empty")).unwrap();
     let summary =
-        workspace.run_json_command(&format!("{run} --known-failures empty --baseline both"), 1);
+        workspace.run_json_command(&format!("{run} --known-failures empty --baseline both"), 5);
     assert_eq!(list_statuses(&summary), ["review"].into());
 }
 
@@ -79,7 +79,7 @@ fn known_bug_is_known_or_undecided_after_a_change_of_the_protocol() {
         "run --scenario quick --first-seed 1000 --seed-count 20 --jobs 2 --engine-option bug={bug} \
          --engine-option protocol_change=initial_heartbeat --known-failures known --output-directory changed"
     );
-    let summary = workspace.run_json_command(&format!("{run} --baseline first"), 1);
+    let summary = workspace.run_json_command(&format!("{run} --baseline first"), 5);
     let tally = &summary["known_failures"];
     assert_eq!(tally["regression_seed_count"], 0);
     // The heartbeat gives the bug a few triggers that the baseline lacks.
@@ -279,7 +279,7 @@ fn masked_assertion_of_an_old_bug_needs_review() {
         "convergence"
     );
     let summary =
-        workspace.run_json_command(&format!("{run} --known-failures first --baseline both"), 1);
+        workspace.run_json_command(&format!("{run} --known-failures first --baseline both"), 5);
     assert_eq!(summary["problems"][0]["status"], "review");
     assert_eq!(summary["problems"][0]["oracle"], "engine_error");
 }

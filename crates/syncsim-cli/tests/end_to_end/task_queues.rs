@@ -1,6 +1,5 @@
 //! The gate, `replay`, `trace` and `shrink` on a farm's workers.
 
-use rustix::process::Signal;
 use syncsim_farm::client::{FarmClient, QueueClient};
 use syncsim_farm::config::{ClientConfig, ConfigFile};
 use syncsim_farm::message::BuildKey;
@@ -8,60 +7,9 @@ use syncsim_farm::message::BuildKey;
 use crate::hangs::CHILD_DIRECTORY;
 use crate::problems::{KNOWN_BUG, commit_masked_failures, create_known_failures, format_run};
 use crate::workers::{start_store, start_worker};
-use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
+use crate::workspace::{FAILING_RUN, Workspace, assert_contains, wait_until};
 
 const GATE_OPTIONS: &str = "--known-failures known --baseline first";
-const FALLBACK_WARNING: &str = "plans run on this machine";
-
-fn format_gated_run(output_directory: &str) -> String {
-    let run = format_run(
-        &format!("{KNOWN_BUG},long_insertion_dropped"),
-        output_directory,
-    );
-    format!("{run} {GATE_OPTIONS}")
-}
-
-#[test]
-fn gate_on_workers_resumes_after_lost_processes_with_the_local_results() {
-    let workspace = Workspace::new();
-    create_known_failures(&workspace);
-    let expected = workspace.run_json_command(&format_gated_run("local"), 1);
-    let _guard = start_store(&workspace);
-    let lost_worker = start_worker(&workspace, "a");
-    let _worker = start_worker(&workspace, "b");
-    let run = format_gated_run("out").replace("--jobs 2", "--farm farm");
-
-    let mut command = workspace.start_command(&run);
-    let progress_path = workspace.get_path("out/gate_progress.jsonl");
-    wait_until(|| {
-        std::fs::read(&progress_path)
-            .ok()?
-            .ends_with(b"\n")
-            .then_some(())
-    });
-    send_signal(command.get_process_id(), Signal::KILL);
-    command.wait_for_exit(None);
-    let mut command = workspace.start_command(&run);
-    drop(lost_worker);
-    let output = command.wait_for_exit(Some(1));
-
-    assert_contains(&output, "saved conclusion");
-    assert!(!output.contains(FALLBACK_WARNING), "{output}");
-    let summary = workspace.read_json("out/summary.json");
-    assert_eq!(summary["known_failures"], expected["known_failures"]);
-    assert_eq!(
-        workspace.read_verdicts("out"),
-        workspace.read_verdicts("local")
-    );
-
-    // The farm has the conclusions too.
-    let campaign = summary["campaign_id"].as_str().unwrap();
-    let export = format!("campaign export {campaign} --farm farm --output-directory export");
-    let output = workspace.run_command(&format!("{export} {GATE_OPTIONS}"), 1);
-    assert_contains(&output.stderr, "saved conclusion");
-    let summary = workspace.read_json("export/summary.json");
-    assert_eq!(summary["known_failures"], expected["known_failures"]);
-}
 
 #[test]
 fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
@@ -149,7 +97,7 @@ fn export_from_a_farm_without_workers_judges_on_this_machine() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn gate_judges_on_this_machine_while_the_team_has_too_many_queues() {
+async fn export_analyzes_on_this_machine_while_the_team_has_too_many_queues() {
     let workspace = Workspace::new();
     let _guard = start_store(&workspace);
     let _worker = start_worker(&workspace, "a");
@@ -179,7 +127,7 @@ async fn gate_judges_on_this_machine_while_the_team_has_too_many_queues() {
     std::fs::create_dir(workspace.get_path("empty")).unwrap();
     let output = workspace.run_command(
         &format!("campaign export {campaign} --farm farm --output-directory export --known-failures empty --baseline out"),
-        1,
+        5,
     );
     assert_contains(&output.stderr, "the farm refuses the task queue");
 }

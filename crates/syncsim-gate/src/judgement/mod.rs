@@ -43,7 +43,7 @@ pub struct FailingSeed<'a> {
     pub is_thorough: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Judgement {
     pub conclusion: Conclusion,
     /// The sets in which the seed competes for a thorough judgement. It is empty for a thorough one.

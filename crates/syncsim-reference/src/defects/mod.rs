@@ -70,7 +70,8 @@ fn parse_names<T: FromStr + VariantNames>(
     names: &str,
     get_bit_index: fn(T) -> u32,
 ) -> EngineResult<u64> {
-    names.split(',').try_fold(0, |bits, name| {
+    // `--fix-option bug=` replaces the campaign's bugs with none.
+    names.split_terminator(',').try_fold(0, |bits, name| {
         let variant = name.trim().parse().map_err(|_| {
             let known_names = T::VARIANTS.join(", ");
             EngineError::new(format!("unknown {key} {name:?}; use one of {known_names}"))

@@ -77,6 +77,7 @@ impl ReportPage<'_> {
         let summary = self.summary;
         let outcome = summary.get_outcome();
         let is_known = outcome == CampaignOutcome::KnownFailures;
+        let needs_review = outcome == CampaignOutcome::Review;
         let has_harness_error = summary.harness_error_count + summary.count_masked_harness_errors()
             > 0
             || summary.is_vacuous();
@@ -88,10 +89,16 @@ impl ReportPage<'_> {
                 CampaignOutcome::HarnessError,
             ),
             (
-                summary.fail_count > 0 && !is_known,
+                summary.fail_count > 0 && !is_known && !needs_review,
                 "fail",
                 CampaignOutcome::Fail,
             ),
+            (
+                outcome == CampaignOutcome::InvalidFix,
+                "harness-error",
+                CampaignOutcome::InvalidFix,
+            ),
+            (needs_review, "review", CampaignOutcome::Review),
             (is_known, "known", CampaignOutcome::KnownFailures),
             (
                 outcome == CampaignOutcome::Pass,
@@ -128,7 +135,11 @@ impl ReportPage<'_> {
             .problems
             .iter()
             .filter(|problem| !problem.is_known && problem.variant_of.is_none())
-            .count();
+            .count() as u64;
+        let statuses = match summary.count_problems_to_review() {
+            0 => format!("{new_count} new"),
+            count => format!("{} new, {count} to review", new_count - count),
+        };
         match (
             summary.fail_count,
             summary.problems.len(),
@@ -137,7 +148,7 @@ impl ReportPage<'_> {
             (0, ..) => {}
             (_, 0, _) => parts.push(failures),
             (.., None) => parts.push(format!("{problems} in {failures}")),
-            (.., Some(_)) => parts.push(format!("{problems}, {new_count} new, in {failures}")),
+            (.., Some(_)) => parts.push(format!("{problems}, {statuses}, in {failures}")),
         }
         match parts.is_empty() {
             false => parts.join(" and "),
@@ -153,7 +164,10 @@ impl ReportPage<'_> {
         let summary = self.summary;
         let seeds = format_quantity(summary.seed_count, "seed");
         match summary.pending_count {
-            0 if summary.complete => {
+            0 if summary.complete
+                || (summary.known_failures.is_some()
+                    && summary.shrunk_count == summary.fail_count) =>
+            {
                 "the comparison with the known failures is unfinished".to_owned()
             }
             0 => format!(
