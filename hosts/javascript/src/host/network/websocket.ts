@@ -150,7 +150,13 @@ export function createWebSocketClass(realm: RealmServices): object {
     }
 
     close(code?: number, reason = ""): void {
-      if (code !== undefined && code !== NORMAL_CLOSURE_CODE && !(code >= 3000 && code <= 4999)) {
+      // React Native also sends the codes of the protocol itself, such as 1001.
+      const minCode = runtime.platform === "react-native" ? NORMAL_CLOSURE_CODE : 3000;
+      if (
+        code !== undefined &&
+        code !== NORMAL_CLOSURE_CODE &&
+        !(code >= minCode && code <= 4999)
+      ) {
         const message = `the close code ${code} is neither 1000 nor between 3000 and 4999`;
         throw new DOMException(message, "InvalidAccessError");
       }

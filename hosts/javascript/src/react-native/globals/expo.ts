@@ -47,7 +47,7 @@ function abortWithReason(controller: AbortController, reason: unknown): void {
 const ABORT_SIGNAL_FUNCTIONS = {
   timeout(millis: number): AbortSignal {
     const controller = new AbortController();
-    const reason = new DOMException("The operation timed out.", "TimeoutError");
+    const reason = new DOMException("The signal timed out.", "TimeoutError");
     setTimeout(() => abortWithReason(controller, reason), millis);
     return controller.signal;
   },

@@ -5,6 +5,9 @@ import { createBlob, findBlobContent } from "./blob.js";
 import { retainedGlobals } from "./host-scope.js";
 
 const { Buffer, URL } = hostGlobals;
+const CONNECTING = 0;
+const CLOSING = 2;
+const NORMAL_CLOSURE_CODE = 1000;
 
 /* eslint-disable @typescript-eslint/no-unused-vars -- only a class can declare accessors for `super` */
 declare class StandardRequest {
@@ -20,6 +23,8 @@ declare class StandardWebSocket {
   get binaryType(): string | undefined;
   set binaryType(type: string | undefined);
   get bufferedAmount(): number | undefined;
+  get readyState(): number;
+  close(code: number, reason: string): void;
   send(data: unknown): void;
 }
 /* eslint-enable @typescript-eslint/no-unused-vars */
@@ -58,6 +63,7 @@ export class XMLHttpRequest extends (retainedGlobals.XMLHttpRequest as typeof St
 
 export class WebSocket extends (retainedGlobals.WebSocket as typeof StandardWebSocket) {
   #binaryType: string | undefined;
+  #hasCloseBeenCalled = false;
 
   constructor(url: string, protocols?: unknown, options?: { headers?: Record<string, string> }) {
     checkAbsoluteUrl(url);
@@ -86,7 +92,27 @@ export class WebSocket extends (retainedGlobals.WebSocket as typeof StandardWebS
     return undefined;
   }
 
+  override get readyState(): number {
+    return this.#hasCloseBeenCalled && super.readyState === CONNECTING ? CLOSING : super.readyState;
+  }
+
+  /** Android's module knows a socket only once it is open, so one that is closed before still opens. */
+  override close(code?: unknown, reason?: unknown): void {
+    this.#hasCloseBeenCalled = true;
+    if (super.readyState === CONNECTING) return;
+    super.close(
+      typeof code === "number" ? code : NORMAL_CLOSURE_CODE,
+      typeof reason === "string" ? reason : "",
+    );
+  }
+
   override send(data: unknown): void {
+    if (this.readyState === CONNECTING) throw new Error("INVALID_STATE_ERR");
+    if (super.readyState === CONNECTING)
+      device.rejectUnsupported(
+        "`send` on a `WebSocket` that was closed before it opened",
+        "omit it",
+      );
     const payload = findBlobContent(data) ?? data;
     const isBinary = payload instanceof ArrayBuffer || ArrayBuffer.isView(payload);
     if (typeof payload !== "string" && !isBinary) throw new Error("Unsupported data type");

@@ -73,7 +73,18 @@ export default defineProbeEngine({
     expectEqual(await receive(), "token from https://backend");
     socket.send(Uint8Array.of(7));
     expectEqual([...new Uint8Array((await receive()) as ArrayBuffer)], [7]);
-    socket.close();
+    socket.close(1001);
+    expectEqual(
+      await new Promise((resolve) => (socket.onclose = ({ code }) => resolve(code))),
+      1001,
+    );
+
+    const early = new WebSocket("wss://backend/");
+    early.close();
+    expectEqual(early.readyState, WebSocket.CLOSING);
+    await new Promise((resolve) => (early.onopen = resolve));
+    expectEqual(early.readyState, WebSocket.OPEN);
+    early.close();
   },
 
   /** Logs each event, and each tick of a timer in the background. */
