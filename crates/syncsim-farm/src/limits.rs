@@ -13,7 +13,7 @@ pub const BUILD_CHUNK_BYTES: usize = 512 << 10;
 pub const MAX_SEED_COUNT: u64 = 10_000_000;
 /// The largest scenario or engine description, as JSON, which is longer than a scenario's TOML.
 pub const MAX_DOCUMENT_BYTES: usize = 4 << 20;
-/// The largest conclusion of the gate that a farm saves, and the sum at which a request or page of them ends.
+/// The largest conclusion in a log entry of a version 4 leader.
 pub const MAX_CONCLUSION_BYTES: usize = 1 << 20;
 /// The longest campaign name, idempotency key, platform name or address.
 pub const MAX_NAME_BYTES: usize = 256;

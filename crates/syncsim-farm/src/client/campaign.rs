@@ -9,8 +9,8 @@ use super::{ClientError, FarmClient, create_mismatch_error};
 use crate::id::CampaignId;
 use crate::limits::{MAX_PAGE_SEED_COUNT, MAX_WAIT};
 use crate::message::{
-    CampaignOverview, CampaignSpec, CampaignStatus, ConclusionEntry, FailureEntry, FailurePage,
-    FarmError, FarmStatus, Page, Request, Response, VerdictEntry, VerdictPage,
+    CampaignOverview, CampaignSpec, CampaignStatus, FailureEntry, FailurePage, FarmError,
+    FarmStatus, Page, Request, Response, VerdictEntry, VerdictPage,
 };
 
 const FAILURE_PAGE_SEED_COUNT: u32 = 1000;
@@ -150,31 +150,6 @@ impl FarmClient {
             Response::Failures(page) => Ok(page),
             _ => Err(create_mismatch_error()),
         }
-    }
-
-    pub async fn save_conclusions(
-        &self,
-        campaign: CampaignId,
-        entries: Vec<ConclusionEntry>,
-    ) -> Result<(), ClientError> {
-        let request = Request::SaveConclusions { campaign, entries };
-        self.call_leader(&request).await.map(drop)
-    }
-
-    pub async fn list_conclusions(
-        &self,
-        campaign: CampaignId,
-    ) -> Result<Vec<ConclusionEntry>, ClientError> {
-        let get_page = |first| async move {
-            match self
-                .call_leader(&Request::ListConclusions { campaign, first })
-                .await?
-            {
-                Response::Conclusions(page) => Ok(page),
-                _ => Err(create_mismatch_error()),
-            }
-        };
-        Ok(collect_pages(Seed(0), get_page).await?.0)
     }
 
     /// Reads the whole campaign into memory, and starts again if a verdict is revised meanwhile.

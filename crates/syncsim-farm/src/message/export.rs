@@ -37,7 +37,7 @@ pub struct VerdictEntry {
     pub event_count: u64,
 }
 
-/// What a client's gate has concluded about a failing seed. The store keeps the latest one of each seed.
+/// What the gate of a version 4 client has concluded about a failing seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConclusionEntry {
     pub seed: Seed,

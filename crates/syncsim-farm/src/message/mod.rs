@@ -115,12 +115,12 @@ pub enum Request {
     /// upload some of its blobs or the root itself. Answer: `MissingBlobs`, which is empty if it is
     /// committed.
     CommitBlobList(BlobList),
-    /// Ignores an entry whose seed's verdict is not `fail`. Answer: `Done`.
+    /// The cache of a version 4 client's own gate. The store saves nothing. Answer: `Done`.
     SaveConclusions {
         campaign: CampaignId,
         entries: Vec<ConclusionEntry>,
     },
-    /// Lists the saved conclusions from `first` on. Answer: `Conclusions`.
+    /// Answer: `Conclusions`, which is empty.
     ListConclusions { campaign: CampaignId, first: Seed },
     /// Any store node that has applied the entry at `index` answers. Answer: `LogTerm`, which is
     /// `None` if the entry precedes protocol version 4 and is purged.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::{MAX_NAME_BYTES, MAX_WAIT};
-use syncsim_farm::message::{CampaignSpec, ConclusionEntry, FarmError, GateSubmission, Response};
+use syncsim_farm::message::{CampaignSpec, FarmError, GateSubmission, Response};
 use syncsim_runner::BuildDigest;
 use tokio::time::timeout;
 
@@ -155,21 +155,6 @@ impl RequestContext<'_> {
         self.propose(Operation::CancelCampaign { team, campaign })
             .await?;
         self.get_campaign(campaign).await
-    }
-
-    pub(super) async fn save_conclusions(
-        &self,
-        campaign: CampaignId,
-        entries: Vec<ConclusionEntry>,
-    ) -> Result<Response, FarmError> {
-        self.read_campaign(campaign, |_, _| Ok(())).await?;
-        self.require_free_space()?;
-        let operation = Operation::SaveConclusions {
-            team: self.get_team()?,
-            campaign,
-            entries,
-        };
-        self.propose(operation).await.map(|_| Response::Done)
     }
 
     pub(super) async fn delete_campaign(

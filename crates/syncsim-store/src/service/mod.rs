@@ -25,7 +25,7 @@ use futures_util::future::try_join_all;
 use openraft::rt::WatchReceiver;
 use syncsim_farm::id::{self, CampaignId};
 use syncsim_farm::identity::{Identity, TeamName};
-use syncsim_farm::message::{ExchangeRequest, FarmError, Reply, Request, Response};
+use syncsim_farm::message::{ExchangeRequest, FarmError, Page, Reply, Request, Response};
 
 use self::leadership::{Leadership, describe_unavailable};
 use crate::error::StoreError;
@@ -223,12 +223,19 @@ impl RequestContext<'_> {
                 idempotency_key,
                 machine,
             } => self.discard_results(idempotency_key, machine).await,
-            Request::SaveConclusions { campaign, entries } => {
-                self.save_conclusions(campaign, entries).await
+            // A client of version 4 computes again what it does not find.
+            Request::SaveConclusions { campaign, .. } => {
+                self.read_campaign(campaign, |_, _| Ok(Response::Done))
+                    .await
             }
-            Request::ListConclusions { campaign, first } => {
-                let list = move |rows: &Rows, campaign| rows.list_conclusions(&campaign, first);
-                (self.read_campaign(campaign, list).await).map(Response::Conclusions)
+            Request::ListConclusions { campaign, .. } => {
+                let revision =
+                    self.read_campaign(campaign, |_, campaign| Ok(campaign.overview.revision));
+                Ok(Response::Conclusions(Page {
+                    revision: revision.await?,
+                    entries: Vec::new(),
+                    next: None,
+                }))
             }
             Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
             Request::ListWorkers { first } => self.list_workers(first),

@@ -56,6 +56,7 @@ pub(crate) enum Operation {
         team: TeamName,
         manifests: Vec<BuildManifest>,
     },
+    /// Only a leader of version 4 or earlier proposes it.
     SaveConclusions {
         team: TeamName,
         campaign: CampaignId,

@@ -1,19 +1,14 @@
-//! The conclusions of a client's gate, so that a client on any machine continues where another has stopped.
+//! Applies the log entries with which a leader of version 4 saves the conclusions of a client's own gate.
+//! No request returns these rows any more, but all nodes must apply an entry alike.
 
-use std::ops::ControlFlow;
-
-use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_CONCLUSION_BYTES;
-use syncsim_farm::message::{ConclusionEntry, FarmError, Page};
+use syncsim_farm::message::{ConclusionEntry, FarmError};
 use syncsim_farm::verdict::Verdict;
 
-use super::campaign::Campaign;
 use super::key::{self, CampaignData, get_block_index};
-use super::rows::Rows;
 use super::transaction::{RequestError, Transaction};
-use crate::error::StoreError;
 
 impl Transaction<'_> {
     /// Only failing seeds have a row, which bounds what a team can store.
@@ -42,35 +37,5 @@ impl Transaction<'_> {
             }
         }
         Ok(())
-    }
-}
-
-impl Rows {
-    pub fn list_conclusions(
-        &self,
-        campaign: &Campaign,
-        first: Seed,
-    ) -> Result<Page<ConclusionEntry>, StoreError> {
-        let prefix = key::encode_data(campaign.get_id(), CampaignData::Conclusions);
-        let mut page = Page {
-            revision: campaign.overview.revision,
-            entries: Vec::new(),
-            next: None,
-        };
-        let mut page_bytes = 0;
-        self.scan(
-            &prefix,
-            &key::append_number(prefix.clone(), first.0),
-            |row| {
-                if page_bytes >= MAX_CONCLUSION_BYTES {
-                    page.next = Some(Seed(key::read_last_number(row.key)));
-                    return Ok(ControlFlow::Break(()));
-                }
-                page_bytes += row.value.len();
-                page.entries.push(row.decode()?);
-                Ok(ControlFlow::Continue(()))
-            },
-        )?;
-        Ok(page)
     }
 }

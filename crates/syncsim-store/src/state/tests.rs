@@ -245,7 +245,6 @@ fn check_campaign(rows: &Rows, id: CampaignId) {
     let failures = rows.list_failures(&campaign, Seed(0), 10).unwrap().entries;
     rows.list_machines(&campaign, Seed(0)).unwrap();
     rows.list_revisions(&campaign, Seed(0)).unwrap();
-    rows.list_conclusions(&campaign, Seed(0)).unwrap();
     assert!(rows.get_manifest(campaign.build).unwrap().is_some());
     // A cursor moves by one block in each command here, so it may be behind the last verdict.
     let is_cursor_lagging =

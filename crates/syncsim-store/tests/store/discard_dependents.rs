@@ -1,4 +1,4 @@
-//! A discard covers all that rests on the machine: shrink results, coverage, hangs and conclusions.
+//! A discard covers all that rests on the machine: shrink results, coverage, hangs and the outputs of task queues.
 
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_farm::id::{CampaignId, ExecutionId};
