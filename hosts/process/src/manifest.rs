@@ -44,7 +44,21 @@ pub struct Manifest {
     pub backend: Option<Program>,
     /// The driver of the client library.
     pub client: Option<Program>,
+    /// Set only in the temporary builds with which `syncsim build` runs a program in the host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build_step: Option<BuildStep>,
 }
+
+/// In such an execution, a node without a program is idle. An idle backend accepts each connection, and resets it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BuildStep {
+    /// The file that a node writes to its log once its program has exited with status 0: in lines of
+    /// [`OUTPUT_LINE_PREFIX`] and Base64, of which the last has no data.
+    pub output_path: Option<String>,
+}
+
+/// See [`BuildStep::output_path`].
+pub const OUTPUT_LINE_PREFIX: &str = "build step output:";
 
 /// How one kind of node starts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,10 +72,13 @@ pub struct Program {
     pub initial_files: BTreeMap<String, String>,
 }
 
-/// `push rbp` and `mov rbp, rsp`, with which Rust's `rust_panic` begins. That function runs after the panic hook.
-pub const PANIC_PROLOGUE: &[u8] = &[0x55, 0x48, 0x89, 0xe5];
-/// The software interrupt by which `syncsim build` replaces it, so that the host sees a panic that prints nothing.
+/// `push rbp` and `mov rbp, rsp`. In some functions, `syncsim build` replaces it by one of the software interrupts below.
+pub const FRAME_PROLOGUE: &[u8] = &[0x55, 0x48, 0x89, 0xe5];
+/// In Rust's `rust_panic`, which runs after the panic hook. The host then sees a panic that prints nothing.
 pub const PANIC_PROLOGUE_REPLACEMENT: &[u8] = &[0xcd, 0xc6, 0x90, 0x90];
+/// In the function that the JVM's interpreter calls after each few thousand iterations of a loop. The other threads
+/// may run there: the interpreter's counters keep a loop that waits for one of them from being recognized as a spin.
+pub const YIELD_PROLOGUE_REPLACEMENT: &[u8] = &[0xcd, 0xc7, 0x90, 0x90];
 
 /// An instruction whose result or duration would differ between machines or executions. `syncsim build` replaces
 /// it by a software interrupt, which the host emulates.

@@ -23,6 +23,8 @@ static PROBE: Project = Project::new(
 );
 static SEMANTICS: Project =
     Project::new("tests/conformance/process/semantics", BuildTarget::Native);
+static SEND_QUEUE: Project =
+    Project::new("tests/conformance/process/send-queue", BuildTarget::Native);
 
 fn start_action(action: &str) -> Executor {
     PROGRAM.start_executor(&[("action", action)]).unwrap()
@@ -72,6 +74,15 @@ fn locks_attributes_links_and_timers_behave_as_on_linux() {
     let mut executor = SEMANTICS.start_executor(&[]).unwrap();
     let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
     assert_eq!(violation.kind, "equal", "{}", violation.message);
+}
+
+#[test]
+fn loop_on_a_writable_socket_gets_the_response_when_it_arrives() {
+    let mut executor = SEND_QUEUE.start_executor(&[]).unwrap();
+    let scenario = Scenario::parse("client_count = 1\nedit_count = 1\nduration = '60s'").unwrap();
+    let (_, violation) = find_failure(&mut executor, &scenario, 1);
+    // The bytes of `SIOCOUTQ` after the write and after the response, and the seconds between the two.
+    assert_eq!(violation.kind, "[1000, 0, 20]", "{}", violation.message);
 }
 
 #[test]

@@ -200,6 +200,9 @@ macro_rules! with_declared_calls {
                 /// Returns the index in [`Context::list_service_names`] of the peer of `stream`, if that is a service.
                 #[doc(hidden)]
                 fn find_stream_service(&mut self, stream: StreamId) -> Option<u32>;
+                /// Like `SIOCOUTQ`: returns how many of the bytes written to `stream` have not reached its peer.
+                #[doc(hidden)]
+                fn count_undelivered_bytes(&mut self, stream: StreamId) -> u32;
                 /// Opens the file, and creates it if it does not exist.
                 fn open_file(&mut self, name: &str) -> FileId;
                 /// Returns the file `name`, if it exists.

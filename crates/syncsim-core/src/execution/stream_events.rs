@@ -110,6 +110,8 @@ impl<E: Engine> Simulation<'_, E> {
             world.drop_message(sender, process, message, payload, DropCause::Disconnected);
             return Ok(());
         }
+        let undelivered_count = &mut peer_end.get_stream_mut().undelivered_byte_count;
+        *undelivered_count = undelivered_count.saturating_sub(bytes.len() as u32);
         let state = end.get_stream_mut();
         state.received.extend(bytes);
         state.has_peer_shut_down |= bytes.is_empty();

@@ -11,14 +11,14 @@ use object::elf::{self, FileHeader64};
 use object::read::elf::{FileHeader, ProgramHeader};
 use syncsim_blob::map_in_parallel;
 use syncsim_process::manifest::{
-    DIRECTORY_MARKER, IMAGE_MODIFICATION_SECONDS, LINK_SUFFIX, PROJECT_DIRECTORY, ROOT_DIRECTORY,
-    normalize_path,
+    DIRECTORY_MARKER, HOST_KEY, HOST_NAME, IMAGE_MODIFICATION_SECONDS, LINK_SUFFIX, MANIFEST_KEY,
+    Manifest, PROJECT_DIRECTORY, ROOT_DIRECTORY, normalize_path,
 };
 
 use super::instruction_patch::patch_instructions;
 use crate::command::walk_project_files;
 use syncsim_executor::ExecutorError::{self, InvalidInput};
-use syncsim_executor::{FileContent, SizeBudget, store_file};
+use syncsim_executor::{Build, FileContent, SizeBudget, store_file};
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -49,6 +49,13 @@ impl FileSet {
         let path = PathBuf::from(normalize_path("/", &path.to_string_lossy()));
         let relative_path = path.strip_prefix(&self.project_directory).unwrap_or(&path);
         normalize_path(PROJECT_DIRECTORY, &relative_path.to_string_lossy())
+    }
+
+    /// The inverse of `get_guest_path`.
+    pub fn get_host_path(&self, guest_path: &str) -> PathBuf {
+        let path = Path::new(guest_path);
+        self.project_directory
+            .join(path.strip_prefix(PROJECT_DIRECTORY).unwrap_or(path))
     }
 
     /// Adds a file or directory whose path is relative to the project.
@@ -136,12 +143,38 @@ impl FileSet {
         self.library_directories.iter().map(String::as_str)
     }
 
-    /// Returns the files by their path in the build.
-    pub fn into_build_files(self) -> BTreeMap<String, FileContent> {
-        let files = self.files.into_iter();
-        files
-            .map(|(path, bytes)| (format!("{ROOT_DIRECTORY}{path}"), bytes))
-            .collect()
+    /// Adds a file that the build itself has made.
+    pub fn add_bytes(&mut self, guest_path: String, bytes: Vec<u8>) {
+        let content = store_file(bytes, self.budget.count_bytes());
+        self.files.insert(guest_path, content);
+    }
+
+    pub fn remove_file(&mut self, guest_path: &str) {
+        self.files.remove(guest_path);
+    }
+
+    pub fn has_file(&self, guest_path: &str) -> bool {
+        self.files.contains_key(guest_path)
+    }
+
+    /// Returns the sorted paths of all files beneath `guest_directory`, relative to it.
+    pub fn list_files(&self, guest_directory: &str) -> impl Iterator<Item = &str> {
+        let prefix = format!("{}/", guest_directory.trim_end_matches('/'));
+        let entries = self.files.range(prefix.clone()..);
+        entries.map_while(move |(path, _)| path.strip_prefix(&prefix))
+    }
+
+    /// Returns the build that runs the programs of `manifest` among these files.
+    pub fn create_build(&self, manifest: &Manifest) -> Result<Build, ExecutorError> {
+        let files = self.files.iter();
+        let files =
+            files.map(|(path, content)| (format!("{ROOT_DIRECTORY}{path}"), content.clone()));
+        let metadata = [
+            (HOST_KEY, HOST_NAME.into()),
+            (MANIFEST_KEY, serde_json::json!(manifest).to_string()),
+        ];
+        let metadata = metadata.map(|(key, value)| (key.to_owned(), value));
+        Build::from_project_files(files.collect(), metadata.into())
     }
 
     /// Adds the files at `paths`, which are by the path that a guest sees, and their libraries.

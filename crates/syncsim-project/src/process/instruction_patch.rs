@@ -1,5 +1,5 @@
 //! Replaces `cpuid`, `rdtsc`, `xgetbv` and `pause` in the build's native code by instructions that trap, and
-//! likewise the start of the function that unwinds a Rust panic.
+//! likewise the start of the function that unwinds a Rust panic, and of one in the JVM's interpreter.
 //!
 //! Only some processors can trap `cpuid`, and trapping either costs time at each process switch.
 
@@ -12,13 +12,21 @@ use object::{
     Architecture, Object, ObjectSection, ObjectSegment, ObjectSymbol, SectionKind, SegmentFlags,
     SymbolKind,
 };
-use syncsim_process::manifest::{PANIC_PROLOGUE, PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction};
+use syncsim_process::manifest::{
+    FRAME_PROLOGUE, PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction, YIELD_PROLOGUE_REPLACEMENT,
+};
 
 /// The section that only Go's linker writes. Go's code has no call frame information, and no data.
 const GO_SECTION_NAME: &str = ".go.buildinfo";
 /// About one in seven instructions that are decoded from random data is implausible, so data almost
 /// never gives a run of this many others.
 const MIN_RUN_LENGTH: usize = 96;
+
+/// `InterpreterRuntime::frequency_counter_overflow` of HotSpot.
+const COUNTER_OVERFLOW_SYMBOL: &str =
+    "_ZN18InterpreterRuntime26frequency_counter_overflowEP10JavaThreadPh";
+/// `endbr64`, which precedes the prologue in code that is compiled for indirect branch tracking.
+const BRANCH_TARGET: &[u8] = &[0xf3, 0x0f, 0x1e, 0xfa];
 
 type ElfFile<'a> = object::read::elf::ElfFile64<'a, object::LittleEndian>;
 
@@ -36,24 +44,46 @@ pub fn patch_instructions(bytes: &mut [u8]) {
             patch_code(code, range.may_have_data);
         }
     }
-    if let Some(code) = find_panic_function(bytes).and_then(|offset| bytes.get_mut(offset..))
-        && code.starts_with(PANIC_PROLOGUE)
-    {
-        code[..PANIC_PROLOGUE.len()].copy_from_slice(PANIC_PROLOGUE_REPLACEMENT);
+    for (offset, replacement) in list_trapped_functions(bytes).unwrap_or_default() {
+        patch_prologue(bytes.get_mut(offset..).unwrap_or_default(), replacement);
     }
 }
 
-/// Returns the file offset of `rust_panic`, which the standard library keeps for debuggers' breakpoints.
-fn find_panic_function(bytes: &[u8]) -> Option<usize> {
+fn patch_prologue(code: &mut [u8], replacement: &[u8]) {
+    let offset = if code.starts_with(BRANCH_TARGET) {
+        BRANCH_TARGET.len()
+    } else {
+        0
+    };
+    if code[offset..].starts_with(FRAME_PROLOGUE) {
+        code[offset..][..FRAME_PROLOGUE.len()].copy_from_slice(replacement);
+    }
+}
+
+/// Returns the file offset of each function whose start traps, with the replacement of its prologue.
+fn list_trapped_functions(bytes: &[u8]) -> Option<Vec<(usize, &'static [u8])>> {
     let file = ElfFile::parse(bytes).ok()?;
     (file.architecture() == Architecture::X86_64).then_some(())?;
-    let is_expected = |name: &str| name == "rust_panic" || name.ends_with("___rustc10rust_panic");
-    let mut symbols = file.symbols().chain(file.dynamic_symbols());
-    let symbol =
-        symbols.find(|symbol| symbol.is_definition() && symbol.name().is_ok_and(is_expected))?;
-    let section = file.section_by_index(symbol.section_index()?).ok()?;
-    let offset = symbol.address().checked_sub(section.address())?;
-    Some(section.file_range()?.0.checked_add(offset)? as usize)
+    let symbols = file.symbols().chain(file.dynamic_symbols());
+    let functions = symbols
+        .filter(ObjectSymbol::is_definition)
+        .filter_map(|symbol| {
+            let replacement = match symbol.name().ok()? {
+                // The standard library keeps it for debuggers' breakpoints.
+                name if name == "rust_panic" || name.ends_with("___rustc10rust_panic") => {
+                    PANIC_PROLOGUE_REPLACEMENT
+                }
+                COUNTER_OVERFLOW_SYMBOL => YIELD_PROLOGUE_REPLACEMENT,
+                _ => return None,
+            };
+            let section = file.section_by_index(symbol.section_index()?).ok()?;
+            let offset = symbol.address().checked_sub(section.address())?;
+            Some((
+                section.file_range()?.0.checked_add(offset)? as usize,
+                replacement,
+            ))
+        });
+    Some(functions.collect())
 }
 
 /// Divides the executable parts of the file at each known start and end of a function.

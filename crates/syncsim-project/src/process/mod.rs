@@ -1,7 +1,10 @@
 //! Packages the programs of the process host, with every file that they need at run time.
 
+mod build_step;
+mod class_archive;
 mod file_set;
 mod instruction_patch;
+mod java_command;
 mod program;
 mod runtime;
 mod variables;
@@ -11,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use syncsim_process::manifest::{
-    HOST_KEY, HOST_NAME, MANIFEST_KEY, Manifest, ModelName, PLATFORM_REQUIREMENT, Program,
+    HOST_KEY, HOST_NAME, Manifest, ModelName, PLATFORM_REQUIREMENT, Program,
 };
 
 use self::file_set::FileSet;
@@ -126,7 +129,7 @@ pub fn build_process_project(
         runtime::append_search_path(program, "LD_LIBRARY_PATH", files.list_library_directories());
     }
     let directory_name = directory.file_name().unwrap_or_default().to_string_lossy();
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         name: project.name.unwrap_or_else(|| directory_name.into_owned()),
         model: project.model.unwrap_or(ModelName::Notebook),
         contract: project.contract,
@@ -134,13 +137,10 @@ pub fn build_process_project(
         host_names: project.host_names,
         backend: project.backend,
         client: project.client,
+        build_step: None,
     };
-    let metadata = [
-        (HOST_KEY, HOST_NAME.into()),
-        (MANIFEST_KEY, serde_json::json!(manifest).to_string()),
-    ];
-    let metadata = metadata.map(|(key, value)| (key.to_owned(), value));
-    Build::from_project_files(files.into_build_files(), metadata.into())
+    class_archive::tune_java_programs(&mut files, &mut manifest)?;
+    files.create_build(&manifest)
 }
 
 /// Refuses a program of the workspace that Cargo has not built, because one from `PATH` may have other sources.

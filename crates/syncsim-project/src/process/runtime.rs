@@ -118,7 +118,7 @@ fn resolve_links(path: &Path) -> Result<PathBuf, ExecutorError> {
 }
 
 /// Returns the stdout and the stderr of the program `path`, which are empty if it does not start.
-fn run_query(files: &FileSet, path: &Path, arguments: &[&str]) -> [String; 2] {
+pub fn run_query(files: &FileSet, path: &Path, arguments: &[&str]) -> [String; 2] {
     let mut command = Command::new(path);
     command
         .args(arguments)

@@ -55,7 +55,7 @@ impl<M: Model> ProcessEngine<M> {
     fn start_node(
         &self,
         context: &mut Context<'_>,
-        program: &Program,
+        program: Option<&Program>,
         notification: &Notification<'_>,
     ) -> EngineResult<ProcessNode> {
         let plan = context.get_process_plan();
@@ -75,6 +75,7 @@ impl<M: Model> ProcessEngine<M> {
         };
         let mut variables: BTreeMap<_, _> = self.manifest.options.clone();
         variables.insert("host_name".into(), host_name.clone());
+        let build_step = self.manifest.build_step.as_ref();
         let settings = NodeSettings {
             image: self.image.clone(),
             templates: self.templates.clone(),
@@ -90,6 +91,7 @@ impl<M: Model> ProcessEngine<M> {
                 true => self.contract.transport_timeout.into(),
                 false => DEFAULT_SEND_TIMEOUT,
             },
+            output_path: build_step.and_then(|step| step.output_path.clone()),
         };
         ProcessNode::start(context, settings, program, &variables, notification)
     }
@@ -101,13 +103,15 @@ impl<M: Model> ProcessEngine<M> {
         token
     }
 
-    fn require_program<'a>(&self, program: Option<&'a Program>, key: &str) -> &'a Program {
-        program.unwrap_or_else(|| {
+    /// Returns `None` for an idle node of a build step.
+    fn require_program<'a>(&self, program: Option<&'a Program>, key: &str) -> Option<&'a Program> {
+        if program.is_none() && self.manifest.build_step.is_none() {
             syncsim::runner::report_unsupported_call(&format!(
                 "the syncsim.toml of {} has no `[{key}]`; add it, or compose this project with one that has it",
                 self.manifest.name
             ))
-        })
+        }
+        program
     }
 }
 

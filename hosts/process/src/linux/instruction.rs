@@ -5,7 +5,9 @@ use crate::linux::calls::call::Call;
 use crate::linux::kernel::clock::Clock;
 use crate::linux::machine::cpuid::{STATE_COMPONENTS, execute_cpuid};
 use crate::linux::machine::faulting::FAULTING_INSTRUCTIONS;
-use crate::manifest::{PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction};
+use crate::manifest::{
+    FRAME_PROLOGUE, PANIC_PROLOGUE_REPLACEMENT, TrappedInstruction, YIELD_PROLOGUE_REPLACEMENT,
+};
 
 /// The name of a thread's step that was a `pause`.
 pub const PAUSE_NAME: &str = "the instruction pause";
@@ -29,6 +31,10 @@ impl Call<'_, '_> {
                 || FAULTING_INSTRUCTIONS.contains(instruction)
                     && has_bytes(instruction.get_encoding())
         }) else {
+            if has_bytes(YIELD_PROLOGUE_REPLACEMENT) {
+                // Like any other end of a step, this lets the seed choose another thread.
+                return self.execute_prologue();
+            }
             return has_bytes(PANIC_PROLOGUE_REPLACEMENT) && self.record_panic();
         };
         registers.rip += instruction.get_replacement().len() as u64;
@@ -60,16 +66,26 @@ impl Call<'_, '_> {
         }
     }
 
-    /// Records the panic that the thread is about to unwind, and executes `PANIC_PROLOGUE`. Returns false
-    /// if its stack is full.
-    fn record_panic(&mut self) -> bool {
-        let registers = self.get_thread().state.registers;
+    /// Executes `FRAME_PROLOGUE` in place of its replacement. Returns false if the thread's stack is full.
+    fn execute_prologue(&mut self) -> bool {
+        let registers = &mut self.kernel.get_thread(self.thread_id).state.registers;
         let stack_pointer = registers.rsp.wrapping_sub(8);
         if self
             .memory
             .write_value(stack_pointer, registers.rbp)
             .is_err()
         {
+            return false;
+        }
+        (registers.rsp, registers.rbp) = (stack_pointer, stack_pointer);
+        registers.rip += FRAME_PROLOGUE.len() as u64;
+        true
+    }
+
+    /// Records the panic that the thread is about to unwind, and continues like `execute_prologue`.
+    fn record_panic(&mut self) -> bool {
+        let registers = self.get_thread().state.registers;
+        if !self.execute_prologue() {
             return false;
         }
         let return_address = self.memory.read_value(registers.rsp).unwrap_or(0);
@@ -90,9 +106,6 @@ impl Call<'_, '_> {
                 false => self.kernel.panic_backtrace = Some(backtrace),
             }
         }
-        let registers = &mut self.get_thread().state.registers;
-        (registers.rsp, registers.rbp) = (stack_pointer, stack_pointer);
-        registers.rip += PANIC_PROLOGUE_REPLACEMENT.len() as u64;
         true
     }
 

@@ -1,6 +1,7 @@
 //! The entry points of the host on x86_64 Linux.
 
 mod backtrace;
+mod build_step;
 mod calls;
 mod crash;
 mod driver;

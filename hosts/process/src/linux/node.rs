@@ -14,6 +14,7 @@ use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 use syncsim_stdio::{parse_item, parse_notebook};
 
+use crate::linux::build_step::{accept_all_connections, log_output_file};
 use crate::linux::crash::{describe_ending, describe_panic, describe_silent_panic};
 use crate::linux::driver::{Notification, RequestLine, parse_json, report_unrequested_result};
 use crate::linux::kernel::clock::Boot;
@@ -33,7 +34,7 @@ const MAIN_PROCESS_IDS: std::ops::Range<u64> = 1_000..30_000;
 /// A client or a service of the backend that runs in the process host.
 pub struct ProcessNode {
     kernel: Box<Kernel>,
-    /// `None` if the start has failed, and is to be repeated.
+    /// `None` if no program runs.
     driver_socket: Option<DescriptionId>,
     /// The request that the driver did not answer within its handler.
     deferred_request: Option<ClientRequest>,
@@ -43,11 +44,36 @@ pub struct ProcessNode {
     quiet_read_time: Option<Duration>,
 }
 
+/// Returns the driver's socket, or `None` if the start has failed, and is to be repeated.
+fn start_program(
+    kernel: &mut Kernel,
+    context: &mut Context<'_>,
+    program: &Program,
+    variables: &BTreeMap<String, String>,
+) -> Option<DescriptionId> {
+    let result = (kernel.clear_volatile_directories(context))
+        .and_then(|()| kernel.install_initial_files(context, program))
+        .and_then(|()| kernel.launch_program(context, program, variables));
+    match result {
+        Ok(socket) => Some(socket),
+        // The program has not run, so it cannot handle this storage error.
+        Err(error @ CallError::Errno(libc::EIO | libc::ENOSPC)) => {
+            context.log(format_args!("the start is repeated after: {error}"));
+            context.restart_process();
+            None
+        }
+        Err(error) => report_unsupported_call(&format!(
+            "the process host cannot start {}: {error}",
+            program.command[0]
+        )),
+    }
+}
+
 impl ProcessNode {
     pub(crate) fn start(
         context: &mut Context<'_>,
         settings: NodeSettings,
-        program: &Program,
+        program: Option<&Program>,
         variables: &BTreeMap<String, String>,
         notification: &Notification<'_>,
     ) -> EngineResult<Self> {
@@ -56,21 +82,12 @@ impl ProcessNode {
         let boot = Boot::read_latest(context, settings.device);
         let mut kernel = Box::new(Kernel::new(settings, process_id as u32, boot));
         kernel.begin_handler(context);
-        let result = (kernel.clear_volatile_directories(context))
-            .and_then(|()| kernel.install_initial_files(context, program))
-            .and_then(|()| kernel.launch_program(context, program, variables));
-        let driver_socket = match result {
-            Ok(socket) => Some(socket),
-            // The program has not run, so it cannot handle this storage error.
-            Err(error @ CallError::Errno(libc::EIO | libc::ENOSPC)) => {
-                context.log(format_args!("the start is repeated after: {error}"));
-                context.restart_process();
+        let driver_socket = match program {
+            Some(program) => start_program(&mut kernel, context, program, variables),
+            None => {
+                accept_all_connections(context);
                 None
             }
-            Err(error) => report_unsupported_call(&format!(
-                "the process host cannot start {}: {error}",
-                program.command[0]
-            )),
         };
         let mut node = Self {
             kernel,
@@ -99,6 +116,14 @@ impl ProcessNode {
         kernel.flush_mapped_files(context);
         kernel.announce_woken_futexes(context);
         kernel.end_handler(context);
+        if let Some(path) = &kernel.settings.output_path
+            && kernel
+                .ending
+                .as_ref()
+                .is_some_and(|ending| ending.status == 0)
+        {
+            log_output_file(context, path);
+        }
         end_handler();
         if has_other_hosts() {
             // Another host could end the execution with a verdict that a refused call has caused.

@@ -263,7 +263,7 @@ impl Call<'_, '_> {
         if thread
             .call
             .take()
-            .is_some_and(|call| call.deadline.is_some())
+            .is_some_and(|call| call.deadline.is_some() || call.is_delayed)
         {
             self.kernel.cancel_timer(TimerOwner::Thread(self.thread_id));
         }
@@ -276,7 +276,9 @@ impl Call<'_, '_> {
             return Ok(());
         };
         let flags = self.get_process().get_signal_action(signal.number)[1];
-        if is_restartable && flags as i32 & libc::SA_RESTART != 0 {
+        if is_restartable && flags as i32 & libc::SA_RESTART != 0
+            || self.get_pending_call().is_always_restarted
+        {
             let registers = &mut self.get_thread().state.registers;
             registers.rip -= CALL_BYTES;
             let number = registers.rax;

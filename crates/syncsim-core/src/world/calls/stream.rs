@@ -54,6 +54,11 @@ impl WorldContext<'_> {
         Some(services.position(|&service| service == peer)? as u32)
     }
 
+    pub fn count_undelivered_bytes(&mut self, stream: StreamId) -> u32 {
+        let end = self.find_open_stream_end(stream);
+        end.map_or(0, |end| end.get_stream_mut().undelivered_byte_count)
+    }
+
     pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {
         let state = self.find_stream_end(stream)?.get_stream_mut();
         if state.received.is_empty() && !state.has_peer_shut_down {
@@ -76,6 +81,7 @@ impl WorldContext<'_> {
             return Err(StreamError::WouldBlock);
         }
         state.send_capacity -= length as u32;
+        state.undelivered_byte_count += length as u32;
         let mut remaining = &data[..length];
         while !remaining.is_empty() {
             let key = self.world.derive_choice(Choice::Segment).key;

@@ -17,6 +17,8 @@ pub(crate) struct StreamEnd {
     pub(crate) received: VecDeque<u8>,
     /// The bytes that may be written before the peer reports that it has read more.
     pub(crate) send_capacity: u32,
+    /// The bytes that were written and have not reached the peer.
+    pub(crate) undelivered_byte_count: u32,
     /// The bytes that were read and not yet reported to the peer.
     unreported_byte_count: u32,
     pub(in crate::world) keepalive: Option<VirtualDuration>,
@@ -43,6 +45,7 @@ impl StreamEnd {
             port,
             received: VecDeque::new(),
             send_capacity: WINDOW_BYTES,
+            undelivered_byte_count: 0,
             unreported_byte_count: 0,
             keepalive: None,
             is_keepalive_canceled: false,

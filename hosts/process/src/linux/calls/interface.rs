@@ -5,12 +5,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use libc::{IFF_BROADCAST, IFF_LOOPBACK, IFF_MULTICAST, IFF_RUNNING, IFF_UP, IFNAMSIZ};
 
 use super::call::Call;
-use crate::linux::kernel::description::{DescriptionId, Peer};
-use crate::linux::kernel::error::{CallError, CallResult, fail_with, reject_value};
+use crate::linux::kernel::description::{DescriptionId, Peer, SocketState};
+use crate::linux::kernel::error::{CallError, CallResult, fail_with, reject_value, require};
 
 /// The second byte of the requests for sockets.
 const SOCKET_REQUEST_TYPE: u64 = 0x89;
 const SIOCATMARK: u64 = 0x8905;
+const SIOCOUTQNSD: u64 = 0x894b;
 /// The size of `ifreq`, which is a name followed by a value.
 const REQUEST_BYTES: usize = 40;
 /// Both networks have a prefix of 8 bits.
@@ -129,6 +130,13 @@ impl Call<'_, '_> {
                 let byte_count = self.count_unacknowledged_bytes(id)?;
                 self.memory.write_value(argument, byte_count as i32)?;
             }
+            // A write never takes more than the peer's window, so each byte is sent at once.
+            SIOCOUTQNSD => {
+                let is_tcp = self.kernel.get_description(id).object.is_tcp_socket();
+                require(is_tcp, libc::ENOTTY)?;
+                self.count_unacknowledged_bytes(id)?;
+                self.memory.write_value(argument, 0_i32)?;
+            }
             libc::SIOCGIFCONF => self.report_interfaces(argument)?,
             _ if PRIVILEGED_REQUESTS.contains(&request) => return fail_with(libc::EPERM),
             _ if request < libc::SIOCGIFNAME => return reject_value("request", request),
@@ -152,10 +160,11 @@ impl Call<'_, '_> {
 
     fn count_unacknowledged_bytes(&mut self, id: DescriptionId) -> CallResult<usize> {
         let is_tcp = self.kernel.get_description(id).object.is_tcp_socket();
+        if is_tcp && matches!(self.kernel.get_socket(id).state, SocketState::Listening) {
+            return fail_with(libc::EINVAL);
+        }
         match self.kernel.get_channel(id).peer {
-            Peer::Remote(_) => Err(CallError::Unsupported(
-                "with `SIOCOUTQ` for a connection to another node".into(),
-            )),
+            Peer::Remote(stream) => Ok(self.context.count_undelivered_bytes(stream) as usize),
             Peer::Local(peer) if !is_tcp => Ok(self.kernel.get_channel(peer).received.len()),
             _ => Ok(0),
         }

@@ -1,5 +1,6 @@
 //! The system calls of x86_64 Linux. This file has their table, and each module one family of them.
 
+mod busy_poll;
 pub mod call;
 mod descriptor;
 mod file;
@@ -12,6 +13,7 @@ mod netlink;
 mod option_rule;
 mod path;
 mod poll;
+mod priority_futex;
 mod scheduling;
 mod signal;
 mod socket;

@@ -1,19 +1,28 @@
 //! Waiting for several descriptors: `poll`, `select` and epoll.
 
-use libc::{EEXIST, EINVAL, ENOENT, EPERM, EPOLLERR, EPOLLET, EPOLLHUP, EPOLLONESHOT};
+use libc::{
+    EEXIST, EINVAL, ENOENT, EPERM, EPOLLERR, EPOLLET, EPOLLEXCLUSIVE, EPOLLHUP, EPOLLONESHOT,
+};
 
 use super::call::{Call, decode_time, encode_time, map_timeout};
 use crate::linux::kernel::description::{DescriptionId, Epoll, Interest, Object};
 use crate::linux::kernel::error::{CallResult, check_flags, fail_with, require};
 use crate::linux::kernel::process::MAX_DESCRIPTOR_COUNT;
-use crate::linux::kernel::readiness::{ALL_EVENTS, READABLE, WRITABLE};
+use crate::linux::kernel::readiness::{READABLE, WRITABLE};
 use crate::linux::kernel::thread::WaitKey;
+
+type ReadyIds = smallvec::SmallVec<[DescriptionId; 8]>;
 
 /// The size of the packed `epoll_event`.
 const EVENT_BYTES: u64 = 12;
-/// Events that no description ever has, and a flag that only reduces wake-ups.
-const INERT_EVENTS: i32 =
-    libc::EPOLLPRI | libc::EPOLLRDBAND | libc::EPOLLWRBAND | libc::EPOLLEXCLUSIVE;
+/// What may accompany `EPOLLEXCLUSIVE`, which otherwise only reduces wake-ups.
+const EXCLUSIVE_EVENTS: i32 = libc::EPOLLIN
+    | libc::EPOLLOUT
+    | EPOLLERR
+    | EPOLLHUP
+    | libc::EPOLLWAKEUP
+    | EPOLLET
+    | EPOLLEXCLUSIVE;
 /// What counts for each of the three sets of `select`.
 const SELECT_EVENTS: [i32; 3] = [READABLE | EPOLLHUP | EPOLLERR, WRITABLE | EPOLLERR, 0];
 
@@ -31,6 +40,7 @@ impl Call<'_, '_> {
     ) -> CallResult {
         require(count <= MAX_DESCRIPTOR_COUNT, EINVAL)?;
         let mut keys = Vec::new();
+        let mut ready_ids = ReadyIds::new();
         let mut ready_count = 0;
         for entry in (0..count).map(|index| address + 8 * index) {
             let [number, requested] = self.memory.read_value::<[i32; 2]>(entry)?;
@@ -38,12 +48,19 @@ impl Call<'_, '_> {
                 _ if number < 0 => 0,
                 Ok(id) => {
                     keys.push(WaitKey::Description(id));
-                    self.kernel.get_events(id) & (requested & 0xffff | EPOLLERR | EPOLLHUP)
+                    let events =
+                        self.kernel.get_events(id) & (requested & 0xffff | EPOLLERR | EPOLLHUP);
+                    ready_ids.extend((events != 0).then_some(id));
+                    events
                 }
                 Err(_) => libc::POLLNVAL.into(),
             };
             self.memory.write_value(entry + 6, events as u16)?;
             ready_count += u64::from(events != 0);
+        }
+        // The count also includes the invalid descriptors.
+        if ready_count == ready_ids.len() as u64 {
+            self.delay_busy_poll(&ready_ids, &keys, timeout)?;
         }
         self.finish_poll(ready_count, keys, timeout)
     }
@@ -60,7 +77,7 @@ impl Call<'_, '_> {
         let timeout = self.memory.read_optional(timeout_address)?;
         let timeout = timeout.map(|time| decode_time(time, unit)).transpose()?;
         let mut keys = Vec::new();
-        let mut ready_count = 0;
+        let mut ready_ids = ReadyIds::new();
         let mut results = Vec::new();
         for (address, events) in sets
             .into_iter()
@@ -78,11 +95,13 @@ impl Call<'_, '_> {
                 keys.push(WaitKey::Description(id));
                 if self.kernel.get_events(id) & events != 0 {
                     ready[number / 8] |= 1 << (number % 8);
-                    ready_count += 1;
+                    ready_ids.push(id);
                 }
             }
             results.push((address, ready));
         }
+        let ready_count = ready_ids.len() as u64;
+        self.delay_busy_poll(&ready_ids, &keys, timeout)?;
         self.finish_poll(ready_count, keys, timeout)?;
         for (address, ready) in results {
             self.memory.write_bytes(address, &ready)?;
@@ -115,6 +134,8 @@ impl Call<'_, '_> {
         let key = (id, number);
         let previous = self.kernel.get_epoll(epoll_id).interests.get(&key);
         let is_queued = previous.is_some_and(|interest| interest.is_queued);
+        let was_exclusive =
+            previous.is_some_and(|interest| interest.events as i32 & EPOLLEXCLUSIVE != 0);
         match (operation, previous.is_some()) {
             (libc::EPOLL_CTL_ADD, true) => return fail_with(EEXIST),
             (libc::EPOLL_CTL_MOD | libc::EPOLL_CTL_DEL, false) => return fail_with(ENOENT),
@@ -125,8 +146,15 @@ impl Call<'_, '_> {
             (libc::EPOLL_CTL_ADD | libc::EPOLL_CTL_MOD, _) => {}
             _ => return fail_with(EINVAL),
         }
+        // Linux accepts any bit here. One that is no flag and that no description reports has no effect.
         let events = self.memory.read_value::<i32>(event)?;
-        check_flags(events, ALL_EVENTS | INERT_EVENTS | EPOLLET | EPOLLONESHOT)?;
+        let may_be_exclusive = operation == libc::EPOLL_CTL_ADD
+            && events & !EXCLUSIVE_EVENTS == 0
+            && !matches!(self.kernel.get_description(id).object, Object::Epoll(_));
+        require(
+            !was_exclusive && (events & EPOLLEXCLUSIVE == 0 || may_be_exclusive),
+            EINVAL,
+        )?;
         let interest = Interest {
             events: (events | EPOLLERR | EPOLLHUP) as u32,
             data: self.memory.read_value(event + 4)?,
@@ -158,6 +186,9 @@ impl Call<'_, '_> {
     ) -> CallResult {
         let epoll_id = self.find_epoll(number)?;
         require(max_count > 0, EINVAL)?;
+        self.pin_descriptor(epoll_id);
+        let ready_ids = ReadyIds::from_iter(self.kernel.list_ready_interests(epoll_id));
+        self.delay_busy_poll(&ready_ids, &[WaitKey::Description(epoll_id)], timeout)?;
         let mut ready_count = 0;
         for _ in 0..self.kernel.get_epoll(epoll_id).ready_queue.len() {
             if ready_count == max_count as u64 {
@@ -171,7 +202,6 @@ impl Call<'_, '_> {
                 ready_count += 1;
             }
         }
-        self.pin_descriptor(epoll_id);
         self.finish_poll(ready_count, [WaitKey::Description(epoll_id)], timeout)
     }
 

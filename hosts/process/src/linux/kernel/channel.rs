@@ -142,7 +142,9 @@ impl Kernel {
         } else if bytes.is_empty() {
             return Ok(0);
         }
-        let length = match channel.peer {
+        let peer = channel.peer;
+        self.end_busy_poll(id);
+        let length = match peer {
             Peer::Local(peer) => self.write_local_channel(id, peer, bytes)?,
             Peer::Remote(stream) => {
                 self.flush_mapped_files(context);
@@ -162,7 +164,7 @@ impl Kernel {
             }
             // A TCP peer that has closed answers these bytes with a reset.
             Peer::None => {
-                channel.end_connection(EPIPE);
+                self.get_channel(id).end_connection(EPIPE);
                 self.detach_time_wait(id, true);
                 self.notify_watchers(id, ALL_EVENTS);
                 bytes.len()

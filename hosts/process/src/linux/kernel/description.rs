@@ -34,6 +34,7 @@ pub struct Description {
     pub watchers: Vec<(DescriptionId, i32)>,
     /// The process that gets `SIGIO` under `O_ASYNC`, or 0.
     pub owner_id: u32,
+    pub unused_reports: UnusedReports,
 }
 
 pub enum Object {
@@ -276,5 +277,21 @@ impl Socket {
     pub fn is_enabled(&self, level: i32, name: i32) -> bool {
         self.find_option(level, name)
             .is_some_and(|value| value[0] != 0)
+    }
+}
+
+/// The polls that have reported a description as writable, and as nothing else, since it was last written to or
+/// changed. The times are those of `CLOCK_MONOTONIC`.
+#[derive(Clone, Copy, Default)]
+pub struct UnusedReports {
+    pub count: u32,
+    pub first_time: u64,
+    pub last_time: u64,
+}
+
+impl UnusedReports {
+    /// Returns true if the program evidently polls the description in a loop.
+    pub fn is_busy(self) -> bool {
+        self.count >= 8
     }
 }

@@ -139,6 +139,7 @@ impl Kernel {
         self.threads.remove(&thread_id);
         self.runnable_threads.retain(|&other| other != thread_id);
         self.cancel_timer(TimerOwner::Thread(thread_id));
+        self.wake_waiters(WaitKey::ThreadExit(thread_id), None);
     }
 
     /// Call it before a process gives up its address space.

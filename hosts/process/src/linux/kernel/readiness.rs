@@ -58,7 +58,9 @@ impl Kernel {
                 select_events(*value > 0, EPOLLIN)
                     | select_events(*value < MAX_EVENT_COUNT, EPOLLOUT)
             }
-            Object::Epoll(epoll) => select_events(self.has_ready_interest(epoll), READABLE),
+            Object::Epoll(_) => {
+                select_events(self.list_ready_interests(id).next().is_some(), READABLE)
+            }
             Object::Timer(timer) => select_events(timer.expiration_count > 0, EPOLLIN),
             Object::WatchQueue(queue) => select_events(queue.count_queued_bytes() > 0, READABLE),
             Object::SignalQueue { process_id, mask } => {
@@ -81,6 +83,7 @@ impl Kernel {
     /// interested in one of `events`.
     pub fn notify_watchers(&mut self, id: DescriptionId, events: i32) {
         self.wake_waiters(WaitKey::Description(id), None);
+        self.end_busy_poll(id);
         let description = &self.descriptions[&id];
         if description.status_flags & libc::O_ASYNC != 0 {
             self.signal_process(description.owner_id, Signal::from_kernel(libc::SIGIO));
@@ -88,6 +91,14 @@ impl Kernel {
         for index in 0..self.get_description(id).watchers.len() {
             let (epoll_id, number) = self.get_description(id).watchers[index];
             self.queue_interest(epoll_id, (id, number), events);
+        }
+    }
+
+    /// Call it when the description has been used or has changed. The next polls report it without a delay.
+    #[inline]
+    pub fn end_busy_poll(&mut self, id: DescriptionId) {
+        if std::mem::take(&mut self.get_description(id).unused_reports).is_busy() {
+            self.wake_waiters(WaitKey::BusyPoll(id), None);
         }
     }
 
@@ -130,8 +141,17 @@ impl Kernel {
         }
     }
 
-    fn has_ready_interest(&self, epoll: &Epoll) -> bool {
-        let mut keys = epoll.ready_queue.iter();
-        keys.any(|key| self.get_events(key.0) as u32 & epoll.interests[key].events != 0)
+    /// Returns the description of each interest of the epoll instance that has an event now.
+    pub fn list_ready_interests(
+        &self,
+        epoll_id: DescriptionId,
+    ) -> impl Iterator<Item = DescriptionId> {
+        let Object::Epoll(epoll) = &self.descriptions[&epoll_id].object else {
+            unreachable!("the description is an epoll instance");
+        };
+        let keys = epoll.ready_queue.iter();
+        let ready_keys =
+            keys.filter(|key| self.get_events(key.0) as u32 & epoll.interests[key].events != 0);
+        ready_keys.map(|key| key.0)
     }
 }

@@ -16,7 +16,7 @@ use syncsim_core::index::DeviceIndex;
 use syncsim_core::random::RandomKey;
 
 use super::clock::{Boot, Deadline};
-use super::description::{Description, DescriptionId, Object};
+use super::description::{Description, DescriptionId, Object, UnusedReports};
 use super::id_map::IdMap;
 use super::loading::Templates;
 use super::lock_wait::LockWaits;
@@ -51,6 +51,8 @@ pub struct NodeSettings {
     pub host_names: Vec<String>,
     /// When a write on a silently broken connection fails, unless the socket has `TCP_USER_TIMEOUT`.
     pub send_timeout: Duration,
+    /// See `BuildStep::output_path`.
+    pub output_path: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -240,6 +242,7 @@ impl Kernel {
             reference_count: 0,
             watchers: Vec::new(),
             owner_id: 0,
+            unused_reports: UnusedReports::default(),
         };
         self.descriptions.insert(id, description);
         id

@@ -21,7 +21,13 @@ pub enum WaitKey {
     /// Room in the backlog of any listener, or its end.
     Backlog,
     Description(DescriptionId),
+    /// A use or a change of a description whose report a poll delays.
+    BusyPoll(DescriptionId),
     Futex(FutexKey),
+    /// The unlocking of a priority-inheriting futex.
+    PriorityFutex(FutexKey),
+    /// The end of this thread.
+    ThreadExit(u32),
     Sync(SyncId),
     /// The end of a child of this process.
     Child(u32),
@@ -67,6 +73,12 @@ pub struct PendingCall {
     pub descriptor: Option<(i32, DescriptionId)>,
     /// Whether only `result` ends the wait, and no signal.
     pub is_uninterruptible: bool,
+    /// Whether a signal restarts the call even without `SA_RESTART`.
+    pub is_always_restarted: bool,
+    /// Whether `FUTEX_CMP_REQUEUE_PI` has made it a wait for the lock.
+    pub is_requeued: bool,
+    /// Whether it has set the thread's timer for another time than `deadline`.
+    pub is_delayed: bool,
 }
 
 /// A signal with the fields of its `siginfo_t`.
