@@ -42,6 +42,22 @@ fn main() {
     );
     write_file_list(&output_directory.join("process_project.rs"), process_files);
 
+    for language in ["kotlin", "swift"] {
+        let mut files = FileList::new();
+        // The two share their server and their scenario.
+        for name in [language, "phone"] {
+            add_files(
+                &mut files,
+                "",
+                &crate_directory.join("templates").join(name),
+            );
+        }
+        write_file_list(
+            &output_directory.join(format!("{language}_project.rs")),
+            files,
+        );
+    }
+
     let mut typescript_files = FileList::new();
     add_files(
         &mut typescript_files,

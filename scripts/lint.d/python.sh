@@ -30,6 +30,8 @@ run_mypy tests/conformance/process/outbox
 run_mypy tests/conformance/process/shared-file
 run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
+run_mypy tests/conformance/process/send-queue
+run_mypy crates/syncsim-cli/templates/phone
 run_mypy scripts/find-import-cycles
 run_mypy scripts/run-jobs
 run_mypy scripts/benchmark-builds

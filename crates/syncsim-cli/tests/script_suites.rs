@@ -40,6 +40,7 @@ define_suites! {
     known_issues: "known-issues.sh",
     mutation: "mutation.sh",
     node_versions: "node-versions.sh",
+    phone_clients: "phone-clients.sh",
     process_host: "process-host.sh",
     released_engines: "released-engines.sh",
     report_browser: "report-browser.sh",

@@ -119,6 +119,10 @@ pub enum Language {
     ReactNative,
     /// Ordinary Linux executables on tokio, axum and SQLite.
     Process,
+    /// An Android-style client on coroutines, OkHttp and SQLite.
+    Kotlin,
+    /// An iOS-style client on actors, URLSession and SQLite.
+    Swift,
 }
 
 #[cfg(test)]

@@ -16,6 +16,8 @@ const TYPESCRIPT_FILES: &[(&str, &str)] =
 const REACT_NATIVE_FILES: &[(&str, &str)] =
     include!(concat!(env!("OUT_DIR"), "/react_native_project.rs"));
 const PROCESS_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/process_project.rs"));
+const KOTLIN_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/kotlin_project.rs"));
+const SWIFT_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/swift_project.rs"));
 const NAME_PLACEHOLDER: &str = "PROJECT_NAME";
 const SDK_PATH_PREFIX: &str = "vendor/";
 /// Cargo or npm rejects these as the name of the project, or the project depends on them.
@@ -41,6 +43,8 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
     } = arguments;
     let (files, manifest_name, install_line, test_command) = match language {
         Language::Rust => (RUST_FILES, "Cargo.toml", "", "\n  cargo test"),
+        Language::Kotlin => (KOTLIN_FILES, "syncsim.toml", "", ""),
+        Language::Swift => (SWIFT_FILES, "syncsim.toml", "", ""),
         Language::Process => (PROCESS_FILES, "Cargo.toml", "", ""),
         Language::ReactNative => (
             REACT_NATIVE_FILES,
@@ -116,7 +120,12 @@ fn write_sdk(directory: &Path, language: Language) -> CliResult<PathBuf> {
     }
     // A module that an earlier release had as one file would conflict with its directory.
     remove_path(&sdk_directory.join("crates"))?;
-    for (path, content) in RUST_FILES
+    let files = match language {
+        Language::Kotlin => KOTLIN_FILES,
+        Language::Swift => SWIFT_FILES,
+        _ => RUST_FILES,
+    };
+    for (path, content) in files
         .iter()
         .filter(|(path, _)| path.starts_with(SDK_PATH_PREFIX))
     {

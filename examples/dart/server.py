@@ -1,0 +1,1 @@
+../../crates/syncsim-cli/templates/phone/server.py
