@@ -37,14 +37,33 @@ probability was 42%. This presumes that the bug is as likely in each seed.
 - **More slots for triage show a bug sooner.** They show it later. A failure must be found before it is shrunk, and the slots come out of the executions.
 - **Take each failure to its conclusion before the next.** The first version did, and had judged 1.8% of the failures after a quarter. The longest seeds start first, and their
   judgements fill the share. A shrink is a sixth of the cost and already tells whether a failure looks new. So shrinks go first, and the scheduler reads each
-  shrunk failure's group: the first three of each group are judged before all other shrinks. That memory is soft, and starts again with each leader.
+  shrunk failure's group: the first of each group is judged before the other shrinks. That memory is soft, and starts again with each leader.
 - **A quarter of the night has a quarter of the seeds.** It has 14%, for the same reason.
 
 ## The tail
 
 What the share leaves over is useful: it is work for the slots that the last executions do not need. Once the last seed has started, each queue is sorted by its
 seeds' predicted cost, and again whenever an eighth of it is new, so a task pays for a bounded number of sorts. That gains nothing in the long night, and 11% in the short one.
-File checks and thorough judgements always go first: every judgement waits for the former, and the latter are the longest tasks.
+
+## Thorough judgements
+
+The store asks for a thorough judgement as soon as a seed is among the lowest of its key, and withdraws it when a lower one arrives. The first version gave these the highest rank, because they are the longest
+tasks. A real run of 600 seeds then shrank nothing for seconds, and still ended with thorough judgements: the lowest seeds are ordinary ones, and were judged late.
+
+Now about the 48 lowest failures go first, by the failure rate so far, so the samples of frequent keys are final early. While seeds are left, the thorough judgement of any other seed gets only a slot that
+no other triage needs. With four keys of eight samples, and 20 executions' time for each:
+
+| Night | Wasted on displaced samples, before; after | End | Shrunk after a quarter |
+| --- | --- | --- | --- |
+| 2,000 seeds on 8 workers | 12.0%; 0.0% | 1.124; 1.001 | 40.0%; 36.6% |
+| 5,000 on 100 | 1.1%; 0.0% | 1.046; 1.004 | 10.7%; 7.1% |
+| 50,000 on 1,000 | 0.0%; 0.0% | 1.005; 1.005 | 10.4%; 10.4% |
+
+With the lowest seeds' thorough judgements before the shrinks too, the small night had shrunk only 7.0%. A rare key's thorough judgement can still start near the end. Only its spreading over idle workers shortens that.
+
+## Not built
+
+Triage is not prefetched unless executions are, so a slot waits for one commit after each task. In that real run, with shrinks of 77 ms on four cores, sending and commits together took 4.7% of the slots' time.
 
 ## Pull requests
 

@@ -252,6 +252,10 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.has_checked_edits(edits)
     }
 
+    fn start_masked_search(&mut self) {
+        self.executor.start_masked_search();
+    }
+
     fn set_last_stage(&mut self, stage: Option<Stage>) {
         self.executor.set_last_stage(stage);
     }

@@ -277,7 +277,9 @@ impl Campaign {
     ) -> Vec<TaskSource> {
         let mut sources = Vec::new();
         if class == WorkClass::Triage || (allows_triage && self.is_triage_due(job_count)) {
-            sources = self.triage.list_task_sources();
+            sources = self
+                .triage
+                .list_task_sources(self.untouched.count_indexes() > 0);
         }
         sources
             .extend((class == WorkClass::Execution).then_some(TaskSource::from(TaskKind::Execute)));

@@ -91,11 +91,20 @@ impl Campaign {
         self.estimate_unleased_work() / self.lease_count.max(1) as u32
     }
 
+    pub fn count_decided_seeds(&self) -> u64 {
+        let pending_count = self.untouched.count_indexes() + self.executions.count_tasks();
+        self.definition
+            .spec
+            .seeds
+            .count
+            .saturating_sub(pending_count)
+    }
+
     /// Returns the shrink tasks that the pending seeds will add if they fail as often as the others.
     fn count_future_failures(&self) -> u64 {
         let spec = &self.definition.spec;
-        let pending_count = self.untouched.count_indexes() + self.executions.count_tasks();
-        let decided_count = spec.seeds.count.saturating_sub(pending_count);
+        let decided_count = self.count_decided_seeds();
+        let pending_count = spec.seeds.count - decided_count;
         let failure_count = self.triage.failure_count;
         let expected_count = (failure_count * pending_count).checked_div(decided_count);
         let allowed_count = spec.max_shrink_count.unwrap_or(u64::MAX);

@@ -15,6 +15,9 @@ use super::task_table::{Exclusion, TaskState};
 
 /// While seeds are left, triage gets one in this many of the campaign's job slots.
 const JOB_COUNT_PER_TRIAGE_SLOT: u64 = 4;
+/// A gate samples the lowest seeds of each problem. About this many of the lowest failures go first,
+/// so that the samples are final, and their long judgements start, early.
+const LOW_FAILURE_COUNT: u64 = 48;
 
 impl Campaign {
     /// Returns how many of `job_count` slots may do triage although executions wait. None may once
@@ -34,6 +37,18 @@ impl Campaign {
             && lease_count * JOB_COUNT_PER_TRIAGE_SLOT <= self.lease_count
     }
 
+    /// Returns whether the seed at `index` is likely to stay in a gate's sample of a frequent problem.
+    fn is_among_lowest_failures(&self, index: u64) -> bool {
+        let gates = self.triage.gates.keys();
+        // A gate on a complete campaign has no shrinks.
+        let judgement_counts = gates.map(|&gate| self.triage.count_tasks(TaskKind::Judge(gate)));
+        let Some(judgement_count) = judgement_counts.max() else {
+            return false;
+        };
+        let failure_count = self.triage.failure_count.max(judgement_count);
+        index * failure_count < LOW_FAILURE_COUNT * self.count_decided_seeds()
+    }
+
     pub fn set_shrink_pending(&mut self, seed: Seed, shrink: PendingShrink, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         if self
@@ -42,7 +57,8 @@ impl Campaign {
             .is_none()
         {
             let mut state = TaskState::new(1);
-            state.class.is_urgent = self.triage.add_failure(shrink.oracle, shrink.kind);
+            state.class.is_urgent = self.triage.add_failure(shrink.oracle, shrink.kind)
+                || self.is_among_lowest_failures(indexes.start);
             self.get_table(TaskKind::Shrink)
                 .insert_tasks(indexes.clone(), state);
         }
@@ -65,7 +81,8 @@ impl Campaign {
         }
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         let mut state = TaskState::new(1);
-        state.class.is_urgent = self.triage.is_novel(seed);
+        state.class.is_urgent = self.is_among_lowest_failures(indexes.start)
+            || (matches!(kind, TaskKind::Judge(_)) && self.triage.is_novel(seed));
         let table = self.get_table(kind);
         if table.get_task(indexes.start).is_none() {
             table.insert_tasks(indexes.clone(), state);

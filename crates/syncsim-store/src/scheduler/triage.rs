@@ -12,9 +12,9 @@ use syncsim_runner::failure::FailureGroupKey;
 use super::gate::Gate;
 use super::task_table::TaskTable;
 
-/// How many failures of each symptom are shrunk first, and how many of each group are judged first.
+/// How many failures of each symptom are shrunk first.
 const URGENT_FAILURE_COUNT: u64 = 3;
-/// The failures of further groups are not judged first. An engine chooses the groups' kinds.
+/// The first failure of this many groups is judged first. An engine chooses the groups' kinds.
 const MAX_GROUP_COUNT: usize = 1024;
 
 /// A table from which the next lease may come.
@@ -42,9 +42,9 @@ pub(super) struct Triage {
     /// The shrink tasks that this leader has seen.
     pub failure_count: u64,
     failure_counts: BTreeMap<(Oracle, String), u64>,
-    /// The number of `novel_seeds` in each group of shrunk failures.
-    group_counts: BTreeMap<FailureGroupKey, u64>,
-    /// The first seeds of each group that this leader has seen.
+    /// The groups of the shrunk failures that this leader has seen.
+    groups: BTreeSet<FailureGroupKey>,
+    /// The first seed of each of `groups`.
     novel_seeds: BTreeSet<Seed>,
 }
 
@@ -84,11 +84,9 @@ impl Triage {
         let ShrinkResult::Shrunk { group, .. } = &record.result else {
             return;
         };
-        if self.group_counts.len() < MAX_GROUP_COUNT && !self.group_counts.contains_key(group) {
-            self.group_counts.insert(group.clone(), 0);
-        }
-        if let Some(count @ ..URGENT_FAILURE_COUNT) = self.group_counts.get_mut(group) {
-            *count += u64::from(self.novel_seeds.insert(record.seed));
+        if self.groups.len() < MAX_GROUP_COUNT && !self.groups.contains(group) {
+            self.groups.insert(group.clone());
+            self.novel_seeds.insert(record.seed);
         }
     }
 
@@ -110,30 +108,28 @@ impl Triage {
     }
 
     /// Returns the tables with queued tasks, in their order of service.
-    pub fn list_task_sources(&self) -> Vec<TaskSource> {
-        let mut sources = Vec::new();
-        for (&kind, _) in self
-            .tables
-            .iter()
-            .filter(|(_, table)| table.count_queued() > 0)
-        {
-            sources.push(TaskSource::from(kind));
-            if matches!(kind, TaskKind::Shrink | TaskKind::Judge(_)) {
-                sources.push(TaskSource {
-                    kind,
-                    is_urgent_only: true,
-                });
-            }
-        }
+    pub fn list_task_sources(&self, has_untouched_seeds: bool) -> Vec<TaskSource> {
+        let tables = self.tables.iter();
+        let kinds = tables.filter_map(|(&kind, table)| (table.count_queued() > 0).then_some(kind));
+        let list_sources = |kind| {
+            [true, false].map(|is_urgent_only| TaskSource {
+                kind,
+                is_urgent_only,
+            })
+        };
+        let mut sources = Vec::from_iter(kinds.flat_map(list_sources));
         sources.sort_by_key(|source| match source.kind {
             // Every judgement of its gate waits for it.
             TaskKind::CheckFiles(_) => 0,
-            // These are few, and the longest tasks of a campaign.
-            TaskKind::JudgeThoroughly(_) => 1,
-            _ if source.is_urgent_only => 2,
+            // These are the longest tasks, so they must not be the last.
+            TaskKind::JudgeThoroughly(_) if !has_untouched_seeds => 2,
+            TaskKind::JudgeThoroughly(_) if source.is_urgent_only => 4,
+            // A lower seed may still take its place in the sample.
+            TaskKind::JudgeThoroughly(_) => 6,
+            _ if source.is_urgent_only => 1,
             // A shrink is cheap, shows whether its failure is novel, and has a judgement to follow.
             TaskKind::Shrink | TaskKind::Execute => 3,
-            TaskKind::Judge(_) => 4,
+            TaskKind::Judge(_) => 5,
         });
         sources
     }

@@ -177,11 +177,15 @@ fn last_attempt_does_not_wait_for_a_machine_that_cannot_run_the_baseline() {
 #[test]
 fn first_failure_of_a_group_is_judged_before_the_other_triage() {
     let mut fixture = Fixture::new();
-    let campaign = add_judged_campaign(&mut fixture, 20, &[]);
+    let campaign = add_judged_campaign(&mut fixture, 200, &[]);
     let mut worker = create_worker(1);
     let mut batch = RecordBatch::new(campaign, worker.machine);
-    for seed in (0..10).map(Seed) {
-        let step_kind = if seed == Seed(5) { "rare" } else { "frequent" };
+    for seed in (100..110).map(Seed) {
+        let step_kind = if seed == Seed(105) {
+            "rare"
+        } else {
+            "frequent"
+        };
         let group = FailureGroupKey {
             oracle: Oracle::Model,
             kind: "kind".into(),
@@ -206,7 +210,7 @@ fn first_failure_of_a_group_is_judged_before_the_other_triage() {
         });
         fixture.add_gate_task(campaign, kind, seed);
     }
-    assert_eq!(fixture.take_leases(&mut worker)[0].seeds.first, Seed(5));
+    assert_eq!(fixture.take_leases(&mut worker)[0].seeds.first, Seed(105));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A night in which a third of the seeds fail, on workers whose tasks take time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
@@ -14,6 +15,8 @@ use crate::scheduler::SchedulerEvent;
 
 const STEP: Duration = Duration::from_millis(500);
 const GATE: GateIndex = GateIndex(0);
+const THOROUGH: TaskKind = TaskKind::JudgeThoroughly(GATE);
+const SAMPLE_KEY_COUNT: u64 = 4;
 
 /// Each time is a multiple of the limit, which is the total work divided by the job slots.
 #[derive(Debug)]
@@ -24,6 +27,8 @@ struct NightReport {
     early_shares: [f64; 3],
     /// The predicted time left after a quarter of `total_time`, divided by the true one.
     time_left_ratio: f64,
+    /// The time of the thorough judgements of seeds that lower ones have displaced from the sample.
+    wasted_time: f64,
 }
 
 struct Night {
@@ -32,6 +37,9 @@ struct Night {
     durations: Vec<Duration>,
     /// In the order of `early_shares`.
     failure_counts: [u64; 3],
+    sample_count: usize,
+    /// The lowest judged seeds of each key, each with whether its thorough judgement has ended.
+    samples: [BTreeMap<Seed, bool>; SAMPLE_KEY_COUNT as usize],
 }
 
 fn is_failing(seed: Seed) -> bool {
@@ -40,7 +48,11 @@ fn is_failing(seed: Seed) -> bool {
 
 impl Night {
     fn compute_duration(&self, kind: TaskKind, seed: Seed) -> Duration {
-        let factor = if kind == TaskKind::Judge(GATE) { 5 } else { 1 };
+        let factor = match kind {
+            TaskKind::Judge(_) => 5,
+            THOROUGH => 20,
+            _ => 1,
+        };
         self.durations[seed.0 as usize] * factor
     }
 
@@ -70,12 +82,35 @@ impl Night {
                 kind,
                 seed,
             });
-            self.failure_counts[2] += 1;
+            self.update_sample(kind, seed);
         }
+    }
+
+    fn update_sample(&mut self, kind: TaskKind, seed: Seed) {
+        let campaign = self.campaign;
+        let sample = &mut self.samples[(seed.0 % SAMPLE_KEY_COUNT) as usize];
+        if kind == THOROUGH {
+            sample.entry(seed).and_modify(|has_ended| *has_ended = true);
+            return;
+        }
+        self.failure_counts[2] += 1;
+        sample.insert(seed, false);
+        self.fixture.add_gate_task(campaign, THOROUGH, seed);
+        if sample.len() > self.sample_count {
+            self.fixture.apply_event(SchedulerEvent::GateTaskEnded {
+                campaign,
+                kind: THOROUGH,
+                seed: sample.pop_last().unwrap().0,
+            });
+        }
+    }
+
+    fn list_samples(&self) -> impl Iterator<Item = (&Seed, &bool)> {
+        self.samples.iter().flatten()
     }
 }
 
-fn run_night(worker_count: u64, seed_count: u64) -> NightReport {
+fn run_night(worker_count: u64, seed_count: u64, sample_count: usize) -> NightReport {
     let mut fixture = Fixture::new();
     let campaign = add_release_campaign(&mut fixture, seed_count);
     fixture.add_gate(campaign, GATE, &["baseline"]);
@@ -85,17 +120,23 @@ fn run_night(worker_count: u64, seed_count: u64) -> NightReport {
         campaign,
         durations: compute_durations(seed_count),
         failure_counts: [0; 3],
+        sample_count,
+        samples: Default::default(),
     };
     let create_slot = |number| (create_worker(number), None::<(LeaseId, Instant)>);
     let mut slots = Vec::from_iter((0..worker_count).map(create_slot));
     let failure_count = seed_count.div_ceil(3);
     let mut steps = Vec::new();
     let mut verdict_time = Duration::ZERO;
-    while night.failure_counts[2] < failure_count {
+    let mut thorough_time = Duration::ZERO;
+    while night.failure_counts[2] < failure_count
+        || night.list_samples().any(|(_, has_ended)| !has_ended)
+    {
         let now = night.fixture.now;
         for (worker, job) in &mut slots {
             if let Some((_, started_at)) = *job {
                 let Lease { task, seeds, .. } = worker.leases[0].lease;
+                thorough_time += STEP * u32::from(task.get_kind() == THOROUGH);
                 let duration = night.compute_duration(task.get_kind(), seeds.first);
                 if now + STEP / 2 >= started_at + duration {
                     night.end_task(worker, duration);
@@ -118,20 +159,27 @@ fn run_night(worker_count: u64, seed_count: u64) -> NightReport {
     let compute_work =
         |seed: Seed| night.durations[seed.0 as usize] * if is_failing(seed) { 8 } else { 2 };
     let work: Duration = (0..seed_count).map(Seed).map(compute_work).sum();
-    let limit = work / worker_count as u32;
+    let sample_seeds = night.list_samples().map(|(&seed, _)| seed);
+    let sample_work: Duration = sample_seeds
+        .map(|seed| night.compute_duration(THOROUGH, seed))
+        .sum();
+    let limit = (work + sample_work) / worker_count as u32;
     let total_time = night.fixture.now - start;
     let (counts, time_left) = steps[steps.len() / 4];
     NightReport {
         verdict_time: verdict_time.div_duration_f64(limit),
         total_time: total_time.div_duration_f64(limit),
         early_shares: counts.map(|count| count as f64 / failure_count as f64),
+        wasted_time: thorough_time
+            .saturating_sub(sample_work)
+            .div_duration_f64(work + sample_work),
         time_left_ratio: time_left.unwrap().div_duration_f64(total_time * 3 / 4),
     }
 }
 
 #[test]
 fn red_night_shrinks_failures_from_its_start_and_has_no_long_tail() {
-    let report = run_night(100, 5_000);
+    let report = run_night(100, 5_000, 0);
     // That is four failures of a bug in 1 seed of 1,000, if the night has 50,000.
     let [_, shrunk_share, _] = report.early_shares;
     assert!(shrunk_share >= 0.08, "{report:?}");
@@ -143,6 +191,13 @@ fn red_night_shrinks_failures_from_its_start_and_has_no_long_tail() {
 #[test]
 fn short_night_ends_with_the_triage_of_its_longest_seed() {
     // Its execution, shrink and judgement take 1.90 times the limit.
-    let report = run_night(100, 1_000);
+    let report = run_night(100, 1_000, 0);
     assert!(report.total_time <= 2.0, "{report:?}");
+}
+
+#[test]
+fn thorough_judgements_go_to_the_final_samples_and_end_with_the_night() {
+    let report = run_night(8, 2_000, 8);
+    assert!(report.wasted_time <= 0.02, "{report:?}");
+    assert!(report.total_time <= 1.1, "{report:?}");
 }
