@@ -6,6 +6,7 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
+use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
 use syncsim_shrink::{EngineHost, Recording};
@@ -26,7 +27,11 @@ pub enum BuildRole {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GateError {
     #[error("a plan has no result after {attempt_count} attempts: {message}")]
-    AttemptsExhausted { attempt_count: u32, message: String },
+    AttemptsExhausted {
+        attempt_count: u32,
+        cause: AttemptFailureCause,
+        message: String,
+    },
     #[error("the engine is not deterministic: {0}")]
     Nondeterministic(String),
     #[error(transparent)]

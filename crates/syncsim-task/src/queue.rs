@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_executor::{Build, CoverageMap, ExecutedLines, Executor, ExecutorError, PlanSource};
-use syncsim_runner::retry::{AttemptCounts, RetryScope, RoundSummary, repeat_rounds};
+use syncsim_runner::retry::{
+    AttemptCounts, MAX_ATTEMPT_COUNT, RetryScope, RoundSummary, repeat_rounds,
+};
 use syncsim_runner::{
     Attempt, AttemptFailureCause, ContainmentLevel, Divergence, EngineDescription, ExecutionLimits,
     FailedAttempt, HashSeedSensitivity,
@@ -49,6 +51,7 @@ pub struct TaskQueue {
     shared: Arc<SharedState>,
     deadline: Option<Instant>,
     retry_scope: RetryScope,
+    max_fault_count: u32,
     purpose: TaskPurpose,
     event_sink: Option<EventSink>,
     shows_output: bool,
@@ -130,6 +133,7 @@ impl PendingTask {
     ) -> (TaskResult, AttemptCounts) {
         let queue = &self.queue;
         let first_limits = self.task.get_limits();
+        let mut fault_count = 0;
         let run_round = |limits| {
             if self.task.get_limits() != limits {
                 Arc::make_mut(&mut self.task).set_limits(limits);
@@ -156,9 +160,13 @@ impl PendingTask {
             } else {
                 TaskEnd::Failed
             };
+            if failure_cause == Some(AttemptFailureCause::Killed) {
+                fault_count += output.attempt_count;
+            }
+            let may_repeat = fault_count < queue.max_fault_count && !queue.is_past_deadline();
             let summary = RoundSummary {
                 attempt_count: output.attempt_count,
-                failure_cause: failure_cause.filter(|_| !queue.is_past_deadline()),
+                failure_cause: failure_cause.filter(|_| may_repeat),
             };
             (output.result, summary)
         };
@@ -260,6 +268,7 @@ impl TaskQueue {
             shared: Arc::new(shared),
             deadline: None,
             retry_scope: RetryScope::default(),
+            max_fault_count: MAX_ATTEMPT_COUNT,
             purpose: TaskPurpose::default(),
             event_sink: None,
             shows_output: false,
@@ -279,6 +288,15 @@ impl TaskQueue {
     pub fn with_retry_scope(&self, retry_scope: RetryScope) -> Self {
         Self {
             retry_scope,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a handle whose tasks give up after `max_fault_count` attempts that a host has ended.
+    #[must_use]
+    pub fn with_max_fault_count(&self, max_fault_count: u32) -> Self {
+        Self {
+            max_fault_count,
             ..self.clone()
         }
     }

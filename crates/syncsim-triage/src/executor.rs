@@ -125,6 +125,7 @@ fn require_result(outcome: RetryOutcome) -> Result<ExecutionResult, GateError> {
             last_attempt,
         } => Err(GateError::AttemptsExhausted {
             attempt_count,
+            cause: last_attempt.cause,
             message: last_attempt.message,
         }),
     }

@@ -34,6 +34,13 @@ fn new_bug_with_a_known_symptom_is_a_regression() {
         first_summary["problems"][0]["kind"]
     );
     assert_eq!(list_statuses(&summary), ["known", "regression"].into());
+    let cpu_times = summary["timeline"]["cpu"].as_array().unwrap();
+    for purpose in ["gate", "baseline", "masked_search"] {
+        assert!(
+            cpu_times.iter().any(|time| time["purpose"] == purpose),
+            "{purpose}"
+        );
+    }
     for problem in list_problems(&summary) {
         assert_eq!(problem["is_known"], problem["status"] == "known");
         let path = problem["failure_file"].as_str().unwrap();

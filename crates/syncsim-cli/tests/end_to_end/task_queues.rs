@@ -181,10 +181,10 @@ fn gate_spends_at_most_ten_attempts_on_a_plan_that_is_always_killed() {
         "--engine-option misbehavior=killed --known-failures first --output-directory out";
     let output = workspace.run_command(&format!("{run} {options}"), 4);
 
-    assert_contains(&output.stderr, "no result after 9 attempts");
-    let kill_count = worker
+    assert_contains(&output.stderr, "no result after 3 attempts");
+    let lease_count = worker
         .read_log()
-        .matches("the execution of a task was killed")
+        .matches("no result after 3 attempts")
         .count();
-    assert_eq!(kill_count, 9);
+    assert_eq!(lease_count, 3);
 }

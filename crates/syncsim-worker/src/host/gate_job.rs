@@ -12,6 +12,7 @@ use syncsim_farm::message::{BuildKey, GateTaskInput, JudgementInput, Payload, Ta
 use syncsim_farm::record::{ConclusionClass, FileCheckRecord, JudgementOutcome, JudgementRecord};
 use syncsim_gate::GateError;
 use syncsim_runner::failure::Failure;
+use syncsim_runner::{Attempt, FailedAttempt};
 use syncsim_task::{InlineBackend, SharedExecutor, TaskEvent, TaskPurpose, TaskQueue};
 use syncsim_timeline::Purpose;
 use syncsim_triage::{
@@ -22,9 +23,14 @@ use super::gate_cache::GateData;
 use super::shrink_job::ShrinkHost;
 use crate::backend::{Job, TaskOutcome};
 
+/// The farm repeats a failed task too, so a plan that is always killed gets nine attempts in all.
+const MAX_FAULT_COUNT: u32 = 3;
+
 /// Why a task of a gate has no result.
 enum GateJobError {
-    /// Another runner or machine may succeed.
+    /// One plan has used up its attempts here. Another machine may succeed.
+    Attempt(FailedAttempt),
+    /// Another runner may succeed.
     Host(String),
     /// It is a function of the task's inputs.
     Input(String),
@@ -32,10 +38,16 @@ enum GateJobError {
 
 impl From<GateError> for GateJobError {
     fn from(error: GateError) -> Self {
-        if error.is_host_fault() {
-            Self::Host(error.to_string())
-        } else {
-            Self::Input(error.to_string())
+        let message = error.to_string();
+        match error {
+            GateError::AttemptsExhausted { cause, .. } => Self::Attempt(FailedAttempt {
+                cause,
+                message,
+                cpu_micros: 0,
+                hang: None,
+            }),
+            _ if error.is_host_fault() => Self::Host(message),
+            _ => Self::Input(message),
         }
     }
 }
@@ -68,9 +80,13 @@ impl GateJob<'_> {
                 "the lease's input is not that of {task:?}"
             ))),
         };
-        result.map_err(|error| match error {
-            GateJobError::Host(message) => ExecutorError::Host(message),
-            GateJobError::Input(message) => ExecutorError::InvalidInput(message),
+        result.or_else(|error| match error {
+            GateJobError::Attempt(attempt) => {
+                tracing::warn!(reason = attempt.message, "a task of a gate has failed");
+                Ok(TaskOutcome::Attempt(Attempt::Failed(attempt)))
+            }
+            GateJobError::Host(message) => Err(ExecutorError::Host(message)),
+            GateJobError::Input(message) => Err(ExecutorError::InvalidInput(message)),
         })
     }
 
@@ -178,7 +194,9 @@ impl GateJob<'_> {
             let mut times = purpose_times.lock().expect("no holder of the lock panics");
             *times.entry(purpose).or_default() += event.cpu_micros;
         };
-        queue.with_event_sink(Some(Arc::new(observe_task)))
+        queue
+            .with_max_fault_count(MAX_FAULT_COUNT)
+            .with_event_sink(Some(Arc::new(observe_task)))
     }
 }
 

@@ -201,3 +201,24 @@ fn thorough_judgements_go_to_the_final_samples_and_end_with_the_night() {
     assert!(report.wasted_time <= 0.02, "{report:?}");
     assert!(report.total_time <= 1.1, "{report:?}");
 }
+
+#[test]
+fn triage_that_is_left_after_the_last_seed_starts_with_the_longest_seeds() {
+    let mut fixture = Fixture::new();
+    let campaign = add_release_campaign(&mut fixture, 200);
+    (0..200).for_each(|seed| fixture.add_failure(campaign, seed, "kind"));
+    fixture.advance_time(Duration::from_secs(2));
+    let mut worker = WorkerState {
+        job_count: 200,
+        ..create_worker(1)
+    };
+    let leases = fixture.take_leases(&mut worker);
+    assert_eq!(leases.len(), 200);
+    let costs = fixture.scheduler.campaigns[&campaign]
+        .costs
+        .as_ref()
+        .unwrap();
+    let predict_cost = |lease: &Lease| costs.predict_cost(lease.seeds.first.0).unwrap();
+    // The first three failures of the symptom are urgent.
+    assert!(leases[3..].iter().rev().map(predict_cost).is_sorted());
+}
