@@ -30,7 +30,7 @@ prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path
 printf '%s\0' "${projects[@]}" | xargs -0 -n 1 -P 4 tsc --project
 eslint --config "$sdk/eslint.config.js" --max-warnings 0 "${sources[@]}"
 
-if git grep -l '"resolved":' -- '*package-lock.json'; then
+if git grep -lE '"resolved": "[a-z+]+://' -- '*package-lock.json'; then
     echo "these lock files name a registry; write them with --omit-lockfile-registry-resolved" >&2
     exit 1
 fi
