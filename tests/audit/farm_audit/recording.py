@@ -39,8 +39,9 @@ class Recorder(ThreadGroup):
         """`background_tasks` start with the load, and may outlast it."""
         evidence = self._evidence
         task_config_file = self._get_config_file(TASK_TEAM)
+        task_client = evidence.create_auxiliary_client(task_config_file, self.abort)
         task_team = TaskTeam(
-            evidence.directory / "tasks", task_config_file, evidence.probes, self._seed
+            evidence.directory / "tasks", task_config_file, task_client, evidence.probes, self._seed
         )
         if farm:
             for name in farm.stores:

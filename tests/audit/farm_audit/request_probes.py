@@ -77,7 +77,13 @@ class RequestProber:
 
     def _list_requests(self) -> Iterator[tuple[str, Client, str, Json, list[str]]]:
         page = self._campaign | {"first": "0", "max_count": 1}
+        gate_spec = {"inputs": UNKNOWN_DIGEST, "triage_version": 1, "sample_count": 0}
+        gate_addition = self._campaign | {"gate": {"spec": gate_spec, "inputs": [0]}}
+        gate_data = self._campaign | {"digest": UNKNOWN_DIGEST}
         campaign_requests = {
+            "add_gate": gate_addition,
+            "get_gate": self._campaign | {"gate": 0, "wait_millis": 0},
+            "list_judgements": self._campaign | {"gate": 0, "first": "0"},
             "get_campaign": self._campaign | {"wait_millis": 0},
             "list_verdicts": page,
             "list_failures": page,
@@ -103,6 +109,12 @@ class RequestProber:
             # Deletion is idempotent, so it may succeed without effect. The owner reads next.
             expected = [*HIDDEN, "ok"] if method == "delete_campaign" else HIDDEN
             yield "roles", self._other_team, method, arguments, expected
+        for client in (self._other_team, self._nodes[1]):
+            yield "roles", client, "get_gate_data", gate_data, DENIED
+        # Its inputs do not have the stated digest.
+        yield "limits", self._owner, "add_gate", gate_addition, ["invalid_request"]
+        for method in ("get_gate", "list_judgements"):
+            yield "limits", self._owner, method, campaign_requests[method], ["not_found"]
         foreign_chunk = {"build": self._private_build, "index": 0}
         yield "roles", self._other_team, "get_build_chunk", foreign_chunk, ["not_found"]
         submission = self._create_submission(build=self._private_build)

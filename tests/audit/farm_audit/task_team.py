@@ -11,7 +11,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .client import PROGRESS_TIMEOUT_SECONDS
+from .client import PROGRESS_TIMEOUT_SECONDS, Client
+from .conclusions import ConclusionReader
 from .history import EventLog, Probe
 from .program import ALL_STATUSES, run_syncsim
 
@@ -37,11 +38,12 @@ class TaskTeam:
     """Compares each command on the farm with the same command on this machine."""
 
     def __init__(
-        self, directory: Path, config_file: Path, probes: EventLog[Probe], seed: int
+        self, directory: Path, config_file: Path, client: Client, probes: EventLog[Probe], seed: int
     ) -> None:
         self._directory = directory
         self._farm_options = ("--farm", config_file)
         self._probes = probes
+        self._conclusions = ConclusionReader(client, probes)
         self._random = random.Random(f"tasks {seed}")
         self._first_seed = self._random.randrange(2**63)
         self._run_campaign(KNOWN_BUG, "accepted", "--jobs", 2)
@@ -61,6 +63,7 @@ class TaskTeam:
                 actual = self._observe_on_farm(command)
                 description = f"{command.description} on the farm"
                 self._probes.append(Probe("tasks", description, [self._expected[command]], actual))
+        self._conclusions.check_all_campaigns()
         shutil.rmtree(self._directory)
 
     def _observe_on_farm(self, command: Command) -> Observation:
@@ -88,6 +91,8 @@ class TaskTeam:
             return [status]
         summary = json.loads((self._directory / "gate/summary.json").read_text())
         shutil.rmtree(self._directory / "gate")
+        if "--farm" in options:
+            self._conclusions.add_campaign(int(summary["campaign_id"]))
         counts = summary["known_failures"].items()
         return [status, {key: count for key, count in counts if key.endswith("_count")}]
 
