@@ -6,11 +6,10 @@ use syncsim_core::plan::Plan;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
 use crate::executor::CandidateExecutor;
-use crate::options::{ShrinkDepth, ShrinkOptions};
+use crate::options::ShrinkOptions;
 use crate::passes;
 use crate::prediction::predict_candidates;
 use crate::search::{FailingPlan, Origin, Request, Search, Stopped};
-use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
 use crate::state::{Execution, ShrinkState, hash_plan};
 use crate::verification::{Mismatch, verify_results};
 
@@ -106,11 +105,6 @@ impl<X: CandidateExecutor> Driver<'_, X> {
         request: Request<'_>,
         smallest_plan: &Plan,
     ) -> Result<Option<Execution>, X::Error> {
-        if origin.options.depth == ShrinkDepth::Coarse
-            && smallest_plan.steps.len() <= MAX_ACCEPTABLE_STEP_COUNT
-        {
-            return Ok(None);
-        }
         let plan_hash = request.plan_hash;
         if let Some(execution) = self.state.find_execution(request.index, plan_hash) {
             return Ok(Some(execution.clone()));

@@ -5,10 +5,6 @@ use syncsim_runner::ContainmentLevel;
 /// How far a search goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ShrinkDepth {
-    /// It stops at the first plan of at most 36 steps, with the status `partial`. Such a plan is too
-    /// coarse for groups and problems, so this suits only a failure that is known already. A `Fine`
-    /// search continues from its state. journal/window-shrinking.md has what it saves.
-    Coarse,
     #[default]
     Fine,
     /// It always runs the costly passes, and has three times the budget.

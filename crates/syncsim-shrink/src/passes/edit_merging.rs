@@ -13,6 +13,9 @@ use crate::search::{Search, SearchResult};
 
 /// Guesses at the bytes that an engine stores for an edit besides its content.
 const OVERHEAD_BYTES: [u32; 3] = [32, 96, 384];
+/// The edits of a client are merged only if they are at least this part of the steps. Fewer would
+/// save little, and each client costs dozens of candidates.
+const MIN_STEP_SHARE_DIVISOR: usize = 8;
 const CHUNK_COUNTS: ChunkCounts = ChunkCounts::new(1, 8);
 
 pub(super) fn merge_edits(search: &mut Search<'_, '_>) -> SearchResult {
@@ -35,6 +38,9 @@ pub(super) fn merge_edits(search: &mut Search<'_, '_>) -> SearchResult {
                         .get_edit()
                         .is_some_and(|edit| edit.client == client)
             });
+            if ids.len() * MIN_STEP_SHARE_DIVISOR < search.get_plan().steps.len() {
+                continue;
+            }
             search.remove_elements(ids, CHUNK_COUNTS, |plan, ids| {
                 merge_run(plan, ids, overhead_bytes)
             })?;

@@ -146,6 +146,12 @@ fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
     if !needs_volume {
         reduce_coarsely(search, ChunkCounts::new(8, 16))?;
     }
+    // A few samples are much cheaper than the passes that follow, and can all run at once.
+    while search.get_plan().steps.len() > MAX_ACCEPTABLE_STEP_COUNT
+        && sampling::try_few_samples(search)?
+    {
+        reduce_coarsely(search, ChunkCounts::new(1, 4))?;
+    }
     if search.get_plan().steps.len() > MAX_UNAMPLIFIED_STEP_COUNT {
         replace_volume(search)?;
         reduce_coarsely(search, ChunkCounts::new(8, 16))?;

@@ -44,6 +44,8 @@ struct Shape {
     center: VirtualTime,
     /// With a key, each distance is multiplied by a random power of two below 2 to this number.
     noise: Option<(RandomKey, u64)>,
+    /// With a key, a random third of the fault kinds is omitted, since one may trigger another bug first.
+    kind_key: Option<RandomKey>,
 }
 
 pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
@@ -65,6 +67,7 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
         max_gap: above_timeout,
         center: center.unwrap_or(search.get_plan().barrier),
         noise: None,
+        kind_key: None,
     };
     let fixed_step_counts = FIXED_STEP_COUNTS.into_iter();
     for step_count in fixed_step_counts.filter(|&count| count <= max_step_count) {
@@ -100,6 +103,7 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
                 max_gap: choices.draw_element(&[second, above_timeout, above_timeout, ten_minutes]),
                 center: center.unwrap_or_else(|| choices.draw_element(steps).at),
                 noise: Some((choices.draw_key(), choices.draw_element(&[1, 5, 9]))),
+                kind_key: Some(key.derive_named("kinds")).filter(|it| it.draw_below(2) == 0),
             };
             let mut window = create_window(search, shape)?;
             if may_change_steps && choices.draw_bool(75) {
@@ -140,6 +144,12 @@ fn is_of_witness_item(search: &Search<'_, '_>, step: &Step) -> bool {
 }
 
 impl Shape {
+    fn includes_kind(&self, step: &Step) -> bool {
+        let is_drawn =
+            |key: RandomKey| key.derive_named(step.action.get_kind_name()).draw_below(3) > 0;
+        is_edit(step) || self.kind_key.is_none_or(is_drawn)
+    }
+
     /// Returns the microseconds between the center and the period in which `step` acts, with noise.
     /// The second value orders the steps whose periods include the center.
     fn compute_distance(&self, step: &Step) -> (u64, u64) {
@@ -176,7 +186,9 @@ fn create_window(search: &Search<'_, '_>, shape: Shape) -> Option<Plan> {
         .or(witness_edit.map(|edit| edit.notebook));
     let clients = select_clients(search, shape, notebook);
     let is_selectable = |step: &&Step| {
-        is_in_notebook(step, notebook) && step.action.list_clients().all(|it| clients.contains(&it))
+        is_in_notebook(step, notebook)
+            && shape.includes_kind(step)
+            && step.action.list_clients().all(|it| clients.contains(&it))
     };
     let (edits, faults) = plan
         .steps

@@ -4,11 +4,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::id::{EditId, StepId};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_runner::failure::ShrinkStatus;
-use syncsim_shrink::{
-    CandidateExecutor, EngineHost, Recording, ShrinkDepth, ShrinkOptions, ShrinkState,
-    resume_shrink, shrink_plan,
-};
+use syncsim_shrink::{EngineHost, ShrinkOptions, shrink_plan};
 
 use crate::costly_passes::create_edit_sequence;
 use crate::{
@@ -81,53 +77,6 @@ fn whole_plan_is_reduced_if_a_window_needs_many_steps() {
         Ok(Some(result))
     }));
     assert_eq!(shrunk.plan.steps.len(), 2);
-}
-
-#[derive(Default)]
-struct CountingExecutor {
-    execution_count: u32,
-    state: ShrinkState,
-}
-
-impl CandidateExecutor for CountingExecutor {
-    type Error = &'static str;
-
-    fn get_contract(&self) -> Contract {
-        Contract::default()
-    }
-
-    fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Recording>) -> Judgment {
-        self.execution_count += 1;
-        fail_if(count_edits(plan) >= 20)
-    }
-
-    fn save_progress(&mut self, state: &ShrinkState, _: &Plan) -> Result<(), Self::Error> {
-        self.state = state.clone();
-        Ok(())
-    }
-}
-
-#[test]
-fn coarse_search_stops_at_36_steps_and_a_fine_one_continues_it() {
-    let plan = create_edit_sequence(2_000, 1);
-    let run_search = |depth, state| {
-        let options = ShrinkOptions {
-            depth,
-            ..ShrinkOptions::default()
-        };
-        let mut executor = CountingExecutor::default();
-        let shrunk = expect_shrunk(resume_shrink(&mut executor, &plan, options, state));
-        (shrunk, executor)
-    };
-    let (fine, fine_executor) = run_search(ShrinkDepth::Fine, ShrinkState::default());
-    let (coarse, coarse_executor) = run_search(ShrinkDepth::Coarse, ShrinkState::default());
-    assert_eq!((fine.plan.steps.len(), coarse.plan.steps.len()), (20, 36));
-    assert_eq!(coarse.status, ShrinkStatus::Partial);
-    // The original plan, one window and the two executions that verify it.
-    assert_eq!(coarse_executor.execution_count, 4);
-    let (continued, executor) = run_search(ShrinkDepth::Fine, coarse_executor.state);
-    assert_eq!(continued, fine);
-    assert!(executor.execution_count < fine_executor.execution_count);
 }
 
 #[test]

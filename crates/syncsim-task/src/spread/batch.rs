@@ -11,6 +11,7 @@ use super::seed_plans::SeedPlanKey;
 
 /// A helper ignores further candidates.
 pub(crate) const MAX_BATCH_LENGTH: usize = 32;
+const MAX_ADDED_STEP_COUNT: usize = 2_048;
 
 /// One execution without a recording.
 #[derive(Clone, Copy)]
@@ -41,6 +42,11 @@ impl CandidateBatch {
             added_steps: encoder.added_steps,
             candidates,
         }
+    }
+
+    /// Returns false if the plans share so few steps with their base that they are nearly whole.
+    pub(crate) fn is_compact(&self) -> bool {
+        self.added_steps.len() <= MAX_ADDED_STEP_COUNT
     }
 
     /// Returns the reports of the first candidates. It ends at one for which `execute_candidate`

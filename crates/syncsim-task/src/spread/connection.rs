@@ -66,8 +66,11 @@ impl Connection {
         self.queue.count_pending_tasks()
     }
 
-    /// Returns `None` if the encoding of `batch` exceeds the leader's limit.
+    /// Returns `None` if `batch` is too large for the leader.
     pub fn send_batch(&self, batch: CandidateBatch) -> Option<SentBatch> {
+        if !batch.is_compact() {
+            return None;
+        }
         let input = Payload::encode(&PlanTask::RunCandidates(batch)).ok()?;
         (input.count_bytes() <= MAX_SPECULATIVE_PAYLOAD_BYTES).then(|| SentBatch {
             runtime: self.runtime.clone(),

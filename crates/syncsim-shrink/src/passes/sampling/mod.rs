@@ -20,17 +20,25 @@ const MAX_SIZE_COUNT: usize = 5;
 const MIN_SAMPLE_STEP_COUNT: usize = 12;
 /// Of the remaining budget. The rest is for reducing the sample.
 const BUDGET_PERCENT: u64 = 75;
+const EARLY_SAMPLE_COUNT: usize = 64;
 /// Ends the search if this many samples in a row were not executed: all have been tried.
 const MAX_SKIPPED_SAMPLE_COUNT: u32 = 100;
 
 /// Returns true if a sample with fewer steps is the new best plan.
 pub(super) fn find_smaller_sample(search: &mut Search<'_, '_>) -> bool {
     let step_count = search.get_plan().steps.len();
-    search.run_with_budget(BUDGET_PERCENT, try_samples);
+    search.run_with_budget(BUDGET_PERCENT, |search| try_samples(search, usize::MAX));
     search.get_plan().steps.len() < step_count
 }
 
-fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
+/// Like [`find_smaller_sample`], with at most `EARLY_SAMPLE_COUNT` samples.
+pub(super) fn try_few_samples(search: &mut Search<'_, '_>) -> SearchResult<bool> {
+    let step_count = search.get_plan().steps.len();
+    try_samples(search, EARLY_SAMPLE_COUNT)?;
+    Ok(search.get_plan().steps.len() < step_count)
+}
+
+fn try_samples(search: &mut Search<'_, '_>, max_count: usize) -> SearchResult {
     let step_count = search.get_plan().steps.len();
     let sizes = std::iter::successors(Some(step_count * 3 / 4), |size| Some(size / 2));
     // Every size gets the same work, because it is unknown which one fails most often for its cost.
@@ -41,9 +49,10 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
         .collect();
     let mut near_misses = NearMisses::default();
     let mut skipped_count = 0;
-    while skipped_count < MAX_SKIPPED_SAMPLE_COUNT
-        && let Some((work, size)) = work_by_size.iter_mut().min()
-    {
+    for _ in 0..max_count {
+        let Some((work, size)) = work_by_size.iter_mut().min() else {
+            break;
+        };
         let key = search.generate_random_key();
         let create_sample = |search: &Search<'_, '_>| {
             let mut choices = Choices::new(key);
@@ -61,6 +70,9 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
         } else {
             0
         };
+        if skipped_count == MAX_SKIPPED_SAMPLE_COUNT {
+            break;
+        }
     }
     Ok(())
 }
