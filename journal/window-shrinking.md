@@ -23,8 +23,8 @@ looked at only afterwards: up to 10 failures of each bug, 317 in all.
 | Random conditions stay if their explicit form is large | 2.05 / 0.77 / 4.81 | 1.07 / 0.14 | 3.40 / 3 / 11 | 134 |
 | Pinned targets, other seeds, restarts after any fault | 1.93 / 0.77 / 4.41 | 0.94 / 0.14 | 3.41 / 3 / 12 | 134 |
 
-The first row is the second plus 1, by the definition of W. The third column is what `ShrinkDepth::Coarse` costs without its two verifying executions. No command selects that depth
-yet: it is for failures that the gate knows, and the gate runs after the shrink. Its median search has 7 candidates, and a whole one 58.
+The first row is the second plus 1, by the definition of W. The third column is what `ShrinkDepth::Coarse` costs without its two verifying executions. No command ever selected that depth,
+and it was [deleted](cheaper-shrinks.md). Its median search has 7 candidates, and a whole one 58.
 
 CPU time was measured only on a loaded machine, and the ranges overlap: a campaign of 24 `release` seeds with two bugs took 9.9 to 12.8 s before, and 7.9 to 11.1 s
 afterwards with a less optimized command (three alternating runs). No real stack was measured.
@@ -83,7 +83,7 @@ Accepting another kind as a last resort also gave 30 steps in a prototype, but b
 through a restored backend and 64 creations, and kept 71 steps, where the old search found 3. So a window that stays above 36 steps is now followed by a reduction of the whole plan, which gives 3.
 
 That leaves none in 1,206 failures of single bugs, one of which was tuned on. It is too few to show 99.9%. Still open: seed 4000006 of a mixture of `backend_ack_before_write`, `duplicate_applied`,
-`error_response_drops_batch` and `synced_before_confirmation` keeps 85 steps, before and now. It was one of 65 failures of mixtures.
+`error_response_drops_batch` and `synced_before_confirmation` keeps 85 steps, before and now. It was one of 65 failures of mixtures. [Later changes](cheaper-shrinks.md) took it to 8.
 
 ## The fixed cost
 

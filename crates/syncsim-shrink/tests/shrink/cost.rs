@@ -8,8 +8,7 @@ use syncsim_shrink::{EngineHost, ShrinkOptions, shrink_plan};
 
 use crate::costly_passes::create_edit_sequence;
 use crate::{
-    Judgment, PredicateExecutor, count_edits, create_result, expect_shrunk, fail_if, has_steps,
-    run_shrinker,
+    Judgment, PredicateExecutor, create_result, expect_shrunk, fail_if, has_steps, run_shrinker,
 };
 
 const WITNESS_ID: u32 = 1_000;

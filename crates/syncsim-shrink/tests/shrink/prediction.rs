@@ -4,20 +4,39 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
+use syncsim_core::result::Oracle;
 use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, shrink_plan};
 
-use crate::{Judgment, count_edits, create_plan, expect_shrunk, fail_if, run_shrinker};
+use crate::costly_passes::create_edit_sequence;
+use crate::{
+    Judgment, count_edits, create_plan, create_result, expect_shrunk, fail_if, has_steps,
+    run_shrinker,
+};
 
-struct PrefetchingExecutor {
-    min_edit_count: usize,
+struct PrefetchingExecutor<F> {
+    judge_plan: F,
     prefetch_count: usize,
     prefetched_plans: Vec<Plan>,
     candidate_count: u32,
     /// The candidates that were not prefetched.
     miss_count: u32,
+    predicted_count: u32,
 }
 
-impl CandidateExecutor for PrefetchingExecutor {
+impl<F> PrefetchingExecutor<F> {
+    fn new(prefetch_count: usize, judge_plan: F) -> Self {
+        Self {
+            judge_plan,
+            prefetch_count,
+            prefetched_plans: Vec::new(),
+            candidate_count: 0,
+            miss_count: 0,
+            predicted_count: 0,
+        }
+    }
+}
+
+impl<F: Fn(&Plan) -> Judgment> CandidateExecutor for PrefetchingExecutor<F> {
     type Error = &'static str;
 
     fn get_contract(&self) -> Contract {
@@ -31,7 +50,7 @@ impl CandidateExecutor for PrefetchingExecutor {
     }
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Judgment {
-        fail_if(count_edits(plan) >= self.min_edit_count)
+        (self.judge_plan)(plan)
     }
 
     fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
@@ -45,6 +64,7 @@ impl CandidateExecutor for PrefetchingExecutor {
     fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
         assert!(plans.len() <= self.prefetch_count);
         plans.iter().for_each(|plan| plan.validate().unwrap());
+        self.predicted_count += plans.len() as u32;
         self.prefetched_plans = plans;
     }
 }
@@ -56,9 +76,47 @@ proptest! {
     fn most_candidates_are_predicted_and_the_outcome_stays(seed: u64, min_edit_count in 2_usize..8, prefetch_count in 7_usize..32) {
         let plan = create_plan(seed);
         let expected = expect_shrunk(run_shrinker(&plan, |plan| fail_if(count_edits(plan) >= min_edit_count)));
-        let mut executor = PrefetchingExecutor { min_edit_count, prefetch_count, prefetched_plans: Vec::new(), candidate_count: 0, miss_count: 0 };
+        let mut executor = PrefetchingExecutor::new(prefetch_count, |plan: &Plan| fail_if(count_edits(plan) >= min_edit_count));
         let shrunk = expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
         prop_assert!(executor.miss_count * 2 < executor.candidate_count, "{} of {}", executor.miss_count, executor.candidate_count);
         prop_assert_eq!(shrunk, expected);
     }
+}
+
+#[test]
+fn samples_are_predicted_although_their_events_differ_and_they_fail_in_another_way() {
+    let plan = create_edit_sequence(60, 1);
+    let ids = Vec::from_iter(1..=60);
+    let mut executor = PrefetchingExecutor::new(128, |plan: &Plan| {
+        let kind = if has_steps(plan, &ids) {
+            "kind"
+        } else {
+            "other kind"
+        };
+        let mut result = create_result(Some((Oracle::Model, kind)));
+        result.event_count = 10_000 + plan.barrier.0 % 9_973;
+        Ok(Some(result))
+    });
+    expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+    let count = executor.candidate_count;
+    assert!(count > 1_500, "{count}");
+    assert!(
+        executor.miss_count * 5 < count,
+        "{} of {count}",
+        executor.miss_count
+    );
+}
+
+#[test]
+fn improbable_candidates_are_not_derived_for_a_fast_engine() {
+    let mut executor =
+        PrefetchingExecutor::new(128, |plan: &Plan| fail_if(count_edits(plan) >= 20));
+    let plan = create_edit_sequence(400, 1);
+    expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+    let count = executor.candidate_count;
+    assert!(
+        executor.predicted_count < 4 * count,
+        "{} for {count}",
+        executor.predicted_count
+    );
 }
