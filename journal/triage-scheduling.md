@@ -17,7 +17,7 @@ and a failure a shrink of one execution's time and a judgement of five. The *lim
 ## Options
 
 The night has 50,000 seeds on 1,000 workers. The three percentages are of all its failures, after a quarter of its duration. The last column is the duration
-of a night of 1,000 seeds on 100 workers, whose longest seed alone needs 1.90 times the limit.
+of a night of 1,000 seeds on 100 workers, whose longest seed alone needs 1.90 times the limit. These runs have no thorough judgements, and precede the rule for them below.
 
 | Share of triage while seeds are left | Last verdict | End | Failed | Shrunk | Judged | Short night |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -89,9 +89,12 @@ A gate that no worker can run blocks neither its campaign nor another gate. A ma
 
 ## Faults of the machine
 
-- A killed execution, a dead runner and an error of the host are repeated, and then a failed attempt.
+- A plan that is killed gets three attempts under one lease, and the store grants three leases. The first version nested the queue's ten attempts in the slot's three runners.
 - An error that the inputs cause must recur on new runners that pass their self-tests. The seed is then unjudged at once. As a failed attempt, each such seed would have run alone
   on up to 32 machines.
 - A drain's signal can make an engine exit, which looks like a failure. A draining worker already dropped every outcome but a pass, yet ran its shrinks on for 25 s and
   sent their states. It now returns all triage at once.
 - If the store no longer has the file checks that a lease names, as after a discard, the worker returns the lease without an attempt.
+
+One trial with real processes ran 200 `quick` seeds of a known and a new bug twice, on four workers. During the second run, two workers got SIGTERM together with their engines and two got SIGKILL. The 101 failure files, the problems and their statuses
+were equal. `tests/farm-simulation` compares each gate's conclusions with those of a farm without faults, after lost leaders and workers, and after the discard of a machine that gives wrong checks, conclusions and sample keys.

@@ -82,6 +82,9 @@ impl GateJob<'_> {
         };
         result.or_else(|error| match error {
             GateJobError::Attempt(attempt) => {
+                // The attempts of a canceled job fail too.
+                let abort_handle = self.executors[0].1.lock_executor().get_abort_handle();
+                abort_handle.check_not_aborted()?;
                 tracing::warn!(reason = attempt.message, "a task of a gate has failed");
                 Ok(TaskOutcome::Attempt(Attempt::Failed(attempt)))
             }
