@@ -9,7 +9,7 @@ from .history import Probe
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 COMMAND_TIMEOUT_SECONDS = 900
-ALL_STATUSES = (0, 1, 2, 3, 4)
+ALL_STATUSES = (0, 1, 2, 3, 4, 5)
 
 _running_commands: set[subprocess.Popen[str]] = set()
 

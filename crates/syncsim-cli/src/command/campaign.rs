@@ -134,13 +134,22 @@ async fn submit_campaign(
     let idempotency_key =
         idempotency_key.unwrap_or_else(|| format!("{:016x}", generate_random_u64()));
     let input = CampaignInput::from_arguments(spec)?;
-    let status = match Gate::load(gate, &input, Some(&spec.engine))? {
+    let gate = Gate::load(gate, &input, Some(&spec.engine))?;
+    let status = match &gate {
         Some(gate) => {
             gate.submit_campaign(&client, &idempotency_key, &input)
                 .await?
         }
         None => input.submit(&client, &idempotency_key).await?,
     };
+    // `wait` and `export` would report the earlier submission's gate as if it were this one.
+    if find_submitted_gate(&status).map(|it| &it.spec) != gate.as_ref().map(|it| &it.spec) {
+        return Err(CliError::InvalidInput(format!(
+            "--idempotency-key {idempotency_key:?} belongs to campaign {}, which was submitted with another gate; \
+             choose another key, or pass the gate's options to `campaign export`",
+            status.overview.id
+        )));
+    }
     print_result(arguments.json, &StatusJson::new(&status, &[], None), || {
         status.overview.id.to_string()
     })?;

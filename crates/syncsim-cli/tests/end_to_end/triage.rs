@@ -219,3 +219,51 @@ fn discard_repeats_the_triage_on_other_machines() {
     assert!(summary["revision"].as_u64() > Some(0));
     assert_equal_triage(&workspace, "out", "expected");
 }
+
+#[test]
+fn idempotency_key_returns_a_campaign_only_for_the_same_gate() {
+    let workspace = Workspace::new();
+    workspace.create_failure_file();
+    let _guard = start_store(&workspace);
+    let spec = "--scenario small.toml --seed-count 2 --idempotency-key night";
+    let options = format!("{spec} --known-failures out");
+    let campaign = submit_campaign(&workspace, &options);
+    assert_eq!(submit_campaign(&workspace, &options), campaign);
+    for other_options in [spec, &format!("{options} --baseline out")] {
+        let output =
+            workspace.run_command(&format!("campaign submit --farm farm {other_options}"), 2);
+        assert_contains(&output.stderr, "submitted with another gate");
+    }
+}
+
+#[test]
+fn failures_that_are_written_during_the_campaign_equal_those_of_a_later_export() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let suspect = start_worker(&workspace, "suspect");
+    let spec = "--scenario small.toml --seed-count 400 --engine-option bug=duplicate_applied";
+    let campaign = submit_campaign(&workspace, spec);
+    wait_until(|| {
+        let status = workspace.query_json(&format!("campaign status {campaign}"));
+        (status["shrunk_count"].as_u64() > Some(100)).then_some(())
+    });
+    send_signal(suspect.get_process_id(), Signal::KILL);
+    workspace.run_command(&format!("campaign status {campaign}"), 4);
+
+    // Without a worker the campaign cannot end, so these files precede the final export.
+    let export = format!("campaign export {campaign} --output-directory");
+    let mut command = workspace.start_command(&format!("{export} out --wait"));
+    wait_until(|| {
+        let names = std::fs::read_dir(workspace.get_path("out/failures"))
+            .ok()?
+            .flatten();
+        let is_failure =
+            |name: &std::fs::DirEntry| name.path().extension() == Some("json".as_ref());
+        (names.filter(is_failure).count() > 100).then_some(())
+    });
+    workspace.run_command("farm discard-results farm --machine suspect", 0);
+    let _worker = start_worker(&workspace, "other");
+    command.wait_for_exit(Some(1));
+    workspace.run_command(&format!("{export} expected"), 1);
+    assert_equal_triage(&workspace, "out", "expected");
+}
