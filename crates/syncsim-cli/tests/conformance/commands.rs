@@ -356,15 +356,17 @@ fn patch_of_a_source_and_of_a_package_explains_a_failure_only_as_a_whole() {
     let workspace = Workspace::new();
     let body = "validateLength();";
     write_typescript_project(&workspace, "", body);
+    // A fixed build explains nothing unless an edit becomes visible.
+    let engine = ENGINE
+        .replace(
+            "validateEdit(); }, readState: () => 0",
+            "validateEdit(); count += 1; }, readState: () => count",
+        )
+        .replace("export default", "let count = 0;\nexport default");
+    workspace.write_file("engine/src/engine.ts", engine);
     let edits_source = workspace.read_text("engine/src/edits.ts");
-    let write_edits = |text: &str| {
-        let import = "import { validateLength } from 'length';";
-        workspace.write_file(
-            "engine/src/edits.ts",
-            format!("{import}\n{edits_source}\n{text}"),
-        );
-    };
-    write_edits("");
+    let import = "import { validateLength } from 'length';";
+    workspace.write_file("engine/src/edits.ts", format!("{import}\n{edits_source}\n"));
     let package = "export function validateLength(isFixed) {\nthrow new Error('too long');\n}\n";
     workspace.write_file("engine/node_modules/length/index.js", package);
     workspace.write_file(
