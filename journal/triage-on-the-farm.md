@@ -51,6 +51,10 @@ failures and gets a later gate. 200 concurrent senders then report one conclusio
 
 That is at least 3,900 conclusions a second with 32 samples, and the night above needs 570. The gate uses 8.
 
+The price of eager samples is not measured. If the *N* first judgements of a key arrive in a random order, about *n* (1 + ln(*N* / *n*)) seeds enter its lowest *n*: 38 instead of 8 for
+330 seeds, and 69 for 17,000 (calculated). In ascending order there are *n*. A displaced task is revoked, so only those that have started cost anything. Holding a thorough judgement until no lower
+seed is pending would avoid all of them, but one long shrink of a low seed would then delay every sample.
+
 ## The failures of `--max-shrink-count`
 
 They were the first ones to *arrive*, so the shrunk plans and the gate's exit status depended on the fleet.
