@@ -59,6 +59,9 @@ no other triage needs. With four keys of eight samples, and 20 executions' time 
 | 5,000 on 100 | 1.1%; 0.0% | 1.046; 1.004 | 10.7%; 7.1% |
 | 50,000 on 1,000 | 0.0%; 0.0% | 1.005; 1.005 | 10.4%; 10.4% |
 
+A night of 50,000 seeds on 1,000 real workers has a limit of seconds, so there a thorough judgement must start at once, and the waste is nil. One slot in 16 therefore still takes them before the shrinks. That came after
+the table, and changes nothing below 16 slots.
+
 With the lowest seeds' thorough judgements before the shrinks too, the small night had shrunk only 7.0%. A rare key's thorough judgement can still start near the end. Only its spreading over idle workers shortens that.
 
 ## Not built

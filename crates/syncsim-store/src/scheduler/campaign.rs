@@ -279,7 +279,7 @@ impl Campaign {
         if class == WorkClass::Triage || (allows_triage && self.is_triage_due(job_count)) {
             sources = self
                 .triage
-                .list_task_sources(self.untouched.count_indexes() > 0);
+                .list_task_sources(self.count_thorough_slots(job_count));
         }
         sources
             .extend((class == WorkClass::Execution).then_some(TaskSource::from(TaskKind::Execute)));

@@ -15,6 +15,7 @@ use super::task_table::{Exclusion, TaskState};
 
 /// While seeds are left, triage gets one in this many of the campaign's job slots.
 const JOB_COUNT_PER_TRIAGE_SLOT: u64 = 4;
+const JOB_COUNT_PER_THOROUGH_SLOT: u64 = 16;
 /// A gate samples the lowest seeds of each problem. About this many of the lowest failures go first,
 /// so that the samples are final, and their long judgements start, early.
 const LOW_FAILURE_COUNT: u64 = 48;
@@ -27,6 +28,15 @@ impl Campaign {
             return 0;
         }
         (job_count / 2).min(job_count.div_ceil(JOB_COUNT_PER_TRIAGE_SLOT))
+    }
+
+    /// Returns how many of `job_count` slots may give thorough judgements precedence over shrinks. A
+    /// large fleet ends a night so soon that they must start at once, and a small one cannot spare any.
+    pub fn count_thorough_slots(&self, job_count: u64) -> u64 {
+        if self.untouched.count_indexes() == 0 {
+            return u64::MAX;
+        }
+        job_count / JOB_COUNT_PER_THOROUGH_SLOT
     }
 
     /// Returns whether triage precedes the next execution. The campaign may have only a part of the

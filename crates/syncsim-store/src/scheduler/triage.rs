@@ -107,8 +107,13 @@ impl Triage {
         self.gates.remove(&gate)
     }
 
-    /// Returns the tables with queued tasks, in their order of service.
-    pub fn list_task_sources(&self, has_untouched_seeds: bool) -> Vec<TaskSource> {
+    /// Returns the tables with queued tasks, in their order of service. Thorough judgements go early
+    /// while fewer than `max_thorough_count` of their gate have a lease.
+    pub fn list_task_sources(&self, max_thorough_count: u64) -> Vec<TaskSource> {
+        let count_leased = |kind| {
+            self.count_tasks(kind)
+                .saturating_sub(self.count_queued(kind))
+        };
         let tables = self.tables.iter();
         let kinds = tables.filter_map(|(&kind, table)| (table.count_queued() > 0).then_some(kind));
         let list_sources = |kind| {
@@ -122,7 +127,7 @@ impl Triage {
             // Every judgement of its gate waits for it.
             TaskKind::CheckFiles(_) => 0,
             // These are the longest tasks, so they must not be the last.
-            TaskKind::JudgeThoroughly(_) if !has_untouched_seeds => 2,
+            TaskKind::JudgeThoroughly(_) if count_leased(source.kind) < max_thorough_count => 2,
             TaskKind::JudgeThoroughly(_) if source.is_urgent_only => 4,
             // A lower seed may still take its place in the sample.
             TaskKind::JudgeThoroughly(_) => 6,

@@ -214,6 +214,28 @@ fn first_failure_of_a_group_is_judged_before_the_other_triage() {
 }
 
 #[test]
+fn thorough_judgements_precede_shrinks_on_one_slot_in_sixteen() {
+    for (job_count, expected_count) in [(8, 0), (64, 4)] {
+        let mut fixture = Fixture::new();
+        let campaign = fixture.add_seeds(MANY_SEEDS.count);
+        fixture.add_gate(campaign, GATE, &[]);
+        let kind = TaskKind::JudgeThoroughly(GATE);
+        for seed in 1_000..1_100 {
+            fixture.add_failure(campaign, seed, "kind");
+            fixture.add_gate_task(campaign, kind, Seed(seed + 100));
+        }
+        fixture.advance_time(Duration::from_secs(2));
+        let mut worker = WorkerState {
+            job_count,
+            ..create_worker(1)
+        };
+        let mut tasks = take_tasks(&mut fixture, &mut worker);
+        tasks.retain(|task| task.get_kind() == kind);
+        assert_eq!(tasks.len(), expected_count);
+    }
+}
+
+#[test]
 fn removed_gate_loses_its_leases() {
     let mut fixture = Fixture::new();
     let campaign = add_judged_campaign(&mut fixture, 2, &[]);
