@@ -264,10 +264,6 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.list_crashes(plan)
     }
 
-    fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
-        self.executor.count_checked_edits(plan)
-    }
-
     fn count_idle_jobs(&self) -> usize {
         self.executor.count_idle_jobs()
     }

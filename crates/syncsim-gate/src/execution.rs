@@ -94,12 +94,6 @@ pub trait PlanExecutor {
     /// Returns the crashes of `plan` on the current build, up to its barrier.
     fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError>;
 
-    /// Returns the counts of `plan`, which passes on the current build with a result that has none. A worker of 0.2.0
-    /// removes them from every result of `execute_plan`.
-    fn count_checked_edits(&mut self, _plan: &Plan) -> Result<CheckedEdits, GateError> {
-        Ok(CheckedEdits::default())
-    }
-
     /// Returns how many more plans could run now without delaying other work.
     fn count_idle_jobs(&self) -> usize {
         0

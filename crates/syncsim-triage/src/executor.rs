@@ -201,12 +201,6 @@ impl PlanExecutor for QueueExecutor {
         }
     }
 
-    fn count_checked_edits(&mut self, plan: &Plan) -> Result<CheckedEdits, GateError> {
-        let CandidateRunner { queue, limits, .. } = &self.current.runner;
-        let outcome = queue.find_outcome(PlanSource::Plan(plan), *limits)?;
-        Ok((&require_result(outcome)?.coverage).into())
-    }
-
     fn count_idle_jobs(&self) -> usize {
         self.count_jobs().idle_count
     }

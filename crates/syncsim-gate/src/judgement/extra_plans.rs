@@ -69,7 +69,7 @@ impl Judge<'_, '_> {
         self.judge_result(plan, &result)?;
         let has_passed = result.outcome == Outcome::Pass;
         if has_passed {
-            self.add_cleared_edits(plan, &result)?;
+            self.add_cleared_edits(&result);
         }
         Ok(has_passed)
     }

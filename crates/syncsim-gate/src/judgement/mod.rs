@@ -21,9 +21,7 @@ use syncsim_core::result::{ExecutionResult, Violation};
 use syncsim_runner::failure::{ShrunkFailure, Symptom};
 
 use self::extra_plans::PlanGenerator;
-use crate::conclusion::{
-    CheckedEdits, Conclusion, FailureStatus, Finding, MaskedFailure, SampleKey,
-};
+use crate::conclusion::{Conclusion, FailureStatus, Finding, MaskedFailure, SampleKey};
 use crate::crash_samples::CrashRecorder;
 use crate::execution::{BuildRole, GateError, PlanExecutor, restore_texts};
 use crate::known::{KnownFailure, SeedKey, is_covered};
@@ -219,19 +217,10 @@ impl Judge<'_, '_> {
         }
     }
 
-    /// Counts `result`, with which `plan` passes on the current build.
-    fn add_cleared_edits(
-        &mut self,
-        plan: &Plan,
-        result: &ExecutionResult,
-    ) -> Result<(), GateError> {
-        let mut edits = CheckedEdits::from(&result.coverage);
-        if edits == CheckedEdits::default() {
-            edits = self.executor.count_checked_edits(plan)?;
-        }
+    /// Counts `result`, which is a pass on the current build.
+    fn add_cleared_edits(&mut self, result: &ExecutionResult) {
         let sums = self.conclusion.cleared_edits.get_or_insert_default();
-        sums.add_counts(edits);
-        Ok(())
+        sums.add_counts((&result.coverage).into());
     }
 
     /// Returns true if the conclusion has a failure with the symptom of `violation`.

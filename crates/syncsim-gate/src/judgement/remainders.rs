@@ -126,7 +126,7 @@ impl Judge<'_, '_> {
             self.judge_result(&plan, &result)?;
             match result.outcome {
                 Outcome::Pass => {
-                    self.add_cleared_edits(&plan, &result)?;
+                    self.add_cleared_edits(&result);
                     return Ok(Some(plan));
                 }
                 Outcome::Fail(_) => latest_result = Some(result),
