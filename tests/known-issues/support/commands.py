@@ -14,7 +14,8 @@ from typing import Any
 from support.outcome import SetupError, TimingError, check_outcome
 
 CHECKOUT = Path(__file__).resolve().parents[3]
-VERDICT_STATUSES = (0, 1, 3)
+REVIEW_STATUS = 5
+VERDICT_STATUSES = (0, 1, 3, REVIEW_STATUS)
 INCOMPLETE_STATUS = 4
 
 
