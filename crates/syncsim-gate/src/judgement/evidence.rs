@@ -6,7 +6,7 @@ use syncsim_core::result::{
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
-use super::{FailingSeed, Interruption, Judge};
+use super::{FailingSeed, Interruption, Judge, LONG_PLAN_BUDGET_FACTOR, is_long_plan};
 use crate::classification::{
     BaselineEvidence, MOVED_TRIGGER, find_failing_prefix, has_protocol_changed,
     has_regressed_timings, has_same_history, is_plain_regression, search_baseline,
@@ -29,6 +29,7 @@ const MAX_REVIEWED_STEP_COUNT: usize = 100;
 
 const CANNOT_RUN: BaselineEvidence =
     BaselineEvidence::Undecided(UndecidedReason::BaselineCannotRun);
+const EXACT_TIMING: BaselineEvidence = BaselineEvidence::Undecided(UndecidedReason::ExactTiming);
 const NOT_SAMPLED: BaselineEvidence = BaselineEvidence::Undecided(UndecidedReason::NotSampled);
 
 impl Judge<'_, '_> {
@@ -308,47 +309,57 @@ impl Judge<'_, '_> {
                 .execute_plan(BuildRole::Baseline, &ordinary_failure.plan, None)?;
         let keeps_difference =
             compare_result(ordinary_result.as_ref(), violation) == Comparison::NoFailure;
-        let shrink_plan = |executor: &mut dyn PlanExecutor, budget| {
-            if keeps_difference {
-                return Ok(ordinary_failure.clone());
-            }
-            shrink_difference(executor, plan, violation, budget)
-        };
-        let (failure, evidence) = if self.is_covered_or_listed(violation) {
-            let is_regression = has_regressed_timings(self.executor, plan, violation)?;
-            let budget =
-                BASE_DIFFERENCE_BUDGET + DIFFERENCE_BUDGET_FACTOR * self.max_execution_work;
-            let mut failure = shrink_plan(self.executor, budget)?;
-            let evidence = if is_regression {
-                BaselineEvidence::Absent
-            } else {
-                match self.search_variants(&failure)? {
-                    MOVED_TRIGGER if has_same_history(self.executor, plan)? => {
-                        BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
-                    }
-                    evidence => evidence,
-                }
-            };
-            // A change of timing moves the trigger in many seeds, and a complete shrink of each would dominate the cost.
-            if evidence == MOVED_TRIGGER && failure.plan.steps.len() > MAX_REVIEWED_STEP_COUNT {
-                if ordinary_failure == self.failure {
-                    return self.record_own_finding(self.convert_evidence(evidence, violation));
-                }
-                return self.record_evidence(plan, ordinary_failure.clone(), (evidence, None));
-            }
-            if evidence != MOVED_TRIGGER && failure.status == ShrinkStatus::Partial {
-                failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
-            }
-            add_difference_note(&mut failure);
-            (failure, evidence)
+        let is_covered = self.is_covered_or_listed(violation);
+        let is_regression = is_covered
+            && !is_long_plan(plan)
+            && has_regressed_timings(self.executor, plan, violation)?;
+        let mut failure = if keeps_difference {
+            ordinary_failure.clone()
         } else {
-            // Without a file the failure is reported whatever the evidence, and a report needs a short plan.
-            let failure = shrink_plan(self.executor, u64::MAX)?;
-            let evidence = self.search_variants(&failure)?;
-            (failure, evidence)
+            let budget = self.get_difference_budget(plan, is_covered);
+            shrink_difference(self.executor, plan, violation, budget)?
         };
+        let is_readable = failure.plan.steps.len() <= MAX_REVIEWED_STEP_COUNT;
+        let evidence = if is_regression {
+            BaselineEvidence::Absent
+        } else if is_long_plan(plan) && !is_readable {
+            // The budget of a search would end after a few variants, which decide nothing.
+            EXACT_TIMING
+        } else {
+            match self.search_variants(&failure)? {
+                MOVED_TRIGGER if !is_long_plan(plan) && has_same_history(self.executor, plan)? => {
+                    EXACT_TIMING
+                }
+                evidence => evidence,
+            }
+        };
+        // A change of timing makes many plans differ, and a complete shrink of each would dominate the gate's cost.
+        if evidence != BaselineEvidence::Absent && !is_readable {
+            if ordinary_failure == self.failure {
+                return self.record_own_finding(self.convert_evidence(evidence, violation));
+            }
+            return self.record_evidence(plan, ordinary_failure.clone(), (evidence, None));
+        }
+        if evidence == BaselineEvidence::Absent && failure.status == ShrinkStatus::Partial {
+            failure = shrink_difference(self.executor, &failure.plan, violation, u64::MAX)?;
+        }
+        if is_covered {
+            add_difference_note(&mut failure);
+        }
         let key = create_difference_key(&failure, DifferingPlan::Shrunk);
         self.record_evidence(plan, failure, (evidence, Some(key)))
+    }
+
+    /// A symptom without a file is reported whatever the evidence, so a short plan with one is shrunk completely.
+    fn get_difference_budget(&self, plan: &Plan, is_covered: bool) -> u64 {
+        let factor = if is_long_plan(plan) {
+            LONG_PLAN_BUDGET_FACTOR
+        } else if is_covered {
+            DIFFERENCE_BUDGET_FACTOR
+        } else {
+            return u64::MAX;
+        };
+        BASE_DIFFERENCE_BUDGET + factor * self.max_execution_work
     }
 
     /// Ends the judgement unless the baseline has `error` too, or the gate's own change of the plan explains it.

@@ -27,6 +27,11 @@ use crate::execution::{BuildRole, GateError, PlanExecutor, restore_texts};
 use crate::known::{KnownFailure, SeedKey, is_covered};
 use crate::samples::{MAX_SAMPLE_KEY_COUNT, create_known_key};
 
+/// The plans of a sample follow one another, so those of a plan with more steps would delay the campaign's end. Its budgets
+/// have `LONG_PLAN_BUDGET_FACTOR` times the longest execution's work, and only its shrunk plans get variants.
+const MAX_SHORT_STEP_COUNT: usize = 1_000;
+const LONG_PLAN_BUDGET_FACTOR: u64 = 2;
+
 #[derive(Clone)]
 pub struct FailingSeed<'a> {
     pub key: SeedKey,
@@ -158,19 +163,21 @@ impl Judge<'_, '_> {
             self.add_sample_key(create_known_key(self.seed.key.0));
         }
         self.executor.start_masked_search();
-        let has_remainders = self.seed.is_thorough && is_in_baseline;
-        if has_remainders {
-            self.vary_trigger()?;
-            self.search_remainders()?;
-        }
         self.has_difference = false;
         // Without a baseline, a file of another build is no evidence for the plan of another seed.
         let is_own_baseline = |known: &KnownFailure| known.is_from_current_build;
         if self.executor.has_baseline() || self.known_failures.iter().all(is_own_baseline) {
             self.search_extra_plans()?;
         }
+        // A long plan's judgement is long enough with the variants of one difference.
+        let has_time = !(self.has_difference && is_long_plan(self.seed.plan));
+        let is_known_sample = self.seed.is_thorough && is_in_baseline && has_time;
+        if is_known_sample {
+            self.has_difference = false;
+            self.vary_trigger()?;
+        }
         // A seed counts as not tested only if no plan of either search passes.
-        if !has_remainders && self.conclusion.cleared_edits.is_none() {
+        if is_known_sample || self.conclusion.cleared_edits.is_none() {
             self.search_remainders()?;
         }
         Ok(())
@@ -261,6 +268,10 @@ impl Judge<'_, '_> {
         self.used_work += work;
         self.max_execution_work = self.max_execution_work.max(work);
     }
+}
+
+fn is_long_plan(plan: &Plan) -> bool {
+    plan.steps.len() > MAX_SHORT_STEP_COUNT
 }
 
 fn require_no_rejection(finding: Finding) -> Result<(), Interruption> {

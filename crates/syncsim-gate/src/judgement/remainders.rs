@@ -5,7 +5,7 @@ use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violati
 use syncsim_runner::failure::is_same_failure;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
-use super::{Interruption, Judge, list_actions};
+use super::{Interruption, Judge, LONG_PLAN_BUDGET_FACTOR, is_long_plan, list_actions};
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_violation,
 };
@@ -21,8 +21,6 @@ use crate::variants::VariantSearch;
 const BUDGET_FACTOR: u64 = 5;
 const BASE_BUDGET: u64 = 100_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 4;
-/// Remainders follow one another, so those of a long plan would delay the campaign's end. Extra plans find more there.
-const MAX_THOROUGH_ADDITION: u64 = 1_000_000;
 /// A remainder has its gaps shortened if it takes more than this multiple of the events of the seed's plan, plus
 /// `BASE_REMAINDER_EVENT_LIMIT`. Removing one suspension can add months of heartbeats.
 const REMAINDER_EVENT_FACTOR: u64 = 10;
@@ -45,6 +43,8 @@ struct RemainderSearch {
     event_limit: Option<u64>,
     /// The work of the judgement before the search.
     initial_work: u64,
+    /// Whether an extra plan has passed, so that the seed counts as tested whatever this search finds.
+    is_seed_cleared: bool,
 }
 
 impl Judge<'_, '_> {
@@ -55,11 +55,8 @@ impl Judge<'_, '_> {
             trigger_shrink_count: 0,
             event_limit: None,
             // Extra plans must not use up the budget.
-            initial_work: if self.seed.is_thorough {
-                0
-            } else {
-                self.used_work
-            },
+            initial_work: self.used_work,
+            is_seed_cleared: self.conclusion.cleared_edits.is_some(),
         };
         match self.find_passing_remainder(search)? {
             Some(remainder) => self.restore_steps(search, &remainder),
@@ -114,7 +111,7 @@ impl Judge<'_, '_> {
         let mut plan = self.seed.plan.clone();
         // `None` for the seed's own plan.
         let mut latest_result = None;
-        while self.used_work - search.initial_work < self.get_budget() {
+        while self.used_work - search.initial_work < self.get_budget(search) {
             let step_count = plan.steps.len();
             self.remove_trigger(search, &mut plan, latest_result.as_ref())?;
             if plan.steps.len() == step_count || !has_enough_edits(&plan, self.seed.plan) {
@@ -149,7 +146,7 @@ impl Judge<'_, '_> {
             RESTORED_PLAN_COUNT
         };
         for index in 0..plan_count {
-            if self.used_work - search.initial_work >= self.get_budget() {
+            if self.used_work - search.initial_work >= self.get_budget(search) {
                 break;
             }
             let mut plan = restoration.create_plan(index);
@@ -190,6 +187,9 @@ impl Judge<'_, '_> {
                 // The lower limit may have added or hidden a leak.
                 _ => {}
             }
+            if is_long_plan(plan) {
+                self.used_work += self.executor.compute_work(plan, result.as_ref());
+            }
         }
         self.prefetch_plan(BuildRole::Baseline, plan);
         self.execute_counted(BuildRole::Current, plan)
@@ -229,7 +229,7 @@ impl Judge<'_, '_> {
         let step_count = plan.steps.len();
         let Violation { witness, .. } = find_violation(result).unwrap_or(self.seed.violation);
         let next_work = self.used_work - search.initial_work + self.max_execution_work;
-        if next_work * 2 <= self.get_budget() {
+        if next_work * 2 <= self.get_budget(search) {
             remove_single_steps(plan, &search.trigger, witness);
             if plan.steps.len() == step_count {
                 remove_step_kinds(plan, &search.trigger, Some(witness));
@@ -255,12 +255,19 @@ impl Judge<'_, '_> {
         Ok(())
     }
 
-    fn get_budget(&self) -> u64 {
-        let budget = BASE_BUDGET + BUDGET_FACTOR * self.max_execution_work;
-        if self.seed.is_thorough {
-            (THOROUGH_BUDGET_FACTOR * budget).min(budget + MAX_THOROUGH_ADDITION)
-        } else {
-            budget
-        }
+    fn get_budget(&self, search: &RemainderSearch) -> u64 {
+        let (base_factor, work_factor) = match (self.seed.is_thorough, is_long_plan(self.seed.plan))
+        {
+            (false, _) => (1, BUDGET_FACTOR),
+            (true, false) => (
+                THOROUGH_BUDGET_FACTOR,
+                THOROUGH_BUDGET_FACTOR * BUDGET_FACTOR,
+            ),
+            (true, true) if search.is_seed_cleared => {
+                (THOROUGH_BUDGET_FACTOR, LONG_PLAN_BUDGET_FACTOR)
+            }
+            (true, true) => (THOROUGH_BUDGET_FACTOR, BUDGET_FACTOR),
+        };
+        base_factor * BASE_BUDGET + work_factor * self.max_execution_work
     }
 }

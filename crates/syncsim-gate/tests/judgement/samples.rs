@@ -85,3 +85,23 @@ fn old_failure_without_a_file_does_not_hide_a_regression_of_its_seed() {
     assert_eq!(conclusion.finding, Finding::Old);
     assert_eq!(conclusion.get_class(), ConclusionClass::Regression);
 }
+
+/// The baseline passes only plans with nearly all edits, so no shrink among those ends with a short plan.
+#[test]
+fn sample_with_a_long_plan_that_differs_executes_few_long_plans() {
+    let baseline: Engine = |plan| fail_after_reset(plan).filter(|_| plan.steps.len() < 1_990);
+    let mut actions = vec![EDIT; 2_000];
+    actions[1] = RESET;
+    let plan = Plan {
+        barrier: VirtualDuration::from_secs(100_000).into(),
+        ..create_plan(&actions)
+    };
+    let mut executor = ScriptedExecutor::new(fail_after_reset, baseline);
+    executor.generate_plan = Some(|_| create_plan(&[EDIT]));
+    let conclusion = executor.judge_shrunk_plan(&plan, create_plan(&[EDIT, RESET]));
+    let expected = Finding::Undecided(UndecidedReason::ExactTiming);
+    assert_eq!(get_only_finding(conclusion), expected);
+    let executions = executor.executions.iter();
+    let long_plan_count = executions.filter(|it| it.1.steps.len() > 1_000).count();
+    assert!(long_plan_count <= 15, "{long_plan_count}");
+}
