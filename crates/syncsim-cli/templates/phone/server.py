@@ -31,7 +31,9 @@ class ChangeLog:
         """Returns once `changes` are durable. A repeated change is ignored."""
         with self.commits:
             with self.database:
-                self.database.executemany("INSERT OR IGNORE INTO changes VALUES (NULL, :id, :notebook, :body)", changes)
+                self.database.executemany(
+                    "INSERT OR IGNORE INTO changes VALUES (NULL, :id, :notebook, :body)", changes
+                )
             self.commits.notify_all()
 
     def wait_for_changes(self, notebooks: list[int], cursor: int) -> list[dict[str, Any]]:
@@ -39,7 +41,9 @@ class ChangeLog:
             return self.commits.wait_for(lambda: self.list_changes(notebooks, cursor), POLL_SECONDS)
 
     def list_changes(self, notebooks: list[int], cursor: int) -> list[dict[str, Any]]:
-        rows = self.database.execute("SELECT * FROM changes WHERE sequence > ? ORDER BY sequence", [cursor])
+        rows = self.database.execute(
+            "SELECT * FROM changes WHERE sequence > ? ORDER BY sequence", [cursor]
+        )
         return [
             {"sequence": sequence, "id": change_id, "notebook": notebook, "body": body}
             for sequence, change_id, notebook, body in rows

@@ -18,7 +18,7 @@ const SCENARIO: &str = "client_count = 1\nedit_count = 20\nduration = '2m'\n\
 /// The first phase in which a node may wait for long: it does if its peer is idle.
 const FINAL_PHASE: &str = "barrier";
 /// A tool does all its work in one handler.
-const TIMEOUT_FACTOR: u64 = 30;
+const TIMEOUT_FACTOR: u64 = 10;
 
 /// Passes each line that a node prints to `visit_line`, until that breaks. The verdict is ignored.
 pub fn visit_log_lines(
@@ -41,8 +41,8 @@ pub fn visit_log_lines(
     Ok(())
 }
 
-/// Returns the file `BuildStep::output_path`, or the last line of a program that did not write it.
-pub fn read_output_file(build: &Build) -> Result<Result<Vec<u8>, String>, ExecutorError> {
+/// Returns the file `BuildStep::output_path`.
+pub fn read_output_file(build: &Build) -> Result<Vec<u8>, ExecutorError> {
     let mut bytes = Vec::new();
     let mut last_line = String::new();
     let mut is_complete = false;
@@ -57,9 +57,9 @@ pub fn read_output_file(build: &Build) -> Result<Result<Vec<u8>, String>, Execut
         }
         ControlFlow::Continue(())
     })?;
-    Ok(if is_complete {
-        Ok(bytes)
-    } else {
-        Err(last_line)
+    is_complete.then_some(bytes).ok_or_else(|| {
+        ExecutorError::InvalidInput(format!(
+            "the program wrote no file, and its last output is {last_line:?}"
+        ))
     })
 }

@@ -43,10 +43,7 @@ impl Role {
 }
 
 /// Changes each program of `manifest` whose command is `java`, and adds its archive to `files`.
-pub fn tune_java_programs(
-    files: &mut FileSet,
-    manifest: &mut Manifest,
-) -> Result<(), ExecutorError> {
+pub fn tune_java_programs(files: &mut FileSet, manifest: &mut Manifest) {
     for role in [Role::Backend, Role::Client] {
         let Some(mut program) = role.select_program(manifest).clone() else {
             continue;
@@ -68,21 +65,21 @@ pub fn tune_java_programs(
                 ..program.clone()
             };
             let training_program = insert_options(&program, &options);
-            match load_archive(files, manifest, role, &training_program, dump_program)? {
+            match load_archive(files, manifest, role, &training_program, dump_program) {
                 Ok(bytes) => {
                     let path = format!("{GUEST_DIRECTORY}/{}.jsa", role.get_name());
                     options.push(format!("-XX:SharedArchiveFile={path}"));
                     files.add_bytes(path, bytes);
                 }
-                Err(last_line) => eprintln!(
-                    "warning: the JVM of `[{}]` wrote no archive of its classes, so its starts are slower; its last output is {last_line:?}",
+                // A machine that cannot run the process host may still make builds for a farm.
+                Err(error) => eprintln!(
+                    "warning: the classes of the JVM of `[{}]` are not archived, so its starts are slower: {error}",
                     role.get_name()
                 ),
             }
         }
         *role.select_program(manifest) = Some(insert_options(&program, &options));
     }
-    Ok(())
 }
 
 fn insert_options(program: &Program, options: &[String]) -> Program {
@@ -91,14 +88,14 @@ fn insert_options(program: &Program, options: &[String]) -> Program {
     program
 }
 
-/// Returns the archive, or the last output of the VM that did not write it.
+/// Returns the archive from the cache, or else makes it.
 fn load_archive(
     files: &mut FileSet,
     manifest: &Manifest,
     role: Role,
     training_program: &Program,
     dump_program: Program,
-) -> Result<Result<Vec<u8>, String>, ExecutorError> {
+) -> Result<Vec<u8>, ExecutorError> {
     let mut manifest = Manifest {
         build_step: Some(BuildStep::default()),
         ..manifest.clone()
@@ -109,7 +106,7 @@ fn load_archive(
     // Both executions are deterministic, so the archive is a function of this build.
     let cache_path = find_cache_path(&training_build);
     if let Some(bytes) = cache_path.as_deref().and_then(read_cached_archive) {
-        return Ok(Ok(bytes));
+        return Ok(bytes);
     }
     eprintln!(
         "Archiving the classes of the JVM of `[{}]`",
@@ -131,12 +128,12 @@ fn load_archive(
     files.add_bytes(list_path.clone(), class_list.into_bytes());
     let dump_build = files.create_build(&manifest);
     files.remove_file(&list_path);
-    let result = read_output_file(&dump_build?)?;
-    if let (Some(path), Ok(bytes)) = (cache_path, &result) {
+    let bytes = read_output_file(&dump_build?)?;
+    if let Some(path) = cache_path {
         // Without the cache, the next build only takes longer.
-        let _ = write_cached_archive(&path, bytes);
+        let _ = write_cached_archive(&path, &bytes);
     }
-    Ok(result)
+    Ok(bytes)
 }
 
 /// Returns the entries that the VMs of `role` print among their programs' own output, each once.

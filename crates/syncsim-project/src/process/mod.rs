@@ -139,7 +139,7 @@ pub fn build_process_project(
         client: project.client,
         build_step: None,
     };
-    class_archive::tune_java_programs(&mut files, &mut manifest)?;
+    class_archive::tune_java_programs(&mut files, &mut manifest);
     files.create_build(&manifest)
 }
 

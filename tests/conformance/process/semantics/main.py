@@ -17,7 +17,9 @@ DRIVER_DESCRIPTOR = 3
 def run_probes() -> dict[str, str]:
     results = {}
     original_directory = os.getcwd()
-    for name, probe in (vars(probes) | vars(socket_probes) | vars(scheduling_probes) | vars(waiting_probes)).items():
+    for name, probe in (
+        vars(probes) | vars(socket_probes) | vars(scheduling_probes) | vars(waiting_probes)
+    ).items():
         if name.startswith("probe_"):
             with tempfile.TemporaryDirectory() as directory:
                 os.chdir(directory)

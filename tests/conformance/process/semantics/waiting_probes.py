@@ -18,27 +18,42 @@ from probes import capture_outcome
 
 libc = ctypes.CDLL(None, use_errno=True)
 SYS_FUTEX = 202
-WAIT, WAKE_OP, LOCK_PI, UNLOCK_PI, TRYLOCK_PI, WAIT_REQUEUE_PI, CMP_REQUEUE_PI, LOCK_PI2 = 0, 5, 6, 7, 8, 11, 12, 13
+WAIT, WAKE_OP, LOCK_PI, UNLOCK_PI, TRYLOCK_PI, WAIT_REQUEUE_PI, CMP_REQUEUE_PI, LOCK_PI2 = (
+    0,
+    5,
+    6,
+    7,
+    8,
+    11,
+    12,
+    13,
+)
 PRIVATE_FLAG, REALTIME_FLAG = 128, 256
 WAITERS, OWNER_DIED, THREAD_ID_MASK = 1 << 31, 1 << 30, (1 << 30) - 1
 SIOCOUTQNSD = 0x894B
 Word = ctypes.c_uint32
 
 
-def call_futex(word: Word, command: int, value: int = 0, argument: object = 0, *rest: object) -> object:
+def call_futex(
+    word: Word, command: int, value: int = 0, argument: object = 0, *rest: object
+) -> object:
     """`rest` has the second word's address and the last value."""
-    arguments = [ctypes.c_long(item) if isinstance(item, int) else item for item in (argument, *rest)]
+    arguments = [
+        ctypes.c_long(item) if isinstance(item, int) else item for item in (argument, *rest)
+    ]
     result = libc.syscall(SYS_FUTEX, ctypes.byref(word), command | PRIVATE_FLAG, value, *arguments)
     return result if result >= 0 else errno.errorcode[ctypes.get_errno()]
 
 
 def describe_word(word: Word) -> object:
-    owner = {0: "none", threading.get_native_id(): "caller"}.get(word.value & THREAD_ID_MASK, "other")
+    owner = {0: "none", threading.get_native_id(): "caller"}.get(
+        word.value & THREAD_ID_MASK, "other"
+    )
     return owner, bool(word.value & WAITERS), bool(word.value & OWNER_DIED)
 
 
 def wait_until_blocked(thread_id: int | None) -> None:
-    """On Linux, a thread that waits for Python's own lock sleeps too, so this first gives it time to get that."""
+    """It waits first, because on Linux a thread that lacks the interpreter lock sleeps too."""
     while True:
         time.sleep(0.2)
         with open(f"/proc/self/task/{thread_id}/stat") as source:
@@ -55,10 +70,24 @@ def start_blocked_thread(target: Callable[[], object]) -> threading.Thread:
 
 def probe_priority_futex_without_contention() -> object:
     word = Word()
-    commands = [UNLOCK_PI, LOCK_PI, LOCK_PI, TRYLOCK_PI, UNLOCK_PI, TRYLOCK_PI, LOCK_PI | REALTIME_FLAG, 99]
+    commands = [
+        UNLOCK_PI,
+        LOCK_PI,
+        LOCK_PI,
+        TRYLOCK_PI,
+        UNLOCK_PI,
+        TRYLOCK_PI,
+        LOCK_PI | REALTIME_FLAG,
+        99,
+    ]
     results = [(call_futex(word, command), describe_word(word)) for command in commands]
     abandoned_word = Word(OWNER_DIED)
-    return results, call_futex(Word(THREAD_ID_MASK), LOCK_PI), call_futex(abandoned_word, LOCK_PI), describe_word(abandoned_word)
+    return (
+        results,
+        call_futex(Word(THREAD_ID_MASK), LOCK_PI),
+        call_futex(abandoned_word, LOCK_PI),
+        describe_word(abandoned_word),
+    )
 
 
 def probe_priority_futex_is_handed_over_in_order() -> object:
@@ -114,7 +143,11 @@ def probe_priority_futex_whose_owner_exits() -> object:
         wait_until_blocked(main_thread_id)
 
     start_blocked_thread(hold_lock)
-    return call_futex(word, LOCK_PI), word.value & THREAD_ID_MASK == main_thread_id, bool(word.value & OWNER_DIED)
+    return (
+        call_futex(word, LOCK_PI),
+        word.value & THREAD_ID_MASK == main_thread_id,
+        bool(word.value & OWNER_DIED),
+    )
 
 
 def probe_requeue_to_priority_futex() -> object:
@@ -122,7 +155,13 @@ def probe_requeue_to_priority_futex() -> object:
     results: list[object] = []
 
     def wait_for_condition(index: int) -> None:
-        results.append((index, call_futex(condition, WAIT_REQUEUE_PI, 0, 0, ctypes.byref(lock)), describe_word(lock)))
+        results.append(
+            (
+                index,
+                call_futex(condition, WAIT_REQUEUE_PI, 0, 0, ctypes.byref(lock)),
+                describe_word(lock),
+            )
+        )
         call_futex(lock, UNLOCK_PI)
 
     def requeue_waiters(wake_count: int, expected: int) -> object:
@@ -142,13 +181,21 @@ def probe_requeue_to_priority_futex() -> object:
 
 def probe_futex_wake_after_operation() -> object:
     first, second = Word(), Word(5)
-    results = []
+    results: list[object] = []
     # Each entry has the operation, its operand, the comparison and its bound.
-    for operation, operand, comparison, bound in [(1, -2, 0, 4), (10, 4, 2, 0), (3, 1, 1, 19), (4, 7, 5, 19), (0, 0, 4, -1)]:
+    for operation, operand, comparison, bound in [
+        (1, -2, 0, 4),
+        (10, 4, 2, 0),
+        (3, 1, 1, 19),
+        (4, 7, 5, 19),
+        (0, 0, 4, -1),
+    ]:
         encoding = operation << 28 | comparison << 24 | (operand & 0xFFF) << 12 | bound & 0xFFF
         if not results:
             thread = start_blocked_thread(lambda: call_futex(second, WAIT, 5))
-        results.append((call_futex(first, WAKE_OP, 1, 1, ctypes.byref(second), encoding), second.value))
+        results.append(
+            (call_futex(first, WAKE_OP, 1, 1, ctypes.byref(second), encoding), second.value)
+        )
     thread.join()
     return results
 
@@ -157,18 +204,31 @@ def probe_epoll_flags() -> object:
     def register_twice(first_mask: int, second_mask: int) -> object:
         with select.epoll() as epoll:
             added = capture_outcome(lambda: epoll.register(writer, first_mask))
-            return added, [events for _, events in epoll.poll(0)], capture_outcome(lambda: epoll.modify(writer, second_mask))
+            return (
+                added,
+                [events for _, events in epoll.poll(0)],
+                capture_outcome(lambda: epoll.modify(writer, second_mask)),
+            )
 
     writer = os.pipe()[1]
     exclusive = select.EPOLLOUT | select.EPOLLEXCLUSIVE
     masks = [(select.EPOLLOUT | 1 << bit, select.EPOLLOUT) for bit in range(32)]
-    masks += [(select.EPOLLOUT, exclusive), (exclusive | select.EPOLLONESHOT, 0), (exclusive | select.EPOLLET, 0)]
+    masks += [
+        (select.EPOLLOUT, exclusive),
+        (exclusive | select.EPOLLONESHOT, 0),
+        (exclusive | select.EPOLLET, 0),
+    ]
     return [register_twice(*pair) for pair in masks]
 
 
 def probe_send_queue_of_idle_sockets() -> object:
     listener = socket.create_server(("127.0.0.1", 0))
-    sockets = [listener, socket.create_connection(listener.getsockname()), socket.socket(), socket.socketpair()[0]]
+    sockets = [
+        listener,
+        socket.create_connection(listener.getsockname()),
+        socket.socket(),
+        socket.socketpair()[0],
+    ]
     return [
         capture_outcome(lambda: struct.unpack("i", fcntl.ioctl(item, request, bytes(4))))  # noqa: B023
         for item in sockets

@@ -1,4 +1,4 @@
-"""A client that reports `SIOCOUTQ` around a request, for whose response it polls in a loop, as `URLSession` does."""
+"""A client that reports `SIOCOUTQ` around a request, and polls in a loop like `URLSession`."""
 
 import fcntl
 import json
@@ -28,7 +28,9 @@ def send_request() -> None:
         select.select([], [connection], [])
     # The response ends the delay of the poll, which has grown to seconds.
     report += [count_queued_bytes(connection), int(time.monotonic() - start_time)]
-    os.write(3, json.dumps({"error": {"kind": json.dumps(report), "message": "done"}}).encode() + b"\n")
+    os.write(
+        3, json.dumps({"error": {"kind": json.dumps(report), "message": "done"}}).encode() + b"\n"
+    )
 
 
 if sys.argv[1] == "backend":
@@ -43,6 +45,11 @@ with open(3, "rb") as requests:
         if request["type"] == "apply_edit":
             rows[request["arguments"]["row"]] = {"columns": request["arguments"]["columns"]}
         row = rows.get(request.get("item"))
-        results = {"apply_edit": None, "read_item": row, "list_items": list(rows), "read_notebook": rows}
+        results = {
+            "apply_edit": None,
+            "read_item": row,
+            "list_items": list(rows),
+            "read_notebook": rows,
+        }
         if request["type"] in results:
             os.write(3, json.dumps({"result": results[request["type"]]}).encode() + b"\n")
