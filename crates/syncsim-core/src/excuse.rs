@@ -34,6 +34,8 @@ pub enum ExcuseReason {
     PermanentError,
     /// Another process wrote to the disk during every attempt of a read that waits, so the read has no result.
     ConcurrentWrite,
+    /// The item may be outside the query of the reader.
+    Subscription,
 }
 
 impl fmt::Display for ExcuseReason {
@@ -52,6 +54,7 @@ impl fmt::Display for ExcuseReason {
             Self::PartialCache => "partial_cache",
             Self::PermanentError => "permanent_error",
             Self::ConcurrentWrite => "concurrent_write",
+            Self::Subscription => "subscription",
         })
     }
 }

@@ -1,7 +1,9 @@
 //! What the checkers learn about an execution. It is all that they share with the world.
 
+use std::rc::Rc;
+
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{ConnectionId, InvalidRead, SyncStatus};
+use crate::engine::{ConnectionId, InvalidRead, Query, SyncStatus};
 use crate::id::{EditId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
@@ -86,6 +88,15 @@ pub(crate) enum Observation {
     },
     /// The process starts with what its device knows about the access to `notebook`.
     AccessLoaded {
+        notebook: NotebookId,
+    },
+    /// From now on the client subscribes to the items that match `query`, or for `None` to all.
+    QueryChanged {
+        notebook: NotebookId,
+        query: Option<Rc<Query>>,
+    },
+    /// The process has been told that the query of `notebook` has changed.
+    QueryChangeHandled {
         notebook: NotebookId,
     },
 

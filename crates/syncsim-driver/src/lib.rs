@@ -37,6 +37,7 @@
 mod reporter;
 mod snapshot;
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -45,7 +46,7 @@ use syncsim_core::boundary::ClientRequest;
 pub use syncsim_core::contract::AcknowledgementLevel;
 pub use syncsim_core::engine::AppState;
 use syncsim_core::engine::AppStateFields;
-pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult, SyncStatus};
+pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult, Query, SyncStatus};
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
 
@@ -68,6 +69,9 @@ pub struct ClientStart {
     /// Each client with each notebook that it may only read, under the fault `read_only_member`.
     #[serde(default)]
     pub read_only_members: Vec<(ClientId, NotebookId)>,
+    /// The query of each of `notebooks` that has one, under the fault `subscription`.
+    #[serde(default)]
+    pub queries: BTreeMap<NotebookId, Query>,
 }
 
 /// A running client. Its methods may wait for storage, timers and locks, but not for the network.
@@ -119,6 +123,19 @@ pub trait Driver {
         Ok(())
     }
 
+    /// The app now subscribes to the items of `notebook` that match `query`, or for `None` to all. Only a
+    /// contract with `subscription` gets these.
+    fn handle_query_change(
+        &mut self,
+        notebook: NotebookId,
+        _query: Option<Query>,
+    ) -> EngineResult<()> {
+        let message = format!(
+            "the query of {notebook} changed, but the driver does not implement `handle_query_change`"
+        );
+        Err(EngineError::with_kind("unhandled_query_change", message))
+    }
+
     /// This client joined or left a notebook. Only a contract with `grant` or `revoke` gets these.
     fn handle_access_change(&mut self, change: AccessChange) -> EngineResult<()> {
         let message = format!("got {change:?}, but does not implement `handle_access_change`");
@@ -143,6 +160,10 @@ enum Message {
     },
     AccessChanged(AccessChange),
     AppStateChanged(AppStateFields),
+    QueryChanged {
+        notebook: NotebookId,
+        query: Option<Query>,
+    },
     #[serde(untagged)]
     Client(ClientRequest),
     /// A notification of a later release.
@@ -206,6 +227,7 @@ fn handle_message<D: Driver>(
             driver.handle_connectivity_change(is_online)?
         }
         Message::AppStateChanged(fields) => driver.handle_app_state_change(fields.into())?,
+        Message::QueryChanged { notebook, query } => driver.handle_query_change(notebook, query)?,
         Message::AccessChanged(change) => driver.handle_access_change(change)?,
         Message::Client(ClientRequest::ApplyEdit {
             notebook,

@@ -142,3 +142,36 @@ fn plans_reach_the_stated_counts_of_large_insertions_and_access_changes() {
         }
     }
 }
+
+#[test]
+fn each_preset_has_queries_from_the_start_and_changes_them_offline() {
+    let mut contract = Contract::default();
+    contract.survived_faults.insert(FaultKind::Subscription);
+    for preset in ["quick", "wide", "release"] {
+        let scenario = Scenario::get_preset(preset).unwrap();
+        let mut forms = BTreeSet::new();
+        for seed in 0..40 {
+            let plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
+            for step in &plan.steps {
+                let Action::Subscribe(query) = &step.action else {
+                    continue;
+                };
+                let is_offline = plan.steps.iter().any(|other| {
+                    matches!(other.action, Action::Offline(outage)
+                        if outage.client == query.client && (other.at..other.at + outage.duration).contains(&step.at))
+                });
+                forms.insert(match (step.at.0, &query.prefixes) {
+                    (0, _) => "initial",
+                    (_, None) => "everything",
+                    _ if is_offline => "offline",
+                    _ => "online",
+                });
+            }
+        }
+        assert_eq!(
+            Vec::from_iter(forms),
+            ["everything", "initial", "offline", "online"],
+            "{preset}"
+        );
+    }
+}

@@ -14,7 +14,8 @@ use crate::probes::{fault_point, sometimes};
 use crate::services::{ReferenceService, list_services};
 use crate::versions::list_previous_versions;
 
-/// The reference engine. It takes the options `bug=NAME[,NAME]` and `leak=NAME[,NAME]`.
+/// The reference engine. It takes the options `bug=NAME[,NAME]`, `leak=NAME[,NAME]` and
+/// `subscriptions=true`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReferenceEngine {
     defects: Defects,
@@ -42,6 +43,7 @@ impl Engine for ReferenceEngine {
                 .filter(|&kind| {
                     ![FaultKind::DelayedWriteLoss, FaultKind::Background].contains(&kind)
                 })
+                .filter(|&kind| kind != FaultKind::Subscription || self.defects.has_subscriptions)
                 .collect(),
             isolates_notebooks: true,
             services: list_services(),

@@ -19,8 +19,15 @@ fn create_engine(key: &str, value: impl ToString) -> ReferenceEngine {
 
 /// Returns the plans of the `quick` preset, from seed 0 on.
 fn generate_plans(seed_count: u64) -> impl Iterator<Item = Plan> {
+    generate_engine_plans(&ReferenceEngine::default(), seed_count)
+}
+
+fn generate_engine_plans(
+    engine: &ReferenceEngine,
+    seed_count: u64,
+) -> impl Iterator<Item = Plan> + use<> {
     let scenario = Scenario::get_preset("quick").unwrap();
-    let contract = ReferenceEngine::default().get_contract();
+    let contract = engine.get_contract();
     (0..seed_count).map(move |seed| generate_plan(&scenario, &contract, Seed(seed)).unwrap())
 }
 
@@ -47,6 +54,8 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::StaleResponseHidesNote => Oracle::View,
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
+        | Bug::CatchUpOmitsRemoval
+        | Bug::WiderQuerySkipsBackfill
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill
         | Bug::PendingUpdateStuck
@@ -58,6 +67,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::TimestampCursor => Oracle::Convergence,
         Bug::AckBeforeSync
         | Bug::CompactionDeletesSnapshot
+        | Bug::EvictionDropsPendingEdit
         | Bug::LateSnapshotDropsEdit
         | Bug::LongInsertionDropped
         | Bug::ReadErrorOverwrites
@@ -99,15 +109,31 @@ fn correct_engine_passes_and_reaches_all_that_it_declares() {
 }
 
 #[test]
+fn correct_engine_passes_with_subscriptions() {
+    let engine = create_engine("subscriptions", true);
+    let mut coverage = Coverage::default();
+    for plan in generate_engine_plans(&engine, 1_000) {
+        let result = execute(&engine, &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
+        coverage.merge(&result.coverage);
+    }
+    assert!(coverage.fault_counts["subscription"] > 1_000);
+    assert!(coverage.excused_read_counts["subscription"] > 0);
+}
+
+#[test]
 fn each_common_bug_fails_its_oracle() {
     for &bug in Bug::ALL.iter().filter(|bug| !bug.is_rare()) {
         let engine = create_engine("bug", bug);
         let expected = get_expected_oracle(bug);
-        let plan = generate_plans(MAX_SEED_COUNT)
+        let plan = generate_engine_plans(&engine, MAX_SEED_COUNT)
             .find(|plan| get_failed_oracle(&engine, plan) == Some(expected))
             .unwrap_or_else(|| panic!("{bug} never failed {expected}"));
         assert_eq!(
-            get_failed_oracle(&ReferenceEngine::default(), &plan),
+            get_failed_oracle(
+                &create_engine("subscriptions", bug.needs_subscriptions()),
+                &plan
+            ),
             None,
             "{bug}"
         );

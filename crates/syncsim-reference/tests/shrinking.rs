@@ -172,8 +172,13 @@ fn check_shrinking(bug: Bug) {
                 .any(|step| is_random(step.action.get_kind_name())),
             "{context}"
         );
+        assert!(!bug.needs_subscriptions() || steps.len() <= 12, "{context}");
+        let options = [(
+            "subscriptions".into(),
+            bug.needs_subscriptions().to_string(),
+        )];
         let result = execute_plan(
-            &ReferenceEngine::default(),
+            &ReferenceEngine::configure(&options.into()).unwrap(),
             &shrunk.plan,
             Box::new(NullObserver),
         );

@@ -140,6 +140,16 @@ impl EventText<'_> {
                 remaining_time,
             } => write!(formatter, "in the background, with {remaining_time} left"),
             TraceEvent::AppStateChanged { .. } => formatter.write_str("in the foreground"),
+            TraceEvent::QueryChanged {
+                notebook,
+                prefixes: Some(prefixes),
+            } => write!(
+                formatter,
+                "subscribed to the prefixes {prefixes:?} in {notebook}"
+            ),
+            TraceEvent::QueryChanged { notebook, .. } => {
+                write!(formatter, "subscribed to all of {notebook}")
+            }
             TraceEvent::Evicted => formatter.write_str("storage evicted"),
             TraceEvent::Closed => formatter.write_str("tab closed"),
             TraceEvent::Frozen => formatter.write_str("tab frozen"),

@@ -19,7 +19,8 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::AlteredResponse
         | FaultKind::Eviction
         | FaultKind::Tab
-        | FaultKind::Background => true,
+        | FaultKind::Background
+        | FaultKind::Subscription => true,
         FaultKind::MessageLoss
         | FaultKind::MessageDuplication
         | FaultKind::MessageReordering

@@ -6,6 +6,16 @@
 import type * as Core from "./generated.js";
 import type { Call, Effect } from "./host/messages.js";
 
+/**
+ * Selects the items of a notebook that a client replicates. An item of `collection` matches if its
+ * register `field` starts with one of `prefixes`. Every item of another collection matches.
+ */
+export interface Query {
+  readonly collection: string;
+  readonly field: string;
+  readonly prefixes: readonly string[];
+}
+
 /** The calls that every node can make. */
 export interface DeclaredCalls {
   /** Promises that the edit is durable at `level`. Repeating it has no further effect. */
@@ -37,6 +47,12 @@ export interface DeclaredCalls {
    * `read_only_member`.
    */
   listReadOnlyMembers(): [number, number][];
+  /**
+   * Returns the query that selects this client's items of `notebook` now, or nothing if it
+   * subscribes to all of them. Only a client whose contract declares the fault `subscription` can
+   * have one.
+   */
+  findQuery(notebook: number): Query | null;
 }
 
 interface CallTarget {
@@ -53,5 +69,6 @@ export function createDeclaredCalls(target: CallTarget): DeclaredCalls {
     reportSyncStatus: (status: Core.SyncStatus) => target.emitEffect({ type: "report_sync_status", status: status }),
     allocateSerialNumber: () => target.runQuery({ type: "allocate_serial_number" }) as number,
     listReadOnlyMembers: () => target.runQuery({ type: "list_read_only_members" }) as [number, number][],
+    findQuery: (notebook: number) => target.runQuery({ type: "find_query", notebook: notebook }) as Query | null,
   };
 }

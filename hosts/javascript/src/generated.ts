@@ -55,7 +55,8 @@ export type FaultKind =
   | "altered_response"
   | "read_only_member"
   | "delayed_write_loss"
-  | "background";
+  | "background"
+  | "subscription";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

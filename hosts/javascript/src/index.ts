@@ -8,4 +8,5 @@ export * from "./engine.js";
 export type * from "./invariants.js";
 export * from "./models.js";
 export type * from "./node.js";
+export type { Query } from "./generated-calls.js";
 export type * from "./schema.js";

@@ -101,6 +101,8 @@ export interface ClientNode<OptionName extends string = string> extends Simulate
   getAppState(): AppState;
   /** Called when the app leaves or returns to the foreground, or is launched in the background. */
   onAppStateChange?: (state: AppState) => void;
+  /** Called under the fault `subscription` when the result of `findQuery(notebook)` has changed. */
+  onQueryChange?: (notebook: NotebookId) => void;
   /** Keeps the JSON value `data` for the checks of a `custom` model. It survives crashes. */
   recordEdit(edit: EditId, data: unknown): void;
 }

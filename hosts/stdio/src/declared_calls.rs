@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use syncsim_core::boundary::types::{
-    AcknowledgementLevel, ClientId, DeviceSession, EditId, Metadata, NotebookId, StorageResult,
-    SyncStatus,
+    AcknowledgementLevel, ClientId, DeviceSession, EditId, Metadata, NotebookId, Query,
+    StorageResult, SyncStatus,
 };
 
 use crate::protocol::{Bytes, call};
@@ -104,6 +104,7 @@ define_results!(
     |bytes: Vec<u8>| Bytes(bytes.into()),
     |memberships: Vec<(ClientId, NotebookId)>| memberships,
     |session: DeviceSession| session,
+    |query: Query| query,
     |metadata: Metadata| call::Metadata::from(metadata)
 );
 

@@ -351,6 +351,7 @@ impl Node for ChildNode {
                 payload: Bytes(payload.into()),
             }),
             DeviceEvent::LockReleased => Some(Request::LockReleased),
+            DeviceEvent::QueryChanged { notebook } => Some(Request::QueryChanged { notebook }),
             DeviceEvent::AppStateChanged(state) => {
                 let AppStateFields {
                     is_background,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use syncsim::{
     AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, DeviceEvent, EditId,
     EditKind, Engine, EngineError, EngineOptions, EngineResult, Event, FaultKind, ItemId, Node,
-    NotebookId, SyncScope,
+    NotebookId, Query, SyncScope,
 };
 use syncsim_core::contract::{ClientKind, ClientShare};
 
@@ -47,10 +47,21 @@ pub trait RecordClient: Node {
 pub struct CorrectEngine<M> {
     /// With their names.
     designs: Vec<(&'static str, Design)>,
+    /// Whether every client applies its query to its reads. That makes each design a correct subscriber.
+    filters_reads: bool,
     model: PhantomData<M>,
 }
 
-pub struct BoxedClient(Box<dyn RecordClient>);
+pub struct BoxedClient {
+    client: Box<dyn RecordClient>,
+    filters_reads: bool,
+}
+
+impl BoxedClient {
+    fn find_filter(&self, context: &Context<'_>, notebook: NotebookId) -> Option<Query> {
+        self.filters_reads.then(|| context.find_query(notebook))?
+    }
+}
 
 pub struct BoxedBackend(Box<dyn Node>);
 
@@ -86,8 +97,12 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     type Backend = BoxedBackend;
 
     /// `design=A+B` selects one kind of client for each design, and the backend of the first.
+    /// `filters_reads=true` declares the fault `subscription` for each.
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         let names = options.get("design").map_or("rebase", String::as_str);
+        let filters_reads = options
+            .get("filters_reads")
+            .is_some_and(|value| value == "true");
         let build_design = |name| {
             let entry = DESIGNS
                 .iter()
@@ -95,13 +110,21 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
             let entry = entry.ok_or_else(|| {
                 EngineError::new(format!("the {} model has no design {name}", M::NAME))
             })?;
-            Ok((entry.name, (entry.build_design)()))
+            let mut design = (entry.build_design)();
+            if filters_reads {
+                design
+                    .contract
+                    .survived_faults
+                    .insert(FaultKind::Subscription);
+            }
+            Ok((entry.name, design))
         };
         Ok(Self {
             designs: names
                 .split('+')
                 .map(build_design)
                 .collect::<EngineResult<_>>()?,
+            filters_reads,
             model: PhantomData,
         })
     }
@@ -133,11 +156,14 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     ) -> EngineResult<BoxedClient> {
         let (_, design) = &self.designs[context.get_client_kind_index() as usize];
         let policy = design.contract.conflict_policy;
-        Ok(BoxedClient(match design.protocol {
+        let client: Box<dyn RecordClient> = match design.protocol {
             Protocol::Log(options) => {
                 Box::new(LogClient::start(context, config, options, policy.deletion))
             }
             Protocol::StoredRecords => Box::new(StoringClient::start(context, config, policy)),
+            Protocol::StoredSubset(query_change_policy) => Box::new(
+                StoringClient::start_with_queries(context, config, policy, query_change_policy),
+            ),
             Protocol::WaitingEdits => Box::new(WaitingClient::new(StoringClient::start(
                 context, config, policy,
             ))),
@@ -155,7 +181,11 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 role,
                 policy.deletion,
             )),
-        }))
+        };
+        Ok(BoxedClient {
+            client,
+            filters_reads: self.filters_reads,
+        })
     }
 
     fn start_backend(
@@ -174,7 +204,11 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
             Protocol::SlowStart(_)
             | Protocol::WaitingEdits
             | Protocol::StoredRecords
-            | Protocol::CachedRecords => Box::new(RecordBackend { deletion }),
+            | Protocol::StoredSubset(_)
+            | Protocol::CachedRecords => Box::new(RecordBackend {
+                deletion,
+                serves_queries: matches!(design.protocol, Protocol::StoredSubset(_)),
+            }),
             Protocol::Background(_) => Box::new(LogBackend::start(
                 context,
                 config,
@@ -215,7 +249,7 @@ impl Node for BoxedClient {
             context.exit_process();
             return Ok(());
         }
-        self.0.handle_device_event(context, event)
+        self.client.handle_device_event(context, event)
     }
 
     fn handle_access_change(
@@ -223,11 +257,11 @@ impl Node for BoxedClient {
         context: &mut Context<'_>,
         change: AccessChange,
     ) -> EngineResult<()> {
-        self.0.handle_access_change(context, change)
+        self.client.handle_access_change(context, change)
     }
 
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
-        self.0.handle_event(context, event)
+        self.client.handle_event(context, event)
     }
 }
 
@@ -243,11 +277,12 @@ impl<M: RecordModel> Client<M> for BoxedClient {
         let change = M::convert_edit(
             edit,
             &self
-                .0
+                .client
                 .get_visible_record(context, notebook, item)
                 .unwrap_or_default(),
         );
-        self.0.submit_change(context, notebook, item, id, change);
+        self.client
+            .submit_change(context, notebook, item, id, change);
         Ok(())
     }
 
@@ -256,7 +291,14 @@ impl<M: RecordModel> Client<M> for BoxedClient {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        Ok(self.0.list_visible_items(context, notebook))
+        let mut items = self.client.list_visible_items(context, notebook);
+        if let Some(query) = self.find_filter(context, notebook) {
+            items.retain(|&item| {
+                let record = self.client.get_visible_record(context, notebook, item);
+                record.is_some_and(|record| record.matches_query(Some(&query)))
+            });
+        }
+        Ok(items)
     }
 
     fn read_item(
@@ -265,8 +307,10 @@ impl<M: RecordModel> Client<M> for BoxedClient {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
+        let query = self.find_filter(context, notebook);
         Ok(M::render_item(item, &mut |id| {
-            self.0.get_visible_record(context, notebook, id)
+            let record = self.client.get_visible_record(context, notebook, id);
+            record.filter(|record| record.matches_query(query.as_ref()))
         }))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use syncsim::{DeletionPolicy, EditId, ItemId};
+use syncsim::{DeletionPolicy, EditId, ItemId, Query};
 
 use crate::text::{Anchor, Span, Text};
 
@@ -103,6 +103,17 @@ impl Record {
                 DeletionPolicy::UpdateWins => !self.updates.is_subset(&self.deleted_updates),
                 DeletionPolicy::LastWriterWins => self.last_update > self.last_deletion,
             }
+    }
+
+    /// Every record matches `None`.
+    pub fn matches_query(&self, query: Option<&Query>) -> bool {
+        query.is_none_or(|query| {
+            let value = self
+                .fields
+                .get(&query.field)
+                .and_then(|(_, value)| value.as_deref());
+            query.matches_value(value.unwrap_or_default())
+        })
     }
 
     pub fn get_last_stamp(&self) -> Option<Stamp> {

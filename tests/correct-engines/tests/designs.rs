@@ -46,6 +46,34 @@ fn designs_with_one_backend_pass_as_kinds_of_client() {
     }
 }
 
+/// A correct engine stays correct if each read is filtered by its client's query.
+#[test]
+fn designs_pass_with_a_filter_on_their_reads() {
+    // The designs that poll fast would take most of the time.
+    for entry in DESIGNS
+        .iter()
+        .filter(|entry| !entry.name.ends_with("_polling"))
+    {
+        let runner_path = if entry.models.contains(&NotebookModel::NAME) {
+            NOTEBOOK_RUNNER_PATH
+        } else {
+            ROW_RUNNER_PATH
+        };
+        TestRunner::start(
+            runner_path,
+            &[("design", entry.name), ("filters_reads", "true")],
+        )
+        .assert_seeds_pass("quick", 0..60);
+    }
+}
+
+#[test]
+fn subscribers_pass_beside_a_kind_that_replicates_everything() {
+    let designs = "partial_replication+shape_refetch+whole_records";
+    TestRunner::start(ROW_RUNNER_PATH, &[("design", designs)])
+        .assert_seeds_pass("quick", 0..DEFAULT_SEED_COUNT);
+}
+
 /// Each file records its design. These plans are too rare for `DEFAULT_SEED_COUNT` seeds.
 #[test]
 fn plans_of_former_false_alarms_pass() {
@@ -121,11 +149,13 @@ test_designs! {
     live_query_server_wins,
     long_backoff,
     memory_only,
+    partial_replication,
     peer_to_peer,
     pessimistic,
     polling,
     rebase,
     server_wins,
+    shape_refetch,
     silent_server_wins,
     slow_start,
     state_reupload,
@@ -133,4 +163,5 @@ test_designs! {
     update_wins,
     validating,
     waiting_edits,
+    whole_records,
 }

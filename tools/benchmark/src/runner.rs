@@ -32,6 +32,13 @@ pub fn create_build(bugs: &[Bug]) -> Build {
 }
 
 impl Runner {
+    /// Starts the engine without a bug. It accepts the plans of every bug, also those with queries.
+    pub fn start_correct_engine() -> Self {
+        let options = [("subscriptions".to_owned(), "true".to_owned())];
+        let build = exit_on_error(REFERENCE_BUILD.replace_options(&options.into()));
+        Self(exit_on_error(Executor::start(&build, None)).into())
+    }
+
     pub fn start(bugs: &[Bug]) -> Self {
         Self(exit_on_error(Executor::start(&create_build(bugs), None)).into())
     }

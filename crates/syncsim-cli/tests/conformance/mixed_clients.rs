@@ -154,3 +154,30 @@ fn custom_model_runs_the_checks_of_every_kind() {
     assert_contains(&format!("{outcome:?}"), "found by phone");
     assert!(!executor.get_description().checks_convergence_only);
 }
+
+#[test]
+fn every_host_tells_its_client_of_its_queries() {
+    let queries = "[subscriptions]\nsubscriber_count = 3\nquery_change_count = 3";
+    let scenario = Scenario::parse(&format!("{SCENARIO}\n{queries}")).unwrap();
+    let mut executor = MIXED.start_executor(&[]).unwrap();
+    let mut coverage = Coverage::default();
+    for seed in 0..4 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        coverage.merge(&result.coverage);
+    }
+    let keys = coverage.fault_counts.keys();
+    let kinds = Vec::from_iter(keys.filter_map(|key| key.strip_prefix("subscription@")));
+    assert_eq!(kinds, ["desktop", "python"]);
+    for option in ["desktop:defect", "python:defect"] {
+        let mut executor = MIXED
+            .start_executor(&[(option, "ignored_query_change")])
+            .unwrap();
+        let (_, violation) = find_failure(&mut executor, &scenario, 8);
+        let expected_kinds = ["item_outside_subscription", "subscribed_item_missing"];
+        assert!(
+            expected_kinds.contains(&violation.kind.as_str()),
+            "{option}: {violation:?}"
+        );
+    }
+}

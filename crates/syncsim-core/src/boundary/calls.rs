@@ -31,7 +31,7 @@ pub mod types {
     };
     pub use crate::engine::stream::{StreamId, StreamResult};
     pub use crate::engine::{
-        ConnectionId, DeviceSession, FileId, SyncId, SyncScope, SyncStatus, TimerId,
+        ConnectionId, DeviceSession, FileId, Query, SyncId, SyncScope, SyncStatus, TimerId,
     };
     pub use crate::id::{ClientId, EditId, NodeId, NotebookId};
 }
@@ -95,6 +95,9 @@ macro_rules! with_declared_calls {
                 /// Returns each client with each notebook that it may only read, ascending. It is the same on every node and
                 /// in the whole execution, and empty unless the contract declares the fault `read_only_member`.
                 fn list_read_only_members(&self) -> Vec<(ClientId, NotebookId)>;
+                /// Returns the query that selects this client's items of `notebook` now, or nothing if it subscribes to all of
+                /// them. Only a client whose contract declares the fault `subscription` can have one.
+                fn find_query(&self, notebook: NotebookId) -> Option<Query>;
                 /// Returns which processes of the device are running, and since which crash of all of them.
                 fn get_device_session(&self) -> DeviceSession;
                 /// The files of all directories, ascending by path.

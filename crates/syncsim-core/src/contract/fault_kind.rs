@@ -94,6 +94,8 @@ define_fault_kinds! {
         DelayedWriteLoss,
         /// A client's app is told that it leaves the foreground, and is soon suspended or killed.
         Background,
+        /// A client replicates only the items that match its query, and changes that query.
+        Subscription,
     }
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SyncId;
 use super::file_system::StorageError;
+use crate::id::NotebookId;
 
 /// What [`Node::handle_device_event`](super::Node::handle_device_event) receives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,11 @@ pub enum DeviceEvent<'a> {
     /// The app has left or returned to the foreground, or has been launched in the background. A process
     /// that starts in the background gets this event right after its start.
     AppStateChanged(AppState),
+    /// The app has changed which items it subscribes to. `Context::find_query` returns the new query.
+    QueryChanged {
+        /// The notebook whose query has changed. The client may be no member of it at present.
+        notebook: NotebookId,
+    },
 }
 
 /// Where a client's app is in the life cycle of the fault `background`.

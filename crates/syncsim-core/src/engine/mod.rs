@@ -13,6 +13,7 @@ pub mod file_system;
 pub mod invariant;
 #[doc(hidden)]
 pub mod overlay;
+mod query;
 mod read;
 mod storage;
 pub mod stream;
@@ -28,6 +29,7 @@ pub use self::error::{EngineError, EngineResult};
 pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
 use self::invariant::{Invariant, JsonValue};
+pub use self::query::Query;
 pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
 pub use self::storage::{FileId, SyncScope};
@@ -132,8 +134,8 @@ pub trait Node {
         Ok(())
     }
 
-    /// Handles an event of the faults `storage_error`, `eviction`, `tab` and `background`. By default a
-    /// failed sync is an error, and the other events are ignored.
+    /// Handles an event of the faults `storage_error`, `eviction`, `tab`, `background` and `subscription`. By
+    /// default a failed sync is an error, and the other events are ignored.
     fn handle_device_event(
         &mut self,
         _context: &mut Context<'_>,
@@ -150,7 +152,8 @@ pub trait Node {
             | DeviceEvent::Notification { .. }
             | DeviceEvent::LockReleased
             | DeviceEvent::WallClockChanged
-            | DeviceEvent::AppStateChanged(_) => Ok(()),
+            | DeviceEvent::AppStateChanged(_)
+            | DeviceEvent::QueryChanged { .. } => Ok(()),
         }
     }
 

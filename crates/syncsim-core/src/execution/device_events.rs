@@ -36,6 +36,16 @@ impl<E: Engine> Simulation<'_, E> {
                 return self.handle_notification(process, payload, cause);
             }
             DeviceInput::AppStateChanged => return self.handle_app_state(process, cause),
+            DeviceInput::QueryChanged(notebook) => {
+                enter_handler(u64::from(notebook.0) << 4 | 6);
+                world.observe(process, Observation::QueryChangeHandled { notebook });
+                let query = world.find_query(process, notebook).cloned();
+                world.record_trace(process, || TraceEvent::QueryChanged {
+                    notebook,
+                    prefixes: query.as_ref().map(|query| Cow::from(&query.prefixes)),
+                });
+                DeviceEvent::QueryChanged { notebook }
+            }
             DeviceInput::SyncFailed { sync_number } => {
                 enter_handler(u64::from(sync_number) << 2);
                 let error = world.deliver_sync_failure(process, sync_number);

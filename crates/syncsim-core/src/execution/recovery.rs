@@ -357,9 +357,16 @@ impl<E: Engine> Simulation<'_, E> {
     /// Without `backend` acknowledgements, the clients may hold the only copies of a notebook.
     fn holds_last_copy(&self, client: ClientId, wiped_clients: &BTreeSet<ClientId>) -> bool {
         let levels = &self.contract.acknowledgement_levels;
-        let loses_copy = |member: &ClientId| *member == client || wiped_clients.contains(member);
+        let loses_copy = |member: ClientId, notebook| {
+            member == client
+                || wiped_clients.contains(&member)
+                || self.world.queries.contains_key(&(member, notebook))
+        };
         !levels.contains(&AcknowledgementLevel::Backend)
-            && (self.list_notebooks(client).iter())
-                .any(|notebook| self.groups[notebook].iter().all(loses_copy))
+            && (self.list_notebooks(client).iter()).any(|&notebook| {
+                self.groups[&notebook]
+                    .iter()
+                    .all(|&member| loses_copy(member, notebook))
+            })
     }
 }

@@ -85,6 +85,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Ends every fault. Returns the time by which the clients must have converged.
     pub(super) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
         let mut last_fault_time = self.get_step_runner().stop_faults();
+        self.ensure_complete_replicas();
         self.begin_idle_period(last_fault_time);
         for process in self.world.processes.list_indexes() {
             self.advance_device(process)?;

@@ -114,14 +114,15 @@ impl<'a, E: Engine> Simulation<'a, E> {
             .count() as u32;
         let world = World::new(plan, contracts.clone(), observer);
         let model = engine.create_model(plan, &contract);
+        let view_log = ViewLog::new(&model);
         Self {
             engine,
             plan,
             instances: world.processes.map(|_| Instance::Stopped),
             continuations: world.processes.map(|_| None),
             announced_deadlines: world.processes.map(|_| None),
-            checkers: Checkers::new(plan, contracts, world.table.clone(), ViewLog::new(&model)),
-            access: AccessState::default(),
+            access: AccessState::new(view_log.queried_register.clone()),
+            checkers: Checkers::new(plan, contracts, world.table.clone(), view_log),
             value_renamer: None,
             world,
             model,

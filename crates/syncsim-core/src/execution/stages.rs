@@ -208,6 +208,7 @@ impl<E: Engine> Simulation<'_, E> {
         (self.plan.check_deployment(&self.contract)).map_err(|mismatch| {
             Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
         })?;
+        self.check_queried_register()?;
         self.get_step_runner().schedule_plan();
         self.run_with_invariants(invariants)?;
         // A fault of the last step must still apply to what that step causes at the same time.
@@ -226,8 +227,10 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(omission);
         }
         if !self.has_visible_edit && self.checkers.expects_visible_edit() {
-            // A custom model's edits may have no effect, as an `undo` of nothing has none.
-            let may_have_no_effect = E::Model::VIEW_SCHEMA.is_none() && planned_count > 0;
+            // A custom model's edits may have no effect, as an `undo` of nothing has none. And a
+            // subscriber need not show its edits, whose items another client may then delete.
+            let may_have_no_effect =
+                (E::Model::VIEW_SCHEMA.is_none() || self.has_subscriptions()) && planned_count > 0;
             if may_have_no_effect && self.run_control_edits()? == Some(true) {
                 return Ok(None);
             }

@@ -4,13 +4,15 @@ use super::field::{self, Fields};
 use super::history::History;
 use super::kind_table::KindTable;
 use super::operation::Operation;
+use super::queried_register::QueriedRegister;
 use super::record::Record;
+use super::subset::select_subset;
 use super::workload::EditBuilder;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::Contract;
 use crate::contract::EditKind;
 use crate::contract::schema::SchemaError;
-use crate::engine::EngineResult;
+use crate::engine::{EngineResult, Query};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::plan::{EditIntent, Plan};
@@ -21,10 +23,32 @@ use crate::result::{Coverage, Violation};
 pub struct Checker<I: Record> {
     history: History<Fields<I>>,
     kinds: KindTable,
+    /// `None` unless a client of the plan has a query.
+    queried_register: Option<QueriedRegister>,
     /// The latest prepared edit, and whether it stands in for one that was not possible.
     last_edit: Option<(Operation, bool)>,
     /// The item of that edit as its author read it, unless it was absent.
     seen_item: Option<I>,
+}
+
+impl<I: Record> Checker<I> {
+    /// Returns what a client with `query` must show if the whole notebook is `agreed_state`. Where two parents
+    /// of an item are right, the result has the one of `actual_state`.
+    ///
+    /// # Panics
+    /// If the plan has no `Subscribe` step.
+    pub fn select_subset(
+        &self,
+        query: &Query,
+        agreed_state: &NotebookState<Self>,
+        actual_state: &NotebookState<Self>,
+    ) -> NotebookState<Self> {
+        let register = self
+            .queried_register
+            .as_ref()
+            .expect("the plan has a query");
+        select_subset(&self.history, register, query, agreed_state, actual_state)
+    }
 }
 
 impl<I: Record> Model for Checker<I> {
@@ -39,12 +63,16 @@ impl<I: Record> Model for Checker<I> {
         read_cells: field::view::read_cells,
         find_cycle: field::tree::find_cycle,
         is_large: field::view::is_large,
+        find_queried_register: |model| model.queried_register.as_ref(),
+        select_subset: Self::select_subset,
     });
     type Edit = I::Edit;
     type Item = I;
 
     fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
-        contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA)
+        contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA)?;
+        let register = I::create_kind_table(contract).find_queried_register();
+        contract.check_subscription(Self::NAME, register.is_some())
     }
 
     fn normalize_item(item: &mut I, contract: &Contract) {
@@ -53,8 +81,12 @@ impl<I: Record> Model for Checker<I> {
 
     fn new(plan: &Plan, contract: &Contract) -> Self {
         let kinds = I::create_kind_table(contract);
+        let history = History::new(plan, contract, kinds.collections.clone(), I::NOUN);
         Self {
-            history: History::new(plan, contract, kinds.collections.clone(), I::NOUN),
+            queried_register: kinds
+                .find_queried_register()
+                .filter(|_| !history.subscribers.is_empty()),
+            history,
             kinds,
             last_edit: None,
             seen_item: None,
@@ -68,9 +100,14 @@ impl<I: Record> Model for Checker<I> {
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<I::Edit>> {
         self.seen_item = None;
+        self.history.is_author_subscriber = self
+            .history
+            .subscribers
+            .contains(&(intent.client, intent.notebook));
         let mut builder = EditBuilder {
             history: &mut self.history,
             kinds: &self.kinds,
+            queried_register: self.queried_register.as_ref(),
             edit,
             intent,
             reader,

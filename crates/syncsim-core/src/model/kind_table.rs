@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use super::operation::Operation;
+use super::queried_register::QueriedRegister;
 use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
 use crate::contract::{Contract, EditKind, PreviousVersion};
 
@@ -61,6 +62,10 @@ impl KindTable {
             previous_versions: contract.previous_versions.clone(),
             collections,
         }
+    }
+
+    pub(super) fn find_queried_register(&self) -> Option<QueriedRegister> {
+        QueriedRegister::find(&self.collections, &self.previous_versions)
     }
 
     /// Returns whether a previous version lacks `field` of a schema's `collection`.

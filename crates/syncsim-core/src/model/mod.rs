@@ -11,9 +11,11 @@ mod item_table;
 mod kind_table;
 pub mod notebook;
 mod operation;
+mod queried_register;
 mod record;
 pub mod rows;
 pub mod schema;
+mod subset;
 mod text_offset;
 pub(crate) mod view;
 mod workload;
@@ -27,6 +29,7 @@ use serde::de::DeserializeOwned;
 pub use self::checker::Checker;
 pub(crate) use self::field::tree::describe_cycle;
 pub(crate) use self::history::quote_text;
+pub(crate) use self::queried_register::QueriedRegister;
 pub use self::view::ViewSchema;
 use crate::contract::schema::SchemaError;
 use crate::contract::{Contract, EditKind};
@@ -69,7 +72,8 @@ pub trait Model: Sized + 'static {
 
     /// Checks that `contract` suits this model, before any plan is generated.
     fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
-        contract.check_schema(Self::NAME, false)
+        contract.check_schema(Self::NAME, false)?;
+        contract.check_subscription(Self::NAME, false)
     }
 
     /// Gives `item`, which a client has returned, the form that all equal items share.

@@ -80,6 +80,7 @@ impl Step {
             Action::AlterResponses(_) => FaultKind::AlteredResponse,
             Action::ReadOnlyMember(_) => FaultKind::ReadOnlyMember,
             Action::Background(_) | Action::LaunchInBackground(_) => FaultKind::Background,
+            Action::Subscribe(_) => FaultKind::Subscription,
         })
     }
 

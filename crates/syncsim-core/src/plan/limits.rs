@@ -21,6 +21,10 @@ pub const MAX_CLOCK_OFFSET: ClockOffset = ClockOffset(MAX_DURATION.0 as i64);
 pub const MAX_DRIFT_PARTS_PER_MILLION: i32 = 500_000;
 /// The limit of the size of one edit.
 pub const MAX_EDIT_BYTES: u32 = 1 << 20;
+/// The limit of the prefixes of one query.
+pub const MAX_PREFIX_COUNT: usize = 16;
+/// The limit of the size of one prefix of a query.
+pub const MAX_PREFIX_BYTES: usize = 32;
 /// The limit of a plan's `event_limit`.
 pub const MAX_EVENT_LIMIT: u64 = 1_000_000_000_000;
 
@@ -38,6 +42,10 @@ pub enum LimitError {
     TriggerCount,
     #[error(transparent)]
     Range(DistributionError),
+    #[error("the query has {0} prefixes; the limit is {MAX_PREFIX_COUNT}")]
+    PrefixCount(usize),
+    #[error("a prefix of the query has {0} bytes; the limit is {MAX_PREFIX_BYTES}")]
+    PrefixSize(usize),
 }
 
 pub(super) fn check_duration(

@@ -15,7 +15,7 @@ mod step;
 mod topology;
 mod validation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +125,15 @@ impl Plan {
     /// Returns the step `id`, by a linear search.
     pub fn find_step(&self, id: StepId) -> Option<&Step> {
         self.steps.iter().find(|step| step.id == id)
+    }
+
+    /// Returns each client with each notebook in which a step gives it a query.
+    pub fn list_subscribers(&self) -> BTreeSet<(ClientId, NotebookId)> {
+        let subscribers = self.steps.iter().filter_map(|step| match &step.action {
+            Action::Subscribe(action) => Some((action.client, action.notebook)),
+            _ => None,
+        });
+        subscribers.collect()
     }
 
     /// Returns the unlisted member of a plan of version 1.

@@ -134,6 +134,7 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         }
         "inconsistent_item" => "two reads of {item} agree",
         "interleaved_text" => "each author's run of text stays in one piece",
+        "item_outside_subscription" => "a client shows {item} only if that matches its query",
         "late_acknowledgement" => {
             "{edit} is acknowledged `local` within the contract's `persistence_delay`"
         }
@@ -150,6 +151,7 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         "resurrected_item" => "{item} is absent",
         "resurrected_value" => "{item} lacks the deleted content",
         "storage_leak" => "storage stops growing without edits",
+        "subscribed_item_missing" => "a client whose query matches {item} shows it",
         "synced_with_unconfirmed_edit" => {
             "the status is `syncing` until {edit} is acknowledged `backend` or rejected"
         }

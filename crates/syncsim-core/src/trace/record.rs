@@ -197,6 +197,11 @@ pub enum TraceEvent<'a> {
         is_background: bool,
         remaining_time: VirtualDuration,
     },
+    /// The process was told its query. Without `prefixes`, it subscribes to the whole notebook.
+    QueryChanged {
+        notebook: NotebookId,
+        prefixes: Option<Cow<'a, [String]>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ mod tracer;
 use self::faults::AmbientFaults;
 use std::borrow::Cow;
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use self::counters::Counters;
@@ -33,7 +33,7 @@ use self::scheduler::Scheduler;
 use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
 use self::tracer::Tracer;
 use crate::contract::{Contract, FaultKind, NodeContracts};
-use crate::engine::EngineError;
+use crate::engine::{EngineError, Query};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::observation::{EngineFailure, Observation, ObservationRecord};
@@ -68,6 +68,8 @@ pub(crate) struct World {
     backend_backups: BackendBackups,
     pub(crate) faults: AmbientFaults,
     pub(crate) read_only_members: BTreeSet<(ClientId, NotebookId)>,
+    /// A member without an entry subscribes to the whole notebook.
+    pub(crate) queries: BTreeMap<(ClientId, NotebookId), Rc<Query>>,
     pub(crate) contracts: Rc<NodeContracts>,
     pub(crate) counters: Counters,
     /// Those that the checkers have not received yet, the oldest first.
@@ -104,6 +106,7 @@ impl World {
             backend_backups: BackendBackups::default(),
             faults: AmbientFaults::new(contracts.clone()),
             read_only_members: BTreeSet::new(),
+            queries: BTreeMap::new(),
             counters: Counters::new(contracts.clone()),
             contracts,
             observations: Vec::new(),

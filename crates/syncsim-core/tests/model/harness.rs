@@ -88,10 +88,15 @@ impl<M: LocalEdits> Harness<M> {
     }
 
     pub fn with_contract(contract: &Contract, intents: &[EditIntent]) -> Self {
-        let steps = (0..).zip(intents).map(|(id, intent)| Step {
+        Self::with_actions(contract, intents.iter().cloned().map(Action::Edit))
+    }
+
+    /// Step `n` of the plan has the action `n`.
+    pub fn with_actions(contract: &Contract, actions: impl Iterator<Item = Action>) -> Self {
+        let steps = (0..).zip(actions).map(|(id, action)| Step {
             id: StepId(id),
             at: VirtualTime(0),
-            action: Action::Edit(intent.clone()),
+            action,
             process: None,
         });
         let plan = Plan {

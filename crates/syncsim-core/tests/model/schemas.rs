@@ -135,6 +135,25 @@ fn edits_and_items_survive_json_and_postcard() {
 }
 
 #[test]
+fn subscription_needs_a_register() {
+    let find_problem = |field_type| {
+        let collection = Collection::new("card", [Field::new("name", field_type)]);
+        let mut contract = Contract::from_schema(Schema::new([collection]).unwrap());
+        contract
+            .survived_faults
+            .insert(syncsim_core::contract::FaultKind::Subscription);
+        SchemaModel::check_contract(&contract)
+            .err()
+            .map(|error| error.problem)
+    };
+    assert_eq!(find_problem(FieldType::Register), None);
+    assert_eq!(
+        find_problem(FieldType::Text),
+        Some(SchemaProblem::NoQueriedRegister("schema"))
+    );
+}
+
+#[test]
 fn a_contract_must_agree_with_its_schema_and_its_model() {
     let find_problem = |change: fn(&mut Contract)| {
         let mut contract = create_contract();

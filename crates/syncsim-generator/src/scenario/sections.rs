@@ -74,6 +74,7 @@ define_section! {
         settlement: Settlement = Settlement::default() => Table,
         access: Access = Access::default() => Table,
         client_classes: Vec<ClientClass> = Vec::new() => NoRange,
+        subscriptions: Subscriptions = Subscriptions::default() => Table,
     }
 }
 
@@ -171,6 +172,16 @@ define_section! {
         revocation_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
         /// The number of members that may only read their notebook.
         read_only_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
+    }
+}
+
+define_section! {
+    /// The clients that replicate only part of a notebook.
+    Subscriptions {
+        /// The number of times that a member is drawn for a query. `None` means `access.grant_count`.
+        subscriber_count: Option<Count> = None => 0..=MAX_ENTRY_COUNT,
+        /// The changes of its query for each of those draws.
+        query_change_count: Count = Uniform(0, 4) => 0..=MAX_ENTRY_COUNT,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Wraps the correct client and injects the enabled client bugs around its handlers. With no bug
-//! enabled it only forwards calls, and hides what its version lacks. An engine of your own needs nothing like it.
+//! enabled it only forwards calls, and hides what its version lacks or its query excludes.
+//! An engine of your own needs nothing like it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use syncsim::{
 use super::ReferenceClient;
 use super::head_poll::{HeadPoller, POLL_TIMER};
 use super::missing_notes::MissingNotes;
+use super::query_filter::QueryFilter;
 use super::replica::Replica;
 use super::tombstone_cache::TombstoneCache;
 use crate::defects::{Bug, Defects};
@@ -51,6 +53,7 @@ pub struct InjectingClient {
     missing_notes: MissingNotes,
     /// Whether [`Bug::PortalPageSkipsBackoff`] affects the end of the connection.
     skips_backoff: bool,
+    filter: QueryFilter,
 }
 
 impl InjectingClient {
@@ -60,7 +63,15 @@ impl InjectingClient {
         defects: Defects,
     ) -> EngineResult<Self> {
         let seed = defects.leak_into_seed(context.generate_random_u64())?;
+        let mut filter = QueryFilter::default();
+        if defects.has_subscriptions {
+            config
+                .notebooks
+                .iter()
+                .for_each(|&notebook| filter.load_query(context, notebook));
+        }
         Ok(Self {
+            filter,
             client: ReferenceClient::start(context, config, seed, defects)?,
             defects,
             version: Version::from_context(context),
@@ -74,6 +85,24 @@ impl InjectingClient {
     }
 
     #[inline(never)]
+    fn handle_with_catch_up(
+        &mut self,
+        context: &mut Context<'_>,
+        event: Event<'_>,
+    ) -> EngineResult<()> {
+        if self.defects.has_bug(Bug::CatchUpOmitsRemoval)
+            && let Some(previous_notes) =
+                self.filter
+                    .begin_catch_up(context, &mut self.client, event)?
+        {
+            self.handle_with_bugs(context, event)?;
+            return self
+                .filter
+                .omit_removals(context, &mut self.client, previous_notes);
+        }
+        self.handle_with_bugs(context, event)
+    }
+
     fn handle_with_bugs(
         &mut self,
         context: &mut Context<'_>,
@@ -284,6 +313,9 @@ impl Node for InjectingClient {
         if change.is_member && self.defects.has_bug(Bug::GrantSkipsBackfill) {
             self.granted_notebooks.insert(change.notebook);
         }
+        if self.defects.has_subscriptions {
+            self.filter.load_query(context, change.notebook);
+        }
         self.client.handle_access_change(context, change)
     }
 
@@ -312,7 +344,7 @@ impl Node for InjectingClient {
     #[inline]
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if self.defects.has_any_bug() {
-            return self.handle_with_bugs(context, event);
+            return self.handle_with_catch_up(context, event);
         }
         self.client.handle_event(context, event)
     }
@@ -322,6 +354,11 @@ impl Node for InjectingClient {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
+        if let DeviceEvent::QueryChanged { notebook } = event {
+            return self
+                .filter
+                .handle_query_change(context, &mut self.client, notebook);
+        }
         self.client.handle_device_event(context, event)
     }
 }
@@ -384,6 +421,9 @@ impl Client<NotebookModel> for InjectingClient {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
+        if !self.filter.is_transparent() {
+            return Ok(self.read_notebook(context, notebook)?.into_keys().collect());
+        }
         let mut notes = self.client.list_items(context, notebook)?;
         for hidden_note in self.list_hidden_notes(context, notebook)? {
             notes.retain(|&note| note != hidden_note);
@@ -398,6 +438,9 @@ impl Client<NotebookModel> for InjectingClient {
         item: ItemId,
     ) -> EngineResult<Option<Note>> {
         let mut note = self.client.read_item(context, notebook, item)?;
+        if !self.filter.is_transparent() {
+            note = note.and_then(|note| self.filter.filter_note(notebook, item, note));
+        }
         if self.defects.has_bug(Bug::MoveCycle)
             && let Some(note) = &mut note
         {
@@ -417,6 +460,11 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<BTreeMap<ItemId, Note>> {
         let mut notes = self.client.read_notebook(context, notebook)?;
+        if !self.filter.is_transparent() {
+            let filter_entry =
+                |(id, note)| Some((id, self.filter.filter_note(notebook, id, note)?));
+            notes = notes.into_iter().filter_map(filter_entry).collect();
+        }
         for hidden_note in self.list_hidden_notes(context, notebook)? {
             notes.remove(&hidden_note);
         }

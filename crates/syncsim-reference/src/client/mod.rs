@@ -5,6 +5,7 @@ mod device;
 mod head_poll;
 mod injection;
 mod missing_notes;
+mod query_filter;
 mod replica;
 mod status;
 mod subscription;

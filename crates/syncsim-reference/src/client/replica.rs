@@ -19,7 +19,7 @@ pub struct OutboxEntry {
     pub edit: EditId,
     id: OperationId,
     #[serde(with = "serde_bytes")]
-    encoded: Vec<u8>,
+    pub encoded: Vec<u8>,
 }
 
 /// The state that the log file stores. `document` holds the backend's log up to `position`, and the

@@ -84,10 +84,27 @@ pub enum Bug {
     /// at once, it takes the copy for another note with the same ID, and deletes the note. This is rare, and has
     /// the symptom of [`Self::AckBeforeSync`].
     RepeatedCreationDeletesNote,
+    /// The catch-up after a reconnection has no removal for a note that has stopped matching the query.
+    CatchUpOmitsRemoval,
+    /// A client keeps its cursor when its query changes, so a note that newly matches appears only once it
+    /// changes again.
+    WiderQuerySkipsBackfill,
+    /// A client that evicts a note outside its query removes that note's operations from the outbox too.
+    EvictionDropsPendingEdit,
 }
 
 impl Bug {
     pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
+
+    /// Returns true if only a client with a query has this bug. It then implies `subscriptions=true`.
+    pub fn needs_subscriptions(self) -> bool {
+        matches!(
+            self,
+            Self::CatchUpOmitsRemoval
+                | Self::WiderQuerySkipsBackfill
+                | Self::EvictionDropsPendingEdit
+        )
+    }
 
     /// Returns true if a few thousand seeds of `quick` may all pass with this bug.
     pub fn is_rare(self) -> bool {

@@ -22,6 +22,9 @@ pub struct Defects {
     bugs: u64,
     leaks: u64,
     protocol_changes: u64,
+    /// Whether the engine declares the fault `subscription`. It is off by default, so that each seed keeps its
+    /// plan, and the measurements of different releases stay comparable (journal/subscriptions.md).
+    pub has_subscriptions: bool,
 }
 
 impl Defects {
@@ -35,13 +38,20 @@ impl Defects {
                     defects.protocol_changes =
                         parse_names(key, names, |change: ProtocolChange| change as u32)?
                 }
+                "subscriptions" => {
+                    defects.has_subscriptions = names.parse().map_err(|_| {
+                        EngineError::new(format!("subscriptions is {names:?}; use true or false"))
+                    })?
+                }
                 _ => {
                     return Err(EngineError::new(format!(
-                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak` and `protocol_change`"
+                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak`, `protocol_change` and `subscriptions`"
                     )));
                 }
             }
         }
+        let needs_subscriptions = |&bug: &Bug| defects.has_bug(bug) && bug.needs_subscriptions();
+        defects.has_subscriptions |= Bug::ALL.iter().any(needs_subscriptions);
         Ok(defects)
     }
 

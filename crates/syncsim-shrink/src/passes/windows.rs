@@ -156,7 +156,10 @@ impl Shape {
         let has_no_end = is_permanent(step)
             || matches!(
                 step.action,
-                Action::DriftClock(_) | Action::ShiftClock(_) | Action::ReadOnlyMember(_)
+                Action::DriftClock(_)
+                    | Action::ShiftClock(_)
+                    | Action::ReadOnlyMember(_)
+                    | Action::Subscribe(_)
             );
         let end = if has_no_end {
             u64::MAX

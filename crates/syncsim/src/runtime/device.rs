@@ -1,11 +1,11 @@
-//! The other processes of the device, evictions of its storage, and the life cycle of its app.
+//! The other processes of the device, evictions of its storage, and the life cycle and the queries of its app.
 
 use std::ops::Range;
 
 use super::reactor::poll_reactor;
-use crate::AppState;
 use crate::ambient::{apply_effect, with_context};
 use crate::file_system::{FileHandle, LockMode, StorageError, StorageResult};
+use crate::{AppState, NotebookId};
 
 /// See [`Context::notify_device_processes`](crate::Context::notify_device_processes).
 #[track_caller]
@@ -27,6 +27,18 @@ pub async fn receive_app_state() -> AppState {
     poll_reactor(|reactor, waker| {
         let state = reactor.app_states.borrow_mut().pop_front();
         reactor.device_waiters.register_unless_ready(state, waker)
+    })
+    .await
+}
+
+/// Returns the notebook of the oldest change of a query that no task has received.
+/// [`Context::find_query`](crate::Context::find_query) returns the query.
+pub async fn receive_query_change() -> NotebookId {
+    poll_reactor(|reactor, waker| {
+        let notebook = reactor.changed_queries.borrow_mut().pop_front();
+        reactor
+            .device_waiters
+            .register_unless_ready(notebook, waker)
     })
     .await
 }

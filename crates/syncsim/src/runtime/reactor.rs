@@ -9,7 +9,7 @@ use crate::ambient::get_node_local;
 use crate::file_system::StorageError;
 use crate::{
     AccessChange, AppState, CloseReason, ConnectionId, DeviceEvent, EngineError, ErrorResponse,
-    ErrorStatus, Event, NodeId, SyncId, TimerId,
+    ErrorStatus, Event, NodeId, NotebookId, SyncId, TimerId,
 };
 
 /// The tasks that wait for one condition.
@@ -57,6 +57,7 @@ pub(super) struct Reactor {
     pub(super) sync_waiters: Waiters,
     pub(super) notifications: RefCell<VecDeque<Vec<u8>>>,
     pub(super) app_states: RefCell<VecDeque<AppState>>,
+    pub(super) changed_queries: RefCell<VecDeque<NotebookId>>,
     pub(super) has_unreported_eviction: Cell<bool>,
     pub(super) device_waiters: Waiters,
     pub(super) connectivity_waiters: Waiters,
@@ -121,6 +122,9 @@ impl Reactor {
             }
             DeviceEvent::StorageEvicted => self.has_unreported_eviction.set(true),
             DeviceEvent::AppStateChanged(state) => self.app_states.borrow_mut().push_back(state),
+            DeviceEvent::QueryChanged { notebook } => {
+                self.changed_queries.borrow_mut().push_back(notebook)
+            }
             DeviceEvent::Notification { payload } => {
                 self.notifications.borrow_mut().push_back(payload.into())
             }

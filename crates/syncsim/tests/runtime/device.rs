@@ -97,6 +97,42 @@ fn task_follows_the_app_through_a_suspension_a_kill_and_two_launches() {
 }
 
 #[test]
+fn task_finds_the_query_at_its_start_and_after_each_change() {
+    let record_query = |notebook| {
+        let query = with_context(|context| context.find_query(notebook));
+        record_line(format!("{:?}", query.map(|query| query.prefixes)));
+    };
+    let start_client = async move || {
+        record_query(NotebookId(0));
+        spawn(async move {
+            loop {
+                record_query(device::receive_query_change().await);
+            }
+        });
+        Ok(())
+    };
+    let create_query = |prefix: &str| {
+        let action = action::Subscribe {
+            client: ClientId(0),
+            notebook: NotebookId(0),
+            prefixes: Some(vec![prefix.into()]),
+        };
+        action.into()
+    };
+    // The second query is no change.
+    let steps = vec![
+        (0, create_query("a-")),
+        (5, create_query("a-")),
+        (10, create_query("b-")),
+    ];
+    let expected = [(0, r#"Some(["a-"])"#), (10, r#"Some(["b-"])"#)];
+    assert_log(
+        run_script(steps, start_client, do_nothing).unwrap(),
+        &expected,
+    );
+}
+
+#[test]
 fn task_learns_of_an_eviction() {
     let start_client = async || {
         storage::put_value(b"key", b"1").await;

@@ -41,6 +41,7 @@ export type Request =
   | { type: "lock_released" }
   | { type: "connectivity_changed" }
   | { type: "app_state_changed"; is_background: boolean; remaining_micros: number }
+  | { type: "query_changed"; notebook: number }
   | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
   | { type: "report_state" }
   | { type: "check_invariant"; name: string; system: unknown }
@@ -143,6 +144,7 @@ export type Call =
   | { type: "use_overlay"; call: Call; assets?: AssetPaths | null }
   | { type: "allocate_serial_number" }
   | { type: "list_read_only_members" }
+  | { type: "find_query"; notebook: number }
   | { type: "get_device_session" }
   | { type: "list_files" }
   | { type: "create_directory"; path: string }

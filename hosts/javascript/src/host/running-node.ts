@@ -119,6 +119,8 @@ export class RunningNode {
         return runtime.startHandler(id, () =>
           this.#changeAppState(request.is_background ? request.remaining_micros : Infinity),
         );
+      case "query_changed":
+        return runtime.startHandler(id, () => this.#client?.onQueryChange?.(request.notebook));
       case "access_changed":
         return runtime.startHandler(id, () => this.#changeAccess(request));
       case "report_state":

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use syncsim_core::boundary::ClientRequest;
-use syncsim_core::engine::{AccessChange, Context, EngineError, EngineResult};
+use syncsim_core::engine::{AccessChange, Context, EngineError, EngineResult, Query};
 use syncsim_core::id::{ClientId, NotebookId};
 use syncsim_stdio::define_call_messages;
 
@@ -24,6 +24,8 @@ pub enum Notification<'a> {
         is_online: bool,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         read_only_members: Vec<(ClientId, NotebookId)>,
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        queries: BTreeMap<NotebookId, Query>,
     },
     StartBackend {
         members: &'a BTreeMap<NotebookId, Vec<ClientId>>,
@@ -36,6 +38,10 @@ pub enum Notification<'a> {
     },
     AccessChanged(AccessChange),
     AppStateChanged(syncsim_core::engine::AppStateFields),
+    QueryChanged {
+        notebook: NotebookId,
+        query: Option<Query>,
+    },
 }
 
 #[derive(Serialize)]

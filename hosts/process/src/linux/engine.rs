@@ -140,6 +140,11 @@ impl<M: Model> Engine for ProcessEngine<M> {
             notebooks: &config.notebooks,
             read_only_members: context.list_read_only_members(),
             is_online: context.is_online(),
+            queries: config
+                .notebooks
+                .iter()
+                .filter_map(|&notebook| Some((notebook, context.find_query(notebook)?)))
+                .collect(),
         };
         self.start_node(
             context,

@@ -290,6 +290,13 @@ impl Node for ProcessNode {
         context: &mut Context<'_>,
         change: AccessChange,
     ) -> EngineResult<()> {
+        // `start_client` has had only the queries of the notebooks that the client had then.
+        if change.is_member
+            && let query @ Some(_) = context.find_query(change.notebook)
+        {
+            let notebook = change.notebook;
+            self.notify_driver(context, &Notification::QueryChanged { notebook, query })?;
+        }
         self.notify_driver(context, &Notification::AccessChanged(change))
     }
 
@@ -298,6 +305,10 @@ impl Node for ProcessNode {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
+        if let DeviceEvent::QueryChanged { notebook } = event {
+            let query = context.find_query(notebook);
+            return self.notify_driver(context, &Notification::QueryChanged { notebook, query });
+        }
         if let DeviceEvent::AppStateChanged(state) = event {
             return self.notify_driver(context, &Notification::AppStateChanged(state.into()));
         }

@@ -170,6 +170,9 @@ pub enum Request<'a> {
         is_background: bool,
         remaining_micros: u64,
     },
+    QueryChanged {
+        notebook: NotebookId,
+    },
     Check {
         oracle: Check,
         notebook: NotebookId,

@@ -114,6 +114,16 @@ pub fn generate_calls() -> String {
         r#"import type * as Core from "./generated.js";
 import type {{ Call, Effect }} from "./host/messages.js";
 
+/**
+ * Selects the items of a notebook that a client replicates. An item of `collection` matches if its
+ * register `field` starts with one of `prefixes`. Every item of another collection matches.
+ */
+export interface Query {{
+  readonly collection: string;
+  readonly field: string;
+  readonly prefixes: readonly string[];
+}}
+
 /** The calls that every node can make. */
 export interface DeclaredCalls {{
 {members}}}

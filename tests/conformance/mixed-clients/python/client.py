@@ -15,6 +15,7 @@ Change = dict[str, Any]
 changed = threading.Condition()
 log: list[Change] = []
 own_changes: list[Change] = []
+queries: dict[int, Any] = {}
 
 
 def report(key: str, value: object) -> None:
@@ -50,7 +51,15 @@ def read_rows(notebook: int) -> dict[int, Any]:
             rows.pop(arguments["row"], None)
         elif arguments["row"] in rows and "column" in arguments:
             rows[arguments["row"]]["columns"][arguments["column"]] = arguments["value"]
-    return rows
+    query = queries.get(notebook)
+    if query is None:
+        return rows
+    prefixes = tuple(query["prefixes"])
+    return {
+        row_id: row
+        for row_id, row in rows.items()
+        if row["columns"][query["field"]].startswith(prefixes)
+    }
 
 
 def push_forever() -> None:
@@ -87,6 +96,11 @@ with open(DRIVER_DESCRIPTOR, "rb") as requests:
                 own_changes.append(request)
                 changed.notify()
                 report("result", None)
+            elif request["type"] == "start_client":
+                for notebook, query in request.get("queries", {}).items():
+                    queries[int(notebook)] = query
+            elif request["type"] == "query_changed" and sys.argv[1] != "ignored_query_change":
+                queries[request["notebook"]] = request["query"]
             elif request["type"] == "app_state_changed":
                 print(request["is_background"], request["remaining_micros"], flush=True)
             elif request["type"] == "list_items":

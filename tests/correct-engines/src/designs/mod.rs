@@ -16,11 +16,13 @@ mod live_query;
 mod live_query_server_wins;
 mod long_backoff;
 mod memory_only;
+mod partial_replication;
 mod peer_to_peer;
 mod pessimistic;
 mod polling;
 mod rebase;
 mod server_wins;
+mod shape_refetch;
 mod silent_server_wins;
 mod slow_start;
 mod state_reupload;
@@ -28,6 +30,7 @@ mod truncation;
 mod update_wins;
 mod validating;
 mod waiting_edits;
+mod whole_records;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -40,6 +43,7 @@ use syncsim::{Contract, FaultKind};
 use crate::background_client::BackgroundTraffic;
 use crate::gossip::BackendRole;
 use crate::log_sync::{LogOptions, Persistence};
+use crate::record_sync::QueryChangePolicy;
 
 const ALL_MODELS: &[&str] = &[NotebookModel::NAME, RowModel::NAME];
 const ROW_MODEL: &[&str] = &[RowModel::NAME];
@@ -54,6 +58,8 @@ pub enum Protocol {
     /// `StoredRecords`, with a client that defers each edit.
     WaitingEdits,
     StoredRecords,
+    /// `StoredRecords`, of which a client has only those that its query selects.
+    StoredSubset(QueryChangePolicy),
     CachedRecords,
     Delta,
     Gossip(BackendRole),
@@ -67,7 +73,7 @@ impl Protocol {
                 !matches!(options.persistence, Persistence::Debounced(_))
                     && !options.coalesces_outbox
             }
-            protocol => matches!(protocol, Self::StoredRecords),
+            protocol => matches!(protocol, Self::StoredRecords | Self::StoredSubset(_)),
         }
     }
 }
@@ -109,11 +115,13 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     live_query_server_wins: ALL_MODELS,
     long_backoff: ALL_MODELS,
     memory_only: ALL_MODELS,
+    partial_replication: ALL_MODELS,
     peer_to_peer: ALL_MODELS,
     pessimistic: ALL_MODELS,
     polling: ALL_MODELS,
     rebase: ALL_MODELS,
     server_wins: ALL_MODELS,
+    shape_refetch: ALL_MODELS,
     silent_server_wins: ALL_MODELS,
     slow_start: ROW_MODEL,
     state_reupload: ALL_MODELS,
@@ -121,6 +129,7 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     update_wins: ALL_MODELS,
     validating: ALL_MODELS,
     waiting_edits: ROW_MODEL,
+    whole_records: ALL_MODELS,
 };
 
 fn list_faults_except(excluded_faults: &[FaultKind]) -> BTreeSet<FaultKind> {

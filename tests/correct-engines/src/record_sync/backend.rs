@@ -2,7 +2,7 @@ use std::rc::Rc;
 
 use syncsim::{Context, DeletionPolicy, EngineResult, Event, ItemId, Node, NotebookId, SyncScope};
 
-use super::{Message, Request, Response};
+use super::{Message, Request, Response, SubsetChanges};
 use crate::encoding::{
     build_key, decode_value, encode_value, load_table, send_message, write_entries,
 };
@@ -15,6 +15,7 @@ const CURSOR_TABLE: u8 = b'c';
 
 pub struct RecordBackend {
     pub deletion: DeletionPolicy,
+    pub serves_queries: bool,
 }
 
 fn load_cursor(context: &Context<'_>, notebook: NotebookId) -> u32 {
@@ -101,6 +102,24 @@ impl RecordBackend {
                 cursor: head,
                 items: list_changed_items(context, notebook, cursor),
             },
+            Request::PullSubset { query, cursor } => {
+                let mut items: Vec<_> = list_changed_items(context, notebook, cursor)
+                    .into_iter()
+                    .map(|(item, _)| item)
+                    .collect();
+                let mut records = load_records(context, notebook, items.iter().copied());
+                records.retain(|_, record| {
+                    record.is_visible(self.deletion) && record.matches_query(query.as_ref())
+                });
+                items.retain(|item| !records.contains_key(item));
+                Response::Subset(SubsetChanges {
+                    query,
+                    cursor,
+                    head,
+                    records,
+                    removed_items: items,
+                })
+            }
             Request::Fetch(items) => Response::Records {
                 cursor: head,
                 records: load_records(context, notebook, items),
@@ -119,6 +138,10 @@ impl Node for RecordBackend {
         {
             let (notebook, request): Message<Request> = decode_value(payload);
             let response = self.handle_request(context, notebook, request);
+            if self.serves_queries && matches!(response, Response::Stored { .. }) {
+                let head = Response::Head(load_cursor(context, notebook));
+                send_message(context, connection, &(notebook, head));
+            }
             send_message(context, connection, &(notebook, response));
         }
         Ok(())

@@ -58,6 +58,7 @@ impl Cache {
         response: Response,
     ) {
         match response {
+            Response::Head(_) | Response::Subset(_) => {}
             Response::Stored { item, edit } => {
                 let edits = self.pending_edits.entry(item).or_default();
                 for edit in take_stored_edits(edits, edit) {

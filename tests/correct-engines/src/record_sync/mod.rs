@@ -3,19 +3,22 @@
 
 mod backend;
 mod caching_client;
+mod client_tables;
 mod storing_client;
+mod subset;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use syncsim::{EditId, ItemId, NotebookId};
+use syncsim::{EditId, ItemId, NotebookId, Query};
 
 use crate::record::{Record, Records};
 
 pub use backend::RecordBackend;
 pub use caching_client::CachingClient;
 pub use storing_client::StoringClient;
+pub use subset::QueryChangePolicy;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(45);
 
@@ -34,6 +37,10 @@ enum Request {
         cursor: u32,
     },
     Fetch(Vec<ItemId>),
+    PullSubset {
+        query: Option<Query>,
+        cursor: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +58,21 @@ enum Response {
         cursor: u32,
         items: Vec<(ItemId, bool)>,
     },
+    /// It precedes each `Stored` of a backend that serves queries.
+    Head(u32),
+    Subset(SubsetChanges),
+}
+
+/// The items that have changed from `cursor` to `head`.
+#[derive(Serialize, Deserialize)]
+struct SubsetChanges {
+    query: Option<Query>,
+    cursor: u32,
+    head: u32,
+    /// Those that exist and match `query`.
+    records: Records,
+    /// The others.
+    removed_items: Vec<ItemId>,
 }
 
 type Message<T> = (NotebookId, T);

@@ -7,46 +7,23 @@ use syncsim::{
     EditId, EngineResult, Event, ItemId, Node, NotebookId, RegisterPolicy, SyncScope,
 };
 
+use super::client_tables::{
+    CURSOR_TABLE, PENDING_EDIT_TABLE, RECORD_TABLE, encode_pending_edits, encode_record,
+    load_pending_edits, load_record,
+};
+use super::subset::{self, QueryChangePolicy};
 use super::{Message, POLL_INTERVAL, Request, Response, take_stored_edits};
 use crate::encoding::{build_key, decode_value, encode_value, load_table, write_entries};
 use crate::engine::RecordClient;
 use crate::link::{DEFAULT_MAX_BACKOFF, Link};
 use crate::record::{Change, Record};
 
-/// Maps each item to its visibility and its record.
-const RECORD_TABLE: u8 = b'r';
-const PENDING_EDIT_TABLE: u8 = b'p';
-const CURSOR_TABLE: u8 = b'c';
-
 pub struct StoringClient {
     policy: ConflictPolicy,
     link: Link,
     notebooks: Vec<NotebookId>,
-}
-
-fn load_record(context: &Context<'_>, notebook: NotebookId, item: ItemId) -> Record {
-    context
-        .get_value(&build_key(RECORD_TABLE, notebook, item.0))
-        .map(|bytes| decode_value::<(bool, Record)>(bytes).1)
-        .unwrap_or_default()
-}
-
-fn load_pending_edits(context: &Context<'_>, notebook: NotebookId, item: ItemId) -> Vec<EditId> {
-    context
-        .get_value(&build_key(PENDING_EDIT_TABLE, notebook, item.0))
-        .map(decode_value)
-        .unwrap_or_default()
-}
-
-fn encode_pending_edits(
-    notebook: NotebookId,
-    item: ItemId,
-    edits: &[EditId],
-) -> (Vec<u8>, Option<Vec<u8>>) {
-    (
-        build_key(PENDING_EDIT_TABLE, notebook, item.0),
-        (!edits.is_empty()).then(|| encode_value(&edits)),
-    )
+    /// `None` for a client that replicates every record.
+    query_change_policy: Option<QueryChangePolicy>,
 }
 
 impl StoringClient {
@@ -56,26 +33,33 @@ impl StoringClient {
             policy,
             link: Link::open(context, DEFAULT_MAX_BACKOFF),
             notebooks: config.notebooks.clone(),
+            query_change_policy: None,
         }
     }
 
-    fn encode_record(
-        &self,
-        notebook: NotebookId,
-        item: ItemId,
-        record: &Record,
-    ) -> (Vec<u8>, Option<Vec<u8>>) {
-        (
-            build_key(RECORD_TABLE, notebook, item.0),
-            Some(encode_value(&(
-                record.is_visible(self.policy.deletion),
-                record,
-            ))),
-        )
+    /// Starts a client that stores only the records of its queries, and those with pending edits.
+    pub fn start_with_queries(
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+        policy: ConflictPolicy,
+        query_change_policy: QueryChangePolicy,
+    ) -> Self {
+        for &notebook in &config.notebooks {
+            subset::apply_query(context, notebook, query_change_policy);
+        }
+        Self {
+            query_change_policy: Some(query_change_policy),
+            ..Self::start(context, config, policy)
+        }
     }
 
     fn pull_records(&self, context: &mut Context<'_>) {
         for &notebook in &self.notebooks {
+            if self.query_change_policy.is_some() {
+                let request = subset::create_request(context, notebook);
+                self.link.send_message(context, &(notebook, request));
+                continue;
+            }
             let cursor = context
                 .get_value(&build_key(CURSOR_TABLE, notebook, 0))
                 .map_or(0, decode_value);
@@ -123,12 +107,18 @@ impl StoringClient {
                 for (item, received) in records {
                     let mut record = load_record(context, notebook, item);
                     if record.merge_record(&received) {
-                        entries.push(self.encode_record(notebook, item, &record));
+                        entries.push(encode_record(notebook, item, &record, self.policy.deletion));
                     }
                 }
                 write_entries(context, &entries);
             }
-            Response::Records { .. } | Response::Index { .. } => {}
+            Response::Head(head) if self.query_change_policy.is_some() => {
+                subset::record_head(context, notebook, head)
+            }
+            Response::Subset(changes) => {
+                subset::apply_changes(context, notebook, changes, self.policy.deletion)
+            }
+            Response::Records { .. } | Response::Index { .. } | Response::Head(_) => {}
         }
     }
 }
@@ -139,6 +129,12 @@ impl Node for StoringClient {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
+        if let (DeviceEvent::QueryChanged { notebook }, Some(policy)) =
+            (event, self.query_change_policy)
+        {
+            subset::apply_query(context, notebook, policy);
+            self.pull_records(context);
+        }
         // The process that has made an edit may close before it has pushed it.
         if matches!(event, DeviceEvent::Notification { .. }) {
             self.push_pending_records(context);
@@ -214,7 +210,7 @@ impl RecordClient for StoringClient {
         write_entries(
             context,
             &[
-                self.encode_record(notebook, item, &record),
+                encode_record(notebook, item, &record, self.policy.deletion),
                 encode_pending_edits(notebook, item, &pending_edits),
             ],
         );

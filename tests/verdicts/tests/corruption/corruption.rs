@@ -17,15 +17,18 @@ pub enum CorruptionKind {
     Misplace,
     /// The `read` steps of its author lack the edit. The final state is right.
     Hide,
+    /// The clients with a query undo the edit at the barrier, before they apply that query.
+    RevertOnSubscribers,
 }
 
 impl CorruptionKind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Drop,
         Self::Revert,
         Self::Repeat,
         Self::Misplace,
         Self::Hide,
+        Self::RevertOnSubscribers,
     ];
 }
 
@@ -198,7 +201,10 @@ impl Corruption {
         let Some(position) = find_index(find_element(change)) else {
             if let (
                 &Change::DeleteElement { index, .. },
-                CorruptionKind::Drop | CorruptionKind::Revert | CorruptionKind::Hide,
+                CorruptionKind::Drop
+                | CorruptionKind::Revert
+                | CorruptionKind::Hide
+                | CorruptionKind::RevertOnSubscribers,
             ) = (change, self.kind)
             {
                 reinsert_value(&mut list, seen_list, index, is_same);

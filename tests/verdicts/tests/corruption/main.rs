@@ -12,6 +12,8 @@ mod replica;
 #[path = "../../../../crates/syncsim-relay/tests/schema/sequence.rs"]
 mod sequence;
 mod specification;
+mod subscriptions;
+mod units;
 mod wrapper;
 
 use std::collections::BTreeMap;
@@ -20,7 +22,7 @@ use std::rc::Rc;
 
 use syncsim::model::rows::RowModel;
 use syncsim::model::schema::Edit;
-use syncsim::{Engine, EngineOptions, Seed};
+use syncsim::{Engine, EngineOptions, FaultKind, Seed};
 use syncsim_core::id::StepId;
 use syncsim_core::plan::{Action, Plan, Step, action};
 use syncsim_core::random::RandomKey;
@@ -38,6 +40,7 @@ use crate::corruption::{Corruption, CorruptionKind, has_position};
 use crate::history::{History, ObservedEdit};
 use crate::models::ConvertibleModel;
 use crate::specification::{Allowance, Specification};
+use crate::subscriptions::SubscriptionRules;
 use crate::wrapper::{UNTRANSLATABLE_EDIT, execute_with_corruption};
 
 /// The corruptions of text are quadratic in its length.
@@ -129,18 +132,37 @@ fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
     saved_plans: &[&str],
     may_update_win: fn(&Edit) -> bool,
 ) {
+    assert_no_holes_with_queries(engine, None, seeds, saved_plans, may_update_win);
+}
+
+/// With `queried_field`, only plans with a query are used. The wrapper applies it to that register.
+fn assert_no_holes_with_queries<E: Engine<Model: ConvertibleModel>>(
+    engine: E,
+    queried_field: Option<&str>,
+    seeds: impl Iterator<Item = u64>,
+    saved_plans: &[&str],
+    may_update_win: fn(&Edit) -> bool,
+) {
     let scenario = Scenario::get_preset("quick").unwrap();
+    let mut contract = engine.get_contract();
+    let mut kinds = Vec::from(CorruptionKind::ALL);
+    if queried_field.is_some() {
+        contract.survived_faults.insert(FaultKind::Subscription);
+    } else {
+        kinds.retain(|&kind| kind != CorruptionKind::RevertOnSubscribers);
+    }
     let engine = Rc::new(engine);
     let mut rows = BTreeMap::<String, Counts>::new();
     let mut holes = Vec::new();
     let plans = seeds
-        .map(|seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
+        .map(|seed| generate_plan(&scenario, &contract, Seed(seed)).unwrap())
+        .filter(|plan| queried_field.is_none() || !plan.list_subscribers().is_empty())
         .chain((saved_plans.iter()).map(|json| serde_json::from_str(json).unwrap()));
     for plan in plans.map(prepare_plan) {
         let seed = plan.seed;
         let (baseline, baseline_recording) = execute_with_corruption(&engine, &plan, None);
         assert_eq!(baseline.outcome, Outcome::Pass, "seed {}", seed.0);
-        for kind in CorruptionKind::ALL {
+        for &kind in &kinds {
             let key = RandomKey::from_seed(seed)
                 .derive_named("corruption")
                 .derive(kind as u64);
@@ -152,6 +174,11 @@ fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
             let specification = Specification {
                 plan: &plan,
                 history: &recording.history,
+                subscriptions: SubscriptionRules {
+                    plan: &plan,
+                    history: &recording.history,
+                    queried_field: queried_field.unwrap_or_default(),
+                },
                 may_update_win,
             };
             let reads = recording.corrupted_reads.iter();
@@ -211,7 +238,7 @@ fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
         "forbidden states passed:\n{}",
         holes.join("\n")
     );
-    for kind in CorruptionKind::ALL {
+    for &kind in &kinds {
         let counts = &rows[&format!("corruption {kind:?}")];
         assert!(
             counts.contains_key(&Classification::Detected),
@@ -247,11 +274,48 @@ fn forbidden_corruptions_of_rows_are_reported() {
     );
 }
 
+#[test]
+fn forbidden_corruptions_of_notes_with_queries_are_reported() {
+    assert_no_holes_with_queries(
+        ReferenceEngine::default(),
+        Some("title"),
+        get_seeds(300),
+        &[],
+        |_| false,
+    );
+}
+
+#[test]
+fn forbidden_corruptions_of_rows_with_queries_are_reported() {
+    let options = EngineOptions::from([("design".into(), "state_reupload".into())]);
+    let engine = CorrectEngine::<RowModel>::configure(&options).unwrap();
+    assert_no_holes_with_queries(engine, Some("name"), get_seeds(200), &[], |_| false);
+}
+
+#[test]
+fn forbidden_corruptions_of_a_schema_with_queries_are_reported() {
+    let engine = RelayEngine::<replica::Document>::configure(&EngineOptions::new()).unwrap();
+    assert_no_holes_with_queries(
+        engine,
+        Some("name"),
+        get_seeds(200),
+        &[],
+        may_update_win_in_schema,
+    );
+}
+
+fn may_update_win_in_schema(deletion: &Edit) -> bool {
+    deletion.collection == "folder" || deletion.field == "cards"
+}
+
 fn assert_no_schema_holes(seeds: impl Iterator<Item = u64>, saved_plans: &[&str]) {
     let engine = RelayEngine::<replica::Document>::configure(&EngineOptions::new());
-    assert_no_holes(engine.unwrap(), seeds, saved_plans, |deletion| {
-        deletion.collection == "folder" || deletion.field == "cards"
-    });
+    assert_no_holes(
+        engine.unwrap(),
+        seeds,
+        saved_plans,
+        may_update_win_in_schema,
+    );
 }
 
 #[test]

@@ -12,6 +12,8 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use crate::corruption::{Corruption, CorruptionKind, find_element, has_position, list_neighbors};
 use crate::history::{History, NodeEvent, ObservedEdit};
+use crate::subscriptions::SubscriptionRules;
+use crate::units::{is_creation, reflects_write, writes_unit};
 
 /// The `persistence_delay` of the engines, and a margin for running syncs.
 const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(150);
@@ -42,61 +44,16 @@ pub enum Allowance {
     IneffectiveMove,
     /// An edit that it builds on or removes is optional.
     OptionalDependency,
+    /// The item or its parent may be outside a query.
+    Subscription,
 }
 
 pub struct Specification<'a> {
     pub plan: &'a Plan,
     pub history: &'a History,
+    pub subscriptions: SubscriptionRules<'a>,
     /// Returns true if an update may win over this deletion.
     pub may_update_win: fn(&Edit) -> bool,
-}
-
-fn is_creation(edit: &Edit) -> bool {
-    matches!(edit.change, Change::Create { .. })
-}
-
-/// Returns true if `item` has the value that `write` gave to what `unit` changes: an item's existence,
-/// a register, or a member of a set or a list.
-fn reflects_write(item: Option<&Item>, write: &Edit, unit: &Edit) -> bool {
-    let Some(item) = item else {
-        return write.change == Change::Delete {};
-    };
-    let field = &unit.field;
-    let element = item
-        .get_list(field)
-        .iter()
-        .find(|element| Some(element.id) == find_element(&unit.change));
-    match (&write.change, &unit.change) {
-        (Change::Create { .. }, Change::Create { .. } | Change::Delete {}) => true,
-        (Change::Create { values }, Change::Set { .. }) => {
-            values.get(field).map_or("", String::as_str) == item.get_string(field)
-        }
-        (Change::Create { .. }, Change::SetParent { .. }) => item.get_number(field).is_none(),
-        (
-            Change::InsertElement { value, .. } | Change::SetElement { value, .. },
-            Change::SetElement { .. },
-        ) => element.is_some_and(|element| element.value == *value),
-        (Change::DeleteElement { .. }, _) => element.is_none(),
-        (
-            Change::Set { .. }
-            | Change::SetParent { .. }
-            | Change::AddToSet { .. }
-            | Change::RemoveFromSet { .. },
-            _,
-        ) => write.apply_to(Some(item.clone())).as_ref() == Some(item),
-        _ => false,
-    }
-}
-
-/// Returns true if `other` writes what `unit` changes.
-pub fn writes_unit(other: &Edit, unit: &Edit) -> bool {
-    let find_member = |edit: &Edit| match &edit.change {
-        Change::AddToSet { value } | Change::RemoveFromSet { value } => Some(value.clone()),
-        change => find_element(change).map(|element| element.to_string()),
-    };
-    other.item == unit.item
-        && (is_creation(other)
-            || other.field == unit.field && find_member(other) == find_member(unit))
 }
 
 impl Specification<'_> {
@@ -169,8 +126,23 @@ impl Specification<'_> {
                 .or_else(|| self.find_conflict_allowance(index, item, false)),
             CorruptionKind::Hide => self
                 .find_read_allowance(target, time)
+                .or_else(|| {
+                    self.subscriptions
+                        .allows_omission(target, time, item)
+                        .then_some(Allowance::Subscription)
+                })
                 .or_else(|| self.find_conflict_allowance(index, item, true))
                 .or_else(|| self.find_deletion_allowance(target, time, item?)),
+            // A read step may still be pending at the barrier.
+            CorruptionKind::RevertOnSubscribers if time < self.plan.barrier + RECOVERY_TIME => {
+                Some(Allowance::NotDue)
+            }
+            // A subscriber must equal the agreed state, except in a parent that it cannot resolve.
+            CorruptionKind::RevertOnSubscribers => {
+                let is_reparented =
+                    matches!(unit.change, Change::SetParent { .. }) && item.is_some();
+                is_reparented.then_some(Allowance::Subscription)
+            }
             CorruptionKind::Misplace if is_move(&unit) => self
                 .find_loss_allowance(target)
                 .or_else(|| self.find_dependency_allowance(index))
@@ -253,7 +225,9 @@ impl Specification<'_> {
                 None => edit.time <= step.at,
             }
         });
-        (lacks_backup && (is_revoked || !is_kept)).then_some(Allowance::BackendRestore)
+        let may_be_dropped = || self.subscriptions.may_drop_item(edit, edit.edit.item, end);
+        (lacks_backup && (is_revoked || !is_kept || may_be_dropped()))
+            .then_some(Allowance::BackendRestore)
     }
 
     /// The table of what a read must reflect.

@@ -1,4 +1,5 @@
-//! Wraps a correct engine, and applies one corruption to what its clients return.
+//! Wraps a correct engine, and applies one corruption to what its clients return. If the plan has queries,
+//! the wrapper then applies those, so that a corrupted value moves its item into or out of a subset.
 
 use std::cell::RefCell;
 use std::marker::PhantomData;
@@ -16,7 +17,7 @@ use syncsim_core::trace::{Interest, Observer, TraceRecord};
 use crate::corruption::{Corruption, CorruptionKind, has_position};
 use crate::history::History;
 use crate::models::ConvertibleModel;
-use crate::specification::writes_unit;
+use crate::units::writes_unit;
 
 /// The failure kind of an execution in which a corrupted read gave another edit its offset or index.
 pub const UNTRANSLATABLE_EDIT: &str = "untranslatable_edit";
@@ -120,6 +121,9 @@ impl Recording {
                     && (target.process.as_ref())
                         .is_none_or(|name| *name == context.get_process_plan().name)
             }
+            CorruptionKind::RevertOnSubscribers => {
+                self.history.is_settling && context.find_query(notebook).is_some()
+            }
             _ => self.history.is_settling,
         };
         let is_active = is_active && notebook == target.notebook && !self.history.has_fresh_start;
@@ -134,6 +138,15 @@ impl Recording {
     }
 }
 
+fn is_selected<M: ConvertibleModel>(query: Option<&Query>, item: &M::Item) -> bool {
+    query.is_none_or(|query| {
+        let item = M::convert_item(item.clone());
+        // Notes and rows are converted without the name of their collection.
+        !["", &query.collection].contains(&item.get_collection())
+            || query.matches_value(item.get_string(&query.field))
+    })
+}
+
 impl<E: Engine<Model: ConvertibleModel>> Engine for CorruptingEngine<E> {
     type Model = E::Model;
     type Client = CorruptingClient<E::Client>;
@@ -144,7 +157,9 @@ impl<E: Engine<Model: ConvertibleModel>> Engine for CorruptingEngine<E> {
     }
 
     fn get_contract(&self) -> Contract {
-        self.0.get_contract()
+        let mut contract = self.0.get_contract();
+        contract.survived_faults.insert(FaultKind::Subscription);
+        contract
     }
 
     fn start_client(
@@ -201,7 +216,10 @@ impl<C: Node> Node for CorruptingClient<C> {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
-        self.0.handle_device_event(context, event)
+        match event {
+            DeviceEvent::QueryChanged { .. } => Ok(()),
+            _ => self.0.handle_device_event(context, event),
+        }
     }
 }
 
@@ -233,7 +251,13 @@ impl<M: ConvertibleModel, C: Client<M>> Client<M> for CorruptingClient<C> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
+        let query = context.find_query(notebook);
         let mut ids = self.0.list_items(context, notebook)?;
+        if query.is_some() {
+            let mut state = self.0.read_notebook(context, notebook)?;
+            state.retain(|_, item| is_selected::<M>(query.as_ref(), item));
+            ids.retain(|id| state.contains_key(id));
+        }
         let corrupted_id = self
             .1
             .borrow()
@@ -256,6 +280,8 @@ impl<M: ConvertibleModel, C: Client<M>> Client<M> for CorruptingClient<C> {
         if recording.find_corrupted_item(context, notebook, false) == Some(id) {
             item = recording.corrupt_item::<M>(item);
         }
+        let query = context.find_query(notebook);
+        let item = item.filter(|item| is_selected::<M>(query.as_ref(), item));
         recording
             .history
             .latest_reads
@@ -270,10 +296,26 @@ impl<M: ConvertibleModel, C: Client<M>> Client<M> for CorruptingClient<C> {
     ) -> EngineResult<NotebookState<M>> {
         let mut state = self.0.read_notebook(context, notebook)?;
         let recording = &mut *self.1.borrow_mut();
+        let query = context.find_query(notebook);
+        let is_match = |item: &M::Item| is_selected::<M>(query.as_ref(), item);
         if let Some(id) = recording.find_corrupted_item(context, notebook, true) {
-            let correct_item = state.remove(&id);
-            let item = recording.corrupt_item::<M>(correct_item.clone());
-            if recording.history.is_settling && !recording.history.is_settled {
+            let mut correct_item = state.remove(&id);
+            let mut item = recording.corrupt_item::<M>(correct_item.clone());
+            let kind = recording
+                .corruption
+                .as_ref()
+                .map(|corruption| corruption.kind);
+            // Each other kind changes the whole notebook, whichever part of it this client shows.
+            if matches!(
+                kind,
+                Some(CorruptionKind::Hide | CorruptionKind::RevertOnSubscribers)
+            ) {
+                correct_item = correct_item.filter(is_match);
+                item = item.filter(is_match);
+            }
+            let is_final_read = recording.history.is_settling && !recording.history.is_settled;
+            // Subscribers differ, so the read of one does not replace that of another.
+            if is_final_read && kind != Some(CorruptionKind::RevertOnSubscribers) {
                 recording.corrupted_reads.clear();
             }
             if item != correct_item && !recording.history.is_settled {
@@ -284,6 +326,7 @@ impl<M: ConvertibleModel, C: Client<M>> Client<M> for CorruptingClient<C> {
             }
             state.extend(item.map(|item| (id, item)));
         }
+        state.retain(|_, item| is_match(item));
         Ok(state)
     }
 }

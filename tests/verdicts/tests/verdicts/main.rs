@@ -28,6 +28,8 @@ mod hidden_edits;
 
 mod public_reports;
 
+mod subscriptions;
+
 mod values;
 
 mod view;

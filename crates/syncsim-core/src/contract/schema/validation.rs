@@ -1,7 +1,9 @@
 //! Finds the mistakes in a schema, and in a contract that has one.
 
 use super::{Collection, Field, FieldPolicy, FieldType, SchemaEditKind, SchemaOperation};
-use crate::contract::{ConflictPolicy, ConflictScope, Contract, EditKind, OptionalEditKind};
+use crate::contract::{
+    ConflictPolicy, ConflictScope, Contract, EditKind, FaultKind, OptionalEditKind,
+};
 
 /// The most collections of one schema.
 pub const MAX_COLLECTION_COUNT: usize = 256;
@@ -60,6 +62,10 @@ pub enum SchemaProblem {
     ContractPolicy,
     #[error("the contract has a schema, but the engine's model is `{0}`")]
     OtherModel(&'static str),
+    #[error(
+        "the fault `subscription` needs a register that every version has, but the model `{0}` declares none"
+    )]
+    NoQueriedRegister(&'static str),
     #[error("the engine's model is `schema`, but its contract has none")]
     Missing,
 }
@@ -162,6 +168,24 @@ fn find_policy_conflict(field: &Field, collection: &Collection) -> Option<&'stat
 }
 
 impl Contract {
+    /// Checks that no client declares the fault `subscription`, unless the model has a register to query.
+    pub(crate) fn check_subscription(
+        &self,
+        model_name: &'static str,
+        has_register: bool,
+    ) -> Result<(), SchemaError> {
+        let is_declared = self
+            .client_kinds
+            .iter()
+            .map(|kind| &kind.survived_faults)
+            .chain([&self.survived_faults])
+            .any(|faults| faults.contains(&FaultKind::Subscription));
+        if is_declared && !has_register {
+            return Err(SchemaProblem::NoQueriedRegister(model_name).into());
+        }
+        Ok(())
+    }
+
     /// Checks that the contract agrees with its schema. `uses_schema` tells whether the model,
     /// whose name is `model_name`, takes one.
     pub(crate) fn check_schema(

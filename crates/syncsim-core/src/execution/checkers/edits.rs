@@ -101,6 +101,10 @@ impl Checkers {
             time: replica.time,
             edit_count: self.activity.get_edit_count(),
             discarded_edit_count: membership.discarded_edit_count,
+            query_history_length: self
+                .subscriptions
+                .get_history(client, replica.notebook)
+                .get_length(),
             last_input_at: self.activity.get_last_input_time(client),
             restore_count: self.restores.len() as u32,
             reachable_edit_count: self.activity.count_reachable_edits(replica.process),

@@ -235,7 +235,9 @@ impl Checkers {
         FaultHistory {
             contracts: &self.contracts,
             activity: &self.activity,
+            view_log: &self.view_log,
             memberships: &self.memberships,
+            subscriptions: &self.subscriptions,
             restores: &self.restores,
         }
     }
@@ -247,6 +249,7 @@ impl Checkers {
             activity: &self.activity,
             view_log: &self.view_log,
             memberships: &self.memberships,
+            subscriptions: &self.subscriptions,
             restores: &self.restores,
         }
     }

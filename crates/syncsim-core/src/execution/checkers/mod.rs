@@ -11,6 +11,7 @@ mod membership;
 pub(super) mod meters;
 pub(super) mod oracle;
 mod stall_log;
+mod subscriptions;
 
 use std::rc::Rc;
 
@@ -21,6 +22,7 @@ use self::meters::Meters;
 use self::oracle::classification::BackendRestore;
 use self::oracle::engine_error;
 use self::oracle::sync_status::SyncStatusLog;
+use self::subscriptions::Subscriptions;
 use crate::contract::NodeContracts;
 use crate::id::{ClientId, NodeId};
 use crate::index::ProcessIndex;
@@ -40,6 +42,7 @@ pub(super) struct Checkers {
     ledger: Ledger,
     activity: ActivityLog,
     memberships: Memberships,
+    subscriptions: Subscriptions,
     sync_statuses: SyncStatusLog,
     /// In their order.
     restores: Vec<BackendRestore>,
@@ -70,6 +73,7 @@ impl Checkers {
             ledger: Ledger::default(),
             activity: ActivityLog::new(table.clone()),
             memberships: Memberships::default(),
+            subscriptions: Subscriptions::default(),
             sync_statuses: SyncStatusLog::new(&table),
             restores: Vec::new(),
             delivery_search: DeliverySearch::new(plan, &contracts.shared),
@@ -191,6 +195,26 @@ impl Checkers {
             Observation::AccessLoaded { notebook } => {
                 let client = self.get_client_id(process);
                 (self.memberships).record_start(client, notebook, process, edit_count);
+                self.subscriptions
+                    .record_notification((client, notebook), process, edit_count);
+            }
+            Observation::QueryChanged {
+                notebook,
+                ref query,
+            } => {
+                let client = self.get_client_id(process);
+                let has_started = !self.activity.list_starts(client).is_empty();
+                self.subscriptions.record_change(
+                    (client, notebook),
+                    query.clone(),
+                    has_started,
+                    edit_count,
+                );
+            }
+            Observation::QueryChangeHandled { notebook } => {
+                let member = (self.get_client_id(process), notebook);
+                self.subscriptions
+                    .record_notification(member, process, edit_count);
             }
             Observation::EditQueued(edit) => {
                 if let Some(record) = self.ledger.get_record_mut(edit) {

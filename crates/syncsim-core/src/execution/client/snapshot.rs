@@ -101,7 +101,9 @@ impl<E: Engine> Simulation<'_, E> {
         state: NotebookState<E::Model>,
     ) {
         let world = &mut self.world;
-        let digest = states.insert_state(notebook, world.get_client_id(process), process, state);
+        let client = world.get_client_id(process);
+        let query = world.find_query(process, notebook);
+        let digest = states.insert_state(notebook, client, process, query, state);
         let number = world.processes[process].get_number();
         let hasher = &mut world.tracer.hasher;
         hasher.update(Tag::Digest, number, digest.0 as u64);

@@ -28,18 +28,21 @@ impl<E: Engine> Simulation<'_, E> {
         if rounds.is_empty() {
             return Ok(None);
         }
-        let authors = Vec::from_iter(BTreeSet::from_iter(
-            rounds.iter().flatten().map(|intent| intent.client),
-        ));
+        let mut readers = BTreeSet::from_iter(rounds.iter().flatten().map(|intent| intent.client));
+        // An author need not show an edit that is outside its query.
+        if self.has_subscriptions() {
+            readers.extend(self.plan.clients.iter().map(|client| client.id));
+        }
+        let readers = Vec::from_iter(readers);
         self.resume_idle_system("control_edits");
-        let initial_digests = self.read_digests(&authors)?;
+        let initial_digests = self.read_digests(&readers)?;
         for round in rounds {
             for intent in round {
                 self.repeated_edit = Some(intent);
                 self.repeat_edit()?;
             }
             self.run_until(self.world.now + self.get_settlement_timeout())?;
-            if !self.read_digests(&authors)?.is_subset(&initial_digests) {
+            if !self.read_digests(&readers)?.is_subset(&initial_digests) {
                 return Ok(Some(true));
             }
         }

@@ -147,6 +147,13 @@ impl<E: Engine> Simulation<'_, E> {
         let node = self.world.get_node_id(suspect);
         let (updates, others): (Vec<_>, Vec<_>) = (self.list_repeatable_edits())
             .filter(|(_, intent)| [NodeId::Backend, intent.client.into()].contains(&node))
+            // An update of a subscriber may become a creation, which that author need not show.
+            .filter(|(_, intent)| {
+                !self
+                    .world
+                    .queries
+                    .contains_key(&(intent.client, intent.notebook))
+            })
             .map(|(id, intent)| (id, intent.clone()))
             .partition(|(_, intent)| intent.kind.get_properties().field.is_some());
         if let Some((_, intent)) = updates.last() {

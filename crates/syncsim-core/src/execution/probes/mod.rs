@@ -219,9 +219,11 @@ impl<E: Engine> Simulation<'_, E> {
             let peer_notebooks = self.list_accessible_notebooks(peer);
             is_old(peer) == is_old(overload.process)
                 && find_kind(peer) == find_kind(overload.process)
-                && notebooks
-                    .iter()
-                    .all(|notebook| peer_notebooks.contains(notebook))
+                && notebooks.iter().all(|&notebook| {
+                    peer_notebooks.contains(&notebook)
+                        && world.find_query(peer, notebook)
+                            == world.find_query(overload.process, notebook)
+                })
         };
         let is_active = |&process| {
             (self.checkers.meters.timers).has_similar_activity(overload, process, world.now)

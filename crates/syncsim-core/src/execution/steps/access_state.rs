@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::engine::AccessChange;
 use crate::id::{ClientId, NotebookId};
 use crate::index::ProcessIndex;
+use crate::model::QueriedRegister;
 use crate::time::VirtualTime;
 
 #[derive(Default)]
@@ -23,9 +24,18 @@ pub(crate) struct AccessState {
     pub(in crate::execution) notification_times: BTreeMap<(ClientId, NotebookId), VirtualTime>,
     /// The changes that an `Input::AccessChanged` refers to.
     pub(super) delivered_changes: Vec<AccessChange>,
+    /// `None` unless the plan has a `Subscribe` step, and the model a register.
+    pub(in crate::execution) queried_register: Option<QueriedRegister>,
 }
 
 impl AccessState {
+    pub(in crate::execution) fn new(queried_register: Option<QueriedRegister>) -> Self {
+        Self {
+            queried_register,
+            ..Self::default()
+        }
+    }
+
     /// Returns false if the engine of `process` knows that it is no member of `notebook`.
     #[inline]
     pub(in crate::execution) fn is_accessible(

@@ -220,6 +220,14 @@ impl Environment for StepEnvironment<'_> {
         self.world.read_only_members.insert((client, notebook));
     }
 
+    fn change_query(&mut self, notebook: NotebookId, prefixes: Option<&[String]>) -> bool {
+        let register = self.access.queried_register.as_ref();
+        let register = register.expect("`run_plan` refuses a query without a register");
+        let query = prefixes.map(|prefixes| register.create_query(prefixes).into());
+        self.world
+            .change_query(self.get_process(), notebook, query, self.cause)
+    }
+
     fn enable_proxy(&mut self) {
         self.world.proxy.is_enabled = true;
     }

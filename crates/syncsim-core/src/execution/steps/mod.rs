@@ -3,6 +3,7 @@
 mod access;
 pub(super) mod access_state;
 mod environment;
+mod subscription;
 
 use self::access_state::AccessState;
 use self::environment::StepEnvironment;

@@ -78,7 +78,7 @@ impl<I> Fields<I> {
         self.collection.fields.iter().zip(&self.states)
     }
 
-    fn find_parent(&self) -> Option<(&Field, &ParentHistory)> {
+    pub(super) fn find_parent(&self) -> Option<(&Field, &ParentHistory)> {
         self.list_states().find_map(|(field, state)| match state {
             FieldState::Parent(history) => Some((field, history)),
             _ => None,

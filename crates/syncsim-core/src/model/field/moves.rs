@@ -185,6 +185,7 @@ impl<'a, I: Record> Moves<'a, I> {
                 // Otherwise the author may have read no parent only because it lacked this one.
                 let is_parent_visible = parent == ancestor
                     || (!self.history.has_partial_cache
+                        && !self.is_made_by_subscriber(edit, report)
                         && report.has_same_process(write.edit, edit));
                 if self.was_undone(id, index, edit, report, depth)
                     || (is_parent_visible && self.was_seen_undone(id, index, edit, report, depth))
@@ -199,6 +200,16 @@ impl<'a, I: Record> Moves<'a, I> {
             }
         }
         false
+    }
+
+    /// Returns true if the author of `edit` may lack items that exist.
+    fn is_made_by_subscriber(&self, edit: EditId, report: &Report<'_>) -> bool {
+        let author = report.find_author(edit);
+        author.is_some_and(|client| {
+            self.history
+                .subscribers
+                .contains(&(client, report.notebook))
+        })
     }
 
     /// Returns true if an effective move that the author of `edit` knew superseded the move of

@@ -206,6 +206,7 @@ mod tests {
             reachable_edit_count: 2,
             received_edit_count: 2,
             discarded_edit_count: 0,
+            query_history_length: 0,
             restore_count: 0,
             last_input_at: VirtualTime(0),
         };

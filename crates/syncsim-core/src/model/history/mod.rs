@@ -44,7 +44,7 @@ use super::Difference;
 use super::item_table::ItemTable;
 use crate::contract::schema::Collection;
 use crate::contract::{Check, Contract, OptionalEditKind};
-use crate::id::{EditId, ItemId, NotebookId};
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::plan::Plan;
 use crate::result::{Coverage, Violation};
@@ -58,6 +58,10 @@ pub(super) struct History<F: FieldHistory> {
     recreates_items: bool,
     /// Whether a client may list an item that it has not loaded.
     pub has_partial_cache: bool,
+    /// Each client with each notebook in which it has a query at some time. An item that it lacks may exist.
+    pub subscribers: BTreeSet<(ClientId, NotebookId)>,
+    /// Whether `subscribers` has the author of the edit that is being prepared.
+    pub is_author_subscriber: bool,
     items: ItemTable<ItemHistory<F>>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// The items of each notebook that an edit has deleted, in that order.
@@ -86,6 +90,8 @@ impl<F: FieldHistory> History<F> {
                 .edit_kinds
                 .contains(&OptionalEditKind::RecreateItem.into()),
             has_partial_cache: contract.partial_cache,
+            subscribers: plan.list_subscribers(),
+            is_author_subscriber: false,
             items: ItemTable::default(),
             notebook_items: BTreeMap::new(),
             deleted_items: BTreeMap::new(),

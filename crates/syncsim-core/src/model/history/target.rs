@@ -55,7 +55,7 @@ impl<F: FieldHistory> History<F> {
                 }
                 history.record_read(edit, item);
             }
-            (Some(history), None) if !self.has_partial_cache => {
+            (Some(history), None) if !self.has_partial_cache && !self.is_author_subscriber => {
                 if let Some(existence) = &mut history.existence {
                     existence.record_read(edit, &false);
                 }
@@ -98,7 +98,8 @@ impl<F: FieldHistory> History<F> {
         is_recreation: bool,
         reader: &mut dyn StateReader<M>,
     ) -> EngineResult<Option<ItemId>> {
-        if is_recreation && !self.recreates_items {
+        // A subscriber may lack an item that exists, even one that it has just created again.
+        if self.is_author_subscriber || (is_recreation && !self.recreates_items) {
             return Ok(None);
         }
         let deleted_items = self

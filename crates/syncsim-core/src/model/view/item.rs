@@ -41,6 +41,9 @@ pub(crate) struct ItemCells {
     pub cells: Vec<Cell>,
     /// Every edit of the item, in execution order.
     pub edits: Vec<Origin>,
+    /// Each write of the queried register, with as much of its value as a prefix can match. It is empty
+    /// if no query can exclude the item.
+    pub queried_writes: Vec<(Origin, String)>,
     /// The ledger index of the first edit after which any field may go back to an older value: a
     /// deletion, or a conflict under a policy that keeps or drops whole versions.
     pub first_conflict_index: Option<u32>,
@@ -67,6 +70,7 @@ impl ItemCells {
             collection,
             cells: Vec::new(),
             edits: Vec::new(),
+            queried_writes: Vec::new(),
             first_conflict_index: None,
             versions: BTreeSet::new(),
             last_version: None,

@@ -22,10 +22,13 @@ use super::field::view::{FieldCells, create_field_cells};
 use super::history::hash_value;
 use super::item_table::ItemTable;
 use super::operation::Operation;
+use super::queried_register::QueriedRegister;
 use super::{Model, NotebookState};
 use crate::contract::schema::Collection;
+use crate::engine::Query;
 use crate::id::{ItemId, NotebookId};
 use crate::ledger::{EditRecord, Ledger};
+use crate::plan::MAX_PREFIX_BYTES;
 
 /// Of the lists that an edit reads, only those of a notebook with at most this many items are
 /// checked, so that the cost of an edit does not grow with its notebook.
@@ -48,11 +51,16 @@ pub struct ViewSchema<M: Model> {
     pub(super) find_cycle: FindCycle<M>,
     /// Returns true if `read_cells` is too slow to run before every edit.
     pub(super) is_large: fn(&Collection, &M::Item) -> bool,
+    /// Returns `None` unless a client of the plan has a query.
+    pub(super) find_queried_register: fn(&M) -> Option<&QueriedRegister>,
+    /// Returns what a query selects of the agreed state, given the state that its client shows.
+    pub(crate) select_subset: SelectSubset<M>,
 }
 
 type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
 type RecordEdit<I> = fn(&mut ItemCells, &mut [FieldCells], &Operation, Option<&I>);
 type FindCycle<M> = fn(&[Rc<Collection>], &NotebookState<M>) -> Option<Vec<ItemId>>;
+type SelectSubset<M> = fn(&M, &Query, &NotebookState<M>, &NotebookState<M>) -> NotebookState<M>;
 type ReadCells<I> = fn(
     &ItemCells,
     &[FieldCells],
@@ -85,6 +93,8 @@ pub(crate) struct ViewLog {
     /// The name in messages of an item that no edit created.
     pub item_noun: &'static str,
     collections: Vec<Rc<Collection>>,
+    /// `None` unless a client of the plan has a query.
+    pub queried_register: Option<QueriedRegister>,
     /// By `ItemCells::layout_index`, the cells of each field and the number of header cells.
     layouts: Vec<(Vec<FieldCells>, usize)>,
     pub items: ItemTable<ItemCells>,
@@ -117,6 +127,8 @@ impl ViewLog {
             collections: M::VIEW_SCHEMA.map_or(Vec::new(), |schema| {
                 (schema.get_collections)(model).to_vec()
             }),
+            queried_register: M::VIEW_SCHEMA
+                .and_then(|schema| (schema.find_queried_register)(model).cloned()),
             ..Self::default()
         }
     }
@@ -206,6 +218,12 @@ impl ViewLog {
         let item = self.items.get_mut(id).expect("the item has been inserted");
         self.edited_items.push(id);
         item.begin_edit(record, index);
+        if let Some(register) = &self.queried_register
+            && let Some(value) = register.find_written_value(operation)
+        {
+            let start = value.chars().take(MAX_PREFIX_BYTES).collect();
+            item.queried_writes.push((item.get_origin(), start));
+        }
         let field_cells = &mut self.layouts[item.layout_index].0;
         (schema.record_edit)(item, field_cells, operation, seen);
         if policy.keeps_whole_versions() {

@@ -23,6 +23,8 @@ pub(crate) struct Reader {
     /// The number of those that were made before the latest revocation of the reader. It may have
     /// discarded them, and may be downloading them again.
     pub discarded_edit_count: u32,
+    /// The length of the history of the client's queries in the notebook. It is 0 if it has had none.
+    pub query_history_length: u32,
     /// The number of restores of the backend before the read.
     pub restore_count: u32,
     /// The time of the latest start, message or change of access on the reader's device.

@@ -11,6 +11,7 @@ use super::field::Fields;
 use super::history::{Applicability, History, format_value};
 use super::kind_table::KindTable;
 use super::operation::Operation;
+use super::queried_register::{QueriedRegister, select_prefix};
 use super::record::Record;
 use super::schema::edit::Change;
 use super::{Model, StateReader};
@@ -24,6 +25,7 @@ use crate::plan::EditIntent;
 pub(super) struct EditBuilder<'a, I: Record, M: Model<Item = I>> {
     pub history: &'a mut History<Fields<I>>,
     pub kinds: &'a KindTable,
+    pub queried_register: Option<&'a QueriedRegister>,
     pub edit: EditId,
     pub intent: &'a EditIntent,
     pub reader: &'a mut dyn StateReader<M>,
@@ -149,11 +151,8 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
     /// author with that version gets no value for it.
     fn find_initial_value(&self, collection: &Collection, register: &Field) -> Option<String> {
         if !self.kinds.is_added_field(&collection.name, &register.name) {
-            return Some(format_value(
-                &register.name,
-                self.edit,
-                self.intent.non_ascii,
-            ));
+            let value = format_value(&register.name, self.edit, self.intent.non_ascii);
+            return Some(self.add_prefix(register, self.intent.selector, value));
         }
         let write = SchemaEditKind {
             operation: SchemaOperation::Set,
@@ -161,6 +160,19 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             field: Some(&register.name),
         };
         self.reader.has_edit_kind(&write.into()).then(String::new)
+    }
+
+    fn is_queried(&self, field: &Field) -> bool {
+        self.queried_register
+            .is_some_and(|register| register.is_field(field))
+    }
+
+    /// Gives `value` a prefix if queries apply to `field`. That moves its item into and out of subsets.
+    fn add_prefix(&self, field: &Field, selector: u32, mut value: String) -> String {
+        if self.is_queried(field) {
+            value.insert_str(0, select_prefix(selector));
+        }
+        value
     }
 
     /// Returns the creation of `id`, and the new item.

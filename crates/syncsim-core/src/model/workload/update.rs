@@ -9,6 +9,7 @@ use crate::model::Model;
 use crate::model::field::atom::{Alphabet, find_next_boundary, find_previous_boundary};
 use crate::model::field::set::SHARED_TAG;
 use crate::model::history::{format_value, select_repeated_value};
+use crate::model::queried_register::remove_prefix;
 use crate::model::record::Record;
 use crate::model::schema::edit::Change;
 use crate::model::text_offset::TextOffset;
@@ -30,9 +31,13 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let non_ascii = self.intent.non_ascii;
         let change = match operation {
             SchemaOperation::Set => {
-                let seen_value = slot.seen.read_string(slot.field);
+                let mut seen_value = slot.seen.read_string(slot.field);
+                if self.is_queried(slot.field) {
+                    seen_value = remove_prefix(seen_value);
+                }
                 let value = select_repeated_value(slot.id, seen_value, slot.selector)
                     .unwrap_or_else(|| format_value(&slot.field.name, edit, non_ascii));
+                let value = self.add_prefix(slot.field, slot.selector, value);
                 Some(self.write_register(slot, value))
             }
             SchemaOperation::ChangeSet => Some(self.change_set(slot)),

@@ -98,6 +98,10 @@ pub trait Environment {
     /// Makes the client a read-only member of `notebook`. Call it before the execution starts.
     fn withhold_write_access(&mut self, notebook: NotebookId);
 
+    /// Subscribes the client to the items of `notebook` with one of `prefixes`, or for `None` to all. Returns
+    /// false if it has that query.
+    fn change_query(&mut self, notebook: NotebookId, prefixes: Option<&[String]>) -> bool;
+
     /// Makes the proxy follow all connections, which it must do from their first byte.
     fn enable_proxy(&mut self);
 

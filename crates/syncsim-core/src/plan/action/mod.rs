@@ -18,6 +18,7 @@ mod values;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::access::subscribe::VALUE_PREFIXES;
 pub use self::backend::service_crash::ServiceFailure;
 pub use self::device::background::BackgroundTime;
 pub use self::device::tab::TabChange;
@@ -99,6 +100,7 @@ define_actions! {
     ReadOnlyMember(ReadOnlyMember in access::read_only_member),
     Background(Background in device::background),
     LaunchInBackground(LaunchInBackground in device::background),
+    Subscribe(Subscribe in access::subscribe),
 }
 
 impl Action {

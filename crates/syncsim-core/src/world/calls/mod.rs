@@ -16,7 +16,7 @@ use super::process::handler::Choice;
 use super::process::timers::Timer;
 use super::scheduler::pending::{Effect, Input};
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId, SyncStatus, TimerId};
+use crate::engine::{CloseReason, ConnectionId, Query, SyncStatus, TimerId};
 use crate::id::{ClientId, EditId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::observation::Observation;
@@ -39,6 +39,16 @@ impl WorldContext<'_> {
 
     pub fn list_read_only_members(&self) -> Vec<(ClientId, NotebookId)> {
         self.world.read_only_members.iter().copied().collect()
+    }
+
+    pub fn find_query(&self, notebook: NotebookId) -> Option<Query> {
+        let NodeId::Client(client) = self.get_node_id() else {
+            return None;
+        };
+        self.world
+            .queries
+            .get(&(client, notebook))
+            .map(|query| Query::clone(query))
     }
 
     pub fn get_process_plan(&self) -> &ProcessPlan {

@@ -159,7 +159,7 @@ impl World {
     }
 
     /// Queues `input` before all but the leading device events, because an eviction must stay first.
-    fn queue_early_input(&mut self, process: ProcessIndex, input: Input, cause: Cause) {
+    pub(super) fn queue_early_input(&mut self, process: ProcessIndex, input: Input, cause: Cause) {
         let inbox = &mut self.processes[process].inbox;
         let is_device_input = |entry: &&(Input, Cause)| matches!(entry.0, Input::Device { .. });
         let index = inbox.iter().take_while(is_device_input).count();

@@ -8,6 +8,7 @@ mod background;
 pub(crate) mod clock;
 pub(crate) mod events;
 mod eviction;
+mod subscription;
 mod suspension;
 mod versions;
 

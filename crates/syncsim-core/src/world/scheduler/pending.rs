@@ -3,6 +3,7 @@
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, FileId, SyncScope, TimerId};
 use crate::id::EditId;
+use crate::id::NotebookId;
 use crate::index::ProcessIndex;
 use crate::random::RandomKey;
 use crate::world::network::payloads::PayloadId;
@@ -179,6 +180,7 @@ pub(crate) enum DeviceInput {
     WallClockChanged,
     /// The state is read at the delivery, which is skipped if the process knows it.
     AppStateChanged,
+    QueryChanged(NotebookId),
 }
 
 /// What happens to a read or an edit that waits.

@@ -1,17 +1,20 @@
 //! Generates histories on three replicas, and candidates for their final state.
 
+use std::collections::BTreeMap;
+
 use syncsim_core::contract::{
     ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind, OptionalEditKind,
 };
-use syncsim_core::id::{ItemId, NotebookId};
+use syncsim_core::id::{ClientId, ItemId, NotebookId};
 use syncsim_core::index::ProcessIndex;
 use syncsim_core::ledger::Requirement;
 use syncsim_core::model::schema::*;
+use syncsim_core::plan::action::{Action, Subscribe, VALUE_PREFIXES};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualTime;
 
 use super::history::*;
-use crate::harness::{Harness, create_intent};
+use crate::harness::{Harness, NOTEBOOK, create_intent};
 
 pub const COLLECTION: &str = "card";
 const MAX_EDIT_COUNT: usize = 7;
@@ -78,17 +81,50 @@ fn draw_kind(field: &Field, deletes_items: bool, random: &mut RandomSource) -> E
     })
 }
 
+/// Gives one or two clients a query with two of the three prefixes.
+pub fn draw_subscribers(random: &mut RandomSource) -> BTreeMap<ClientId, Vec<String>> {
+    let client_count = 1 + random.draw_index(2) as u32;
+    let draw_query = |client| {
+        let mut prefixes = Vec::from(VALUE_PREFIXES.map(String::from));
+        prefixes.remove(random.draw_index(prefixes.len()));
+        (ClientId(client), prefixes)
+    };
+    (0..client_count).map(draw_query).collect()
+}
+
+/// Returns the final states of correct subscribers. The second shows no parent that it lacks.
+pub fn compute_correct_subsets(history: &History, prefixes: &Vec<String>) -> [State; 2] {
+    let accepted = history.select_edits(|event| event.record.rejected_at.is_none());
+    let subset = compute_replica_state(history, accepted, Some(prefixes));
+    let mut without_unknown_parents = subset.clone();
+    if let FieldType::Reference(_) = history.field.field_type {
+        for item in without_unknown_parents.values_mut() {
+            let parent = find_parent(item).filter(|parent| subset.contains_key(parent));
+            item.set_field(FIELD, parent.into());
+        }
+    }
+    [subset, without_unknown_parents]
+}
+
 /// Returns a history, and the production checker that has recorded it.
 pub fn generate_history(
     field: &Field,
     policy: ConflictPolicy,
+    subscribers: BTreeMap<ClientId, Vec<String>>,
     random: &mut RandomSource,
 ) -> (History, Harness<SchemaModel>) {
     let fields = [Field::new(TITLE, FieldType::Register), field.clone()];
     let schema = Schema::new([Collection::new(COLLECTION, fields).with_policy(policy)]).unwrap();
     let mut contract = Contract::from_schema(schema);
     (contract.edit_kinds).extend(OptionalEditKind::NOTEBOOK_KINDS.map(Into::into));
-    let mut harness = Harness::<SchemaModel>::with_contract(&contract, &[]);
+    let actions = subscribers.iter().map(|(&client, prefixes)| {
+        Action::Subscribe(Subscribe {
+            client,
+            notebook: NOTEBOOK,
+            prefixes: Some(prefixes.clone()),
+        })
+    });
+    let mut harness = Harness::<SchemaModel>::with_actions(&contract, actions);
     let creation = EditKind::Custom(format!("create({COLLECTION})"));
     // The registers of item 2 repeat their values. Edits of another notebook take the lower IDs.
     let first_id = 2 * random.draw_index(2) as u32;
@@ -101,6 +137,7 @@ pub fn generate_history(
         field: field.clone(),
         policy,
         events: Vec::new(),
+        subscribers,
     };
     let item_count = match field.field_type {
         FieldType::Reference(_) => 2 + random.draw_index(2),
@@ -115,7 +152,8 @@ pub fn generate_history(
             1 => received[random.draw_index(CLIENT_COUNT)] | EditSet::from(edit > 0),
             _ => select_earlier_edits(edit),
         };
-        let seen = compute_replica_state(&history, received[client]);
+        let prefixes = history.subscribers.get(&ClientId(client as u32));
+        let seen = compute_replica_state(&history, received[client], prefixes);
         let target = first_id + random.draw_index(item_count) as u32;
         let kind = match seen.get(&ItemId(target)) {
             _ if edit < item_count => creation.clone(),
@@ -190,8 +228,13 @@ fn complete_event(
     }
 }
 
-/// Returns what a correct replica shows after it has received `edits`.
-fn compute_replica_state(history: &History, edits: EditSet) -> State {
+/// Returns what a correct replica shows after it has received `edits`. With `prefixes`, it has only the
+/// items that match them, and sees only the cycles among those.
+fn compute_replica_state(
+    history: &History,
+    edits: EditSet,
+    prefixes: Option<&Vec<String>>,
+) -> State {
     let mut order = Vec::from_iter(list_edits(edits));
     if history.uses_wall_clock() && history.policy.scope != ConflictScope::ServerWins {
         order.retain(|&edit| {
@@ -211,7 +254,8 @@ fn compute_replica_state(history: &History, edits: EditSet) -> State {
                 || !list_edits(edits & select_earlier_edits(edit)).any(loses_to)
         });
     }
-    let stored = replay_edits(history, &order, false);
+    let mut stored = replay_edits(history, &order, false);
+    stored.retain(|_, item| prefixes.is_none_or(|prefixes| has_prefix(item, prefixes)));
     let mut state = stored.clone();
     if let FieldType::Reference(_) = history.field.field_type {
         for (&id, item) in &mut state {
@@ -303,7 +347,7 @@ fn merge_update(history: &History, event: &Event, result: &Item, item: &mut Item
 /// Returns distinct states: replays that lose, repeat or reorder edits, and mutations of those.
 pub fn generate_candidates(history: &History, random: &mut RandomSource) -> Vec<State> {
     let accepted = history.select_edits(|event| event.record.rejected_at.is_none());
-    let mut candidates = vec![compute_replica_state(history, accepted)];
+    let mut candidates = vec![compute_replica_state(history, accepted, None)];
     for _ in 0..CANDIDATE_DRAW_COUNT {
         let toggled =
             (1 << random.draw_index(2 * history.events.len())) & history.select_edits(|_| true);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::contract::{ConflictPolicy, RegisterPolicy};
-use syncsim_core::id::ItemId;
+use syncsim_core::id::{ClientId, ItemId};
 use syncsim_core::ledger::{EditRecord, Requirement};
 use syncsim_core::model::schema::{Change, Edit, Field, FieldType, Item};
 
@@ -120,10 +120,21 @@ pub fn list_elements(field: &Field, item: &Item) -> Vec<String> {
     }
 }
 
+pub fn find_parent(item: &Item) -> Option<ItemId> {
+    item.get_number(FIELD).map(|id| ItemId(id as u32))
+}
+
+pub fn has_prefix(item: &Item, prefixes: &[String]) -> bool {
+    let title = item.get_string(TITLE);
+    prefixes.iter().any(|prefix| title.starts_with(prefix))
+}
+
 pub struct History {
     pub field: Field,
     pub policy: ConflictPolicy,
     pub events: Vec<Event>,
+    /// The clients that have a query, with its prefixes for the title.
+    pub subscribers: BTreeMap<ClientId, Vec<String>>,
 }
 
 impl History {
@@ -135,6 +146,12 @@ impl History {
 
     pub fn select_by_requirement(&self, requirement: Requirement) -> EditSet {
         self.select_edits(|event| event.record.requirement == requirement)
+    }
+
+    /// Returns true if the author of `edit` may lack an item that exists.
+    pub fn is_made_by_subscriber(&self, edit: usize) -> bool {
+        self.subscribers
+            .contains_key(&self.events[edit].record.client)
     }
 
     pub fn uses_wall_clock(&self) -> bool {

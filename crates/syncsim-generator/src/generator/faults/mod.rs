@@ -17,6 +17,7 @@ mod proxy;
 mod restore;
 mod service_crash;
 mod storage_error;
+mod subscription;
 mod suspension;
 mod tab;
 mod upgrade;
@@ -86,6 +87,7 @@ register_faults! {
     StaleResponse => proxy::STALE_RESPONSE,
     AlteredResponse => proxy::ALTERED_RESPONSE,
     DelayedWriteLoss => storage_error::DELAYED_WRITE_LOSS,
+    Subscription => subscription::SUBSCRIPTION,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

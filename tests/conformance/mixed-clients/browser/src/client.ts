@@ -31,7 +31,10 @@ async function postUntilAnswered(path: string, body: unknown, timeout: number): 
   }
 }
 
-export function startClient(node: ClientNode<"defect">): RowClient {
+export function startClient(
+  node: ClientNode<"defect">,
+  isSelected: (notebook: number, columns: Record<string, string>) => boolean = () => true,
+): RowClient {
   const { storage } = node;
   const pendingEdits = new Set<number>();
   let requestPush = () => {};
@@ -57,7 +60,7 @@ export function startClient(node: ClientNode<"defect">): RowClient {
       else if (change.kind === "delete_row") rows.delete(row);
       else if (name !== undefined) Object.assign(rows.get(row) ?? {}, { [name]: value });
     }
-    return rows;
+    return new Map([...rows].filter(([, columns]) => isSelected(notebook, columns)));
   }
 
   async function pushForever(): Promise<void> {

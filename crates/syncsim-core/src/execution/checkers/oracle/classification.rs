@@ -7,7 +7,9 @@ use crate::contract::{NodeContracts, RestorePolicy};
 use crate::excuse::{Excuse, ExcuseReason};
 use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
+use crate::execution::checkers::subscriptions::Subscriptions;
 use crate::ledger::{EditRecord, Requirement};
+use crate::model::view::ViewLog;
 use crate::result::Coverage;
 use crate::time::VirtualTime;
 
@@ -36,7 +38,9 @@ impl BackendRestore {
 pub(crate) struct FaultHistory<'a> {
     pub contracts: &'a NodeContracts,
     pub activity: &'a ActivityLog,
+    pub view_log: &'a ViewLog,
     pub memberships: &'a Memberships,
+    pub subscriptions: &'a Subscriptions,
     pub restores: &'a [BackendRestore],
 }
 
@@ -138,7 +142,17 @@ impl FaultHistory<'_> {
         restore.may_lose_edit(index, record)
             && (self.may_author_reset(record)
                 || self.find_author_loss(record).is_some()
-                || self.memberships.find_excuse(index, record).is_some())
+                || self.memberships.find_excuse(index, record).is_some()
+                || self.may_author_drop_item(index, record))
+    }
+
+    /// Returns true if the item of the edit may have left the subset of its author.
+    fn may_author_drop_item(self, index: u32, record: &EditRecord) -> bool {
+        let queries = self
+            .subscriptions
+            .get_history(record.client, record.notebook);
+        let item = self.view_log.edited_items.get(index as usize);
+        item.is_some_and(|&id| queries.may_drop_item(&self.view_log.items[id], |_| true))
     }
 
     /// Excuses the edits that `restore` may have destroyed.

@@ -1,9 +1,8 @@
 //! Explains how two states of a notebook differ.
 
-use super::digest::Variant;
 use crate::id::{ClientId, NotebookId};
 use crate::ledger::Ledger;
-use crate::model::Model;
+use crate::model::{Model, NotebookState};
 use crate::result::Violation;
 
 const MAX_LISTED_CLIENT_COUNT: usize = 5;
@@ -26,23 +25,19 @@ pub(super) fn describe_clients(clients: &[ClientId]) -> String {
     }
 }
 
-/// Names the first item that differs in the message, and adds its witness and diff. Each variant has a label.
+/// Names the first item that differs in the message, and adds its witness and diff. Each state has a label.
 pub(super) fn attach_difference<M: Model>(
     violation: &mut Violation,
     model: &M,
     ledger: &Ledger,
     notebook: NotebookId,
-    [(first, first_label), (second, second_label)]: [(&Variant<M>, &str); 2],
+    [(first, first_label), (second, second_label)]: [(&NotebookState<M>, &str); 2],
 ) {
     violation.witness.notebook = Some(notebook);
-    let only_in_second = second
-        .state
-        .keys()
-        .filter(|item| !first.state.contains_key(item));
+    let only_in_second = second.keys().filter(|item| !first.contains_key(item));
     let changed = first
-        .state
         .iter()
-        .filter(|(item, value)| second.state.get(item) != Some(value));
+        .filter(|(item, value)| second.get(item) != Some(value));
     let differing_items: Vec<_> = changed
         .map(|(item, _)| item)
         .chain(only_in_second)
@@ -52,8 +47,7 @@ pub(super) fn attach_difference<M: Model>(
         return;
     };
     violation.message += &format!("; the first difference is in {item}");
-    let difference =
-        model.describe_difference(item, first.state.get(&item), second.state.get(&item));
+    let difference = model.describe_difference(item, first.get(&item), second.get(&item));
     (violation.witness.item, violation.witness.edit) = (Some(item), difference.edit);
     let record = difference.edit.and_then(|edit| ledger.get_record(edit));
     violation

@@ -15,7 +15,8 @@ pub(crate) enum StartKind {
     New,
 }
 
-/// Checks that every client in `recovered` shows the state on which all agreed in `settled`.
+/// Checks that every client in `recovered` shows the state on which all agreed in `settled`, or the
+/// part of it that its query selects.
 pub(crate) fn check_clients<M: Model>(
     model: &M,
     ledger: &Ledger,
@@ -24,10 +25,13 @@ pub(crate) fn check_clients<M: Model>(
     start_kind: StartKind,
     has_backend_lost_power: bool,
 ) -> Result<(), Box<Violation>> {
-    let differing = recovered
-        .list_variants()
-        .filter(|(notebook, variant)| settled.variants[notebook][0].digest != variant.digest);
-    let Some((notebook, variant)) = differing.min_by_key(|(_, variant)| variant.clients[0]) else {
+    let differing = recovered.list_variants().filter_map(|(notebook, variant)| {
+        let expected = variant.derive_expected_state(model, settled.get_agreed_state(notebook));
+        (*expected != variant.state).then_some((notebook, variant, expected))
+    });
+    let Some((notebook, variant, expected)) =
+        differing.min_by_key(|(_, variant, _)| variant.clients[0])
+    else {
         return Ok(());
     };
     let client = variant.clients[0];
@@ -46,13 +50,17 @@ pub(crate) fn check_clients<M: Model>(
     );
     let mut violation = Violation::new(Oracle::Recovery, kind, message);
     violation.witness.clients.push(client);
-    let agreed = &settled.variants[&notebook][0];
+    if let Some(query) = &variant.query {
+        violation
+            .details
+            .push(format!("the query of {client}: {query}"));
+    }
     attach_difference(
         &mut violation,
         model,
         ledger,
         notebook,
-        [(agreed, "as agreed"), (variant, &label)],
+        [(&expected, "as agreed"), (&variant.state, &label)],
     );
     violation.add_hint(&explain_check(start_kind, has_backend_lost_power));
     Err(violation)

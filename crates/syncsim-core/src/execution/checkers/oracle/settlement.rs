@@ -51,7 +51,10 @@ pub(crate) fn check_unchanged<M: Model>(
                 model,
                 ledger,
                 notebook,
-                [(previous, "at the timeout"), (variant, "later")],
+                [
+                    (&previous.state, "at the timeout"),
+                    (&variant.state, "later"),
+                ],
             );
             return Err(violation);
         }

@@ -85,6 +85,7 @@ impl ItemRules<'_> {
                 }
                 _ if self.history.policy.deletion != DeletionPolicy::DeleteWins => Read::Nothing,
                 (_, Some(Some(_))) => Read::Value(true),
+                (_, Some(None)) if self.history.is_made_by_subscriber(edit) => Read::Nothing,
                 (_, Some(None)) => Read::Blank(false),
                 (_, None) => Read::Nothing,
             }

@@ -8,6 +8,7 @@ mod existence;
 mod list_order;
 mod parents;
 mod register;
+mod subset;
 mod versions;
 
 use syncsim_core::contract::{ConflictScope, DeletionPolicy};
@@ -16,6 +17,7 @@ use syncsim_core::ledger::Requirement;
 use syncsim_core::model::schema::{Change, FieldType, Item, Value};
 
 use self::register::{Read, Unit, select_winners};
+pub use self::subset::allows_subset;
 use super::history::*;
 
 pub fn allows_state(history: &History, state: &State) -> bool {

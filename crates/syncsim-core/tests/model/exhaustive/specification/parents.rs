@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use syncsim_core::contract::ConflictScope;
 use syncsim_core::id::ItemId;
-use syncsim_core::model::schema::{FieldType, Item};
+use syncsim_core::model::schema::FieldType;
 
 use super::ItemRules;
 use super::existence::Observation;
@@ -15,10 +15,6 @@ pub struct Tree<'a> {
     history: &'a History,
     /// Empty unless the field is a reference.
     items: BTreeMap<ItemId, (&'a ItemRules<'a>, Unit<Option<ItemId>>)>,
-}
-
-fn find_parent(item: &Item) -> Option<ItemId> {
-    item.get_number(FIELD).map(|id| ItemId(id as u32))
 }
 
 impl<'a> Tree<'a> {
@@ -187,7 +183,8 @@ impl<'a> Tree<'a> {
             .is_some_and(|item| find_parent(item).is_none())
             && contains_edit(unit.known[reader] & rules.required, edit)
             && (parent == self.history.events[reader].edit.item
-                || self.history.has_same_process(edit, reader))
+                || (self.history.has_same_process(edit, reader)
+                    && !self.history.is_made_by_subscriber(reader)))
             && [edit, reader]
                 .into_iter()
                 .all(|since| rules.exists_since(since) && self.items[&parent].0.exists_since(since))

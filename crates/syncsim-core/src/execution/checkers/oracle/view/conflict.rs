@@ -36,7 +36,7 @@ impl ReadContext<'_> {
             || (later_writes.clone()).any(|write| write.value == Value::PRESENT);
         // An engine may apply a deletion field by field.
         let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
-        let may_have_arrived = later_writes.any(|write| self.may_have_arrived(write));
+        let may_have_arrived = later_writes.any(|write| self.may_have_arrived(write.origin));
         ((may_return || is_removal) && may_have_arrived && !self.shows_settled_recreation(write))
             .then_some(ExcuseReason::Deletion)
     }
@@ -103,15 +103,15 @@ impl ReadContext<'_> {
                 write.value == Value::PRESENT || self.find_loss(write.origin).is_some()
             });
         let may_have_arrived = (later_writes.iter())
-            .any(|write| write.value == Value::ABSENT && self.may_have_arrived(write));
+            .any(|write| write.value == Value::ABSENT && self.may_have_arrived(write.origin));
         ((may_return || value == Value::ABSENT) && may_have_arrived)
             .then_some(ExcuseReason::Deletion)
     }
 
-    /// Returns true if the data of `write` can have reached the reader.
-    fn may_have_arrived(&self, write: &Write) -> bool {
+    /// Returns true if the data of `edit` can have reached the reader.
+    pub(super) fn may_have_arrived(&self, edit: Origin) -> bool {
         let edit_count = (self.reader.reachable_edit_count).min(self.reader.received_edit_count);
-        write.origin.client == self.reader.client || write.origin.index < edit_count
+        edit.client == self.reader.client || edit.index < edit_count
     }
 
     /// Returns the deletions and re-creations of the item that the reader has not rejected.
@@ -251,7 +251,10 @@ impl ReadContext<'_> {
     /// its read: it had read that addition before, or had made it and had to show it.
     fn has_seen_all_additions(&self, cell: &Cell, write_index: usize) -> bool {
         let removal = self.get_record(&cell.writes[write_index]);
-        if cell.kind != CellKind::Tag || self.evidence.get_contract(removal.client).partial_cache {
+        if cell.kind != CellKind::Tag
+            || self.evidence.get_contract(removal.client).partial_cache
+            || self.may_author_drop_item(cell.writes[write_index].origin, self.item)
+        {
             return false;
         }
         let is_ancestor = cell.list_ancestors(0, write_index);
@@ -350,12 +353,14 @@ impl ReadContext<'_> {
             return false;
         };
         let cells = &self.evidence.view_log.items[parent];
-        // A partial cache may have dropped the parent, on the reader or on the author.
+        // A partial cache or a subscriber may have dropped the parent, on the reader or on the author.
         self.contract.partial_cache
             || self
                 .evidence
                 .get_contract(write.origin.client)
                 .partial_cache
+            || self.may_be_outside_subset(cells)
+            || self.may_author_drop_item(write.origin, cells)
             || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
             || self.find_loss(cells.edits[0]).is_some()
             || !(self.is_expected(parent, PRESENCE_CELL) || self.shows_item(cells))

@@ -11,6 +11,7 @@ mod invalid_read;
 mod own_edits;
 mod report;
 mod resync;
+mod subscription;
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ use crate::contract::{Check, Contract, NodeContracts};
 use crate::excuse::ExcuseReason;
 use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
+use crate::execution::checkers::subscriptions::Subscriptions;
 use crate::id::{ClientId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger, Requirement};
@@ -62,6 +64,7 @@ pub(crate) struct Evidence<'a> {
     pub activity: &'a ActivityLog,
     pub view_log: &'a ViewLog,
     pub memberships: &'a Memberships,
+    pub subscriptions: &'a Subscriptions,
     pub restores: &'a [BackendRestore],
 }
 
@@ -190,11 +193,11 @@ fn check_log(
                 is_optimistic: *is_optimistic,
                 replica_excuse,
             };
-            if contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
+            if values[PRESENCE_CELL] == Value::PRESENT {
+                context.check_subscribed_item()?;
+            } else if let Some(reason) = context.find_omission_excuse() {
                 if context.is_expected(id, PRESENCE_CELL) && !item.has_conflict(reader.edit_count) {
-                    *excused_counts
-                        .entry(ExcuseReason::PartialCache)
-                        .or_default() += 1;
+                    *excused_counts.entry(reason).or_default() += 1;
                 }
                 continue;
             }

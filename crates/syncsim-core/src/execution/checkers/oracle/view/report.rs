@@ -138,6 +138,17 @@ fn describe_write(item: &ItemCells, cell: &Cell, write: &Write) -> String {
 }
 
 impl ReadContext<'_> {
+    pub(super) fn report_unsubscribed_item(&self) -> Box<Violation> {
+        create_violation(
+            self.evidence,
+            &self.reader,
+            self.id,
+            "item_outside_subscription",
+            "another client created it, and it has never had a value that matches a query of this client",
+            &[self.item.edits[0].edit],
+        )
+    }
+
     pub(super) fn report_unmet_expectation(
         &self,
         check: Check,
