@@ -66,6 +66,9 @@ Each row is one campaign of the debug programs, with one execution of each seed.
 
 One of the 114 plans has more than 12 steps. Its crash follows a compaction of the backend, which takes that many edits.
 
+**The corrupting wrapper** applies the query after each corruption, and has a sixth corruption that only subscribers show. In the plans with a query among the seeds 40000 to 40599, for notes, rows and a schema,
+2,492 of 2,754 corruptions were reported, the specification allowed 262, and no forbidden one passed.
+
 **Cost without the fault.** The release programs before and after the change ran 20,000 `quick` and 600 `release` seeds of the reference engine, alternately and four times each, on an idle machine. Their executions took
 113.4 s of CPU time (109.2 to 114.7) and 111.4 s (108.9 to 119.8). No difference shows in that noise. All 20,600 trace hashes are equal.
 
