@@ -24,8 +24,10 @@ def send_request() -> None:
     start_time = time.monotonic()
     connection.sendall(bytes(1000))
     report = [count_queued_bytes(connection)]
+    epoll = select.epoll()
+    epoll.register(connection, select.EPOLLOUT)
     while not select.select([connection], [], [], 0)[0]:
-        select.select([], [connection], [])
+        epoll.poll()
     # The response ends the delay of the poll, which has grown to seconds.
     report += [count_queued_bytes(connection), int(time.monotonic() - start_time)]
     os.write(
