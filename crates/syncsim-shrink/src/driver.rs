@@ -9,6 +9,7 @@ use crate::executor::CandidateExecutor;
 use crate::options::ShrinkOptions;
 use crate::passes;
 use crate::prediction::predict_candidates;
+use crate::sample_cache::SampleCache;
 use crate::search::{FailingPlan, Origin, Request, Search, Stopped};
 use crate::state::{Execution, ShrinkState, hash_plan};
 use crate::verification::{Mismatch, verify_results};
@@ -49,6 +50,7 @@ impl<X: CandidateExecutor> Driver<'_, X> {
             failing_plan: Rc::new(failing_plan),
             plan_hash,
             options,
+            samples: SampleCache::default(),
         })?;
         let mut results = [None, None];
         for result in &mut results {

@@ -8,6 +8,7 @@ mod passes;
 mod prediction;
 mod recording;
 mod reduction;
+mod sample_cache;
 mod search;
 mod sizes;
 mod state;

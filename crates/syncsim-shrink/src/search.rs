@@ -14,7 +14,8 @@ use syncsim_runner::failure::variants::depends_on_event_limit;
 use super::candidate::{has_permitted_edit, respects_client_kinds, sort_edit_ids};
 use super::options::{EngineHost, ShrinkOptions};
 use super::recording::{ExecutedEdit, Recording};
-use super::state::{Execution, Symptom, hash_plan};
+use super::sample_cache::{Candidate, SampleCache, SampleKey};
+use super::state::{Execution, Symptom, hash_plan, hash_value};
 
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
@@ -102,12 +103,15 @@ pub(super) struct Origin {
     pub failing_plan: Rc<FailingPlan>,
     pub plan_hash: u128,
     pub options: ShrinkOptions,
+    pub samples: SampleCache,
 }
 
 pub(super) struct Search<'a, 'e> {
     execute: &'a mut Execute<'e>,
     pub contract: &'a Contract,
     host: EngineHost,
+    samples: &'a SampleCache,
+    is_prediction: bool,
     best: Rc<FailingPlan>,
     /// The last plan before a pass added steps, unless the best plan has become as small again.
     smaller_plan: Option<Rc<FailingPlan>>,
@@ -150,6 +154,8 @@ impl<'a, 'e> Search<'a, 'e> {
             execute,
             contract: &origin.contract,
             host: origin.options.host,
+            samples: &origin.samples,
+            is_prediction: !known_attempts.is_empty(),
             best: origin.failing_plan.clone(),
             smaller_plan: None,
             tried_plans: BTreeSet::from([origin.plan_hash]),
@@ -269,10 +275,44 @@ impl<'a, 'e> Search<'a, 'e> {
         &mut self,
         create_plan: impl FnOnce(&Self) -> Option<Plan>,
     ) -> SearchResult<bool> {
+        self.try_candidate(|search| search.prepare_candidate(create_plan(search)?))
+    }
+
+    /// Like [`Search::try_plan`]. The plan must be a function of `step_count`, the latest random key,
+    /// the next step ID, and the best plan with its symptom, whose [`Search::hash_best`] is `best_hash`.
+    pub fn try_sample(
+        &mut self,
+        best_hash: u128,
+        step_count: usize,
+        create_plan: impl FnOnce(&Self) -> Option<Plan>,
+    ) -> SearchResult<bool> {
+        let key = SampleKey {
+            best_hash,
+            random_key: self.random_key,
+            step_count,
+            next_step_id: self.next_step_id,
+        };
+        self.try_candidate(|search| {
+            let derive_sample = || search.prepare_candidate(create_plan(search)?);
+            search
+                .samples
+                .get_sample(key, search.is_prediction, derive_sample)
+        })
+    }
+
+    /// A prediction's best plan may equal the search's, and have another witness.
+    pub fn hash_best(&self) -> u128 {
+        hash_value(&(&self.best.plan, &self.best.symptom))
+    }
+
+    fn try_candidate(
+        &mut self,
+        derive_candidate: impl FnOnce(&Self) -> Candidate,
+    ) -> SearchResult<bool> {
         let attempt = match self.known_attempts.next() {
             Some(attempt) => attempt.clone(),
             None => {
-                let attempt = self.make_attempt(create_plan(self));
+                let attempt = self.make_attempt(derive_candidate(self));
                 self.attempts.push(attempt.clone());
                 attempt
             }
@@ -288,24 +328,24 @@ impl<'a, 'e> Search<'a, 'e> {
         Ok(true)
     }
 
-    fn make_attempt(&mut self, mut candidate: Option<Plan>) -> Attempt {
-        if let Some(candidate) = &mut candidate {
-            candidate.steps.sort_by_key(|step| step.at);
-            sort_edit_ids(candidate);
-        }
+    fn prepare_candidate(&self, mut plan: Plan) -> Candidate {
+        plan.steps.sort_by_key(|step| step.at);
+        sort_edit_ids(&mut plan);
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
-        let (plan_hash, candidate) = candidate
-            .filter(|plan| has_permitted_edit(plan) && plan.validate().is_ok())
-            .filter(|plan| respects_client_kinds(plan, self.contract))
-            .map(|plan| (hash_plan(&plan), plan))
-            .filter(|(hash, _)| !self.tried_plans.contains(hash))
-            .unzip();
-        let candidate = candidate.zip(plan_hash);
+        let is_valid = has_permitted_edit(&plan)
+            && plan.validate().is_ok()
+            && respects_client_kinds(&plan, self.contract);
+        is_valid.then(|| (hash_plan(&plan), plan))
+    }
+
+    fn make_attempt(&mut self, candidate: Candidate) -> Attempt {
+        let candidate = candidate.filter(|(hash, _)| !self.tried_plans.contains(hash));
+        let plan_hash = candidate.as_ref().map(|(hash, _)| *hash);
         self.near_miss = NearMiss::default();
         Attempt {
             plan_hash,
             accepted_plan: candidate
-                .map_or(Ok(None), |(plan, hash)| self.judge_candidate(plan, hash)),
+                .map_or(Ok(None), |(hash, plan)| self.judge_candidate(plan, hash)),
             near_miss: self.near_miss,
             remaining_work: self.remaining_work,
             execution_count: self.execution_count,

@@ -18,7 +18,11 @@ const MAX_EVENT_COUNT: u64 = 1 << 48;
 
 /// Identifies a plan within one release.
 pub fn hash_plan(plan: &Plan) -> u128 {
-    xxh3_128(&postcard::to_stdvec(plan).expect("a plan has a postcard encoding"))
+    hash_value(plan)
+}
+
+pub(crate) fn hash_value(value: &impl Serialize) -> u128 {
+    xxh3_128(&postcard::to_stdvec(value).expect("a search's values have a postcard encoding"))
 }
 
 /// What the search uses of a violation.

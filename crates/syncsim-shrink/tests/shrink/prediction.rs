@@ -87,7 +87,7 @@ proptest! {
 fn samples_are_predicted_although_their_events_differ_and_they_fail_in_another_way() {
     let plan = create_edit_sequence(60, 1);
     let ids = Vec::from_iter(1..=60);
-    let mut executor = PrefetchingExecutor::new(128, |plan: &Plan| {
+    let judge_plan = |plan: &Plan| {
         let kind = if has_steps(plan, &ids) {
             "kind"
         } else {
@@ -96,8 +96,11 @@ fn samples_are_predicted_although_their_events_differ_and_they_fail_in_another_w
         let mut result = create_result(Some((Oracle::Model, kind)));
         result.event_count = 10_000 + plan.barrier.0 % 9_973;
         Ok(Some(result))
-    });
-    expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+    };
+    let mut executor = PrefetchingExecutor::new(128, judge_plan);
+    let shrunk = expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+    // The outcome has the sum of all candidates' events, so it shows any other sample.
+    assert_eq!(shrunk, expect_shrunk(run_shrinker(&plan, judge_plan)));
     let count = executor.candidate_count;
     assert!(count > 1_500, "{count}");
     assert!(

@@ -126,7 +126,8 @@ impl QueueBackend for SpreadingBackend {
         for _ in 0..self.0.count_remote_jobs(&state) {
             remote_count += state.compute_batch_length(remote_count);
         }
-        let total_count = local_counts.total_count + remote_count;
+        // A search predicts again once half of its candidates are used. The helpers must not run dry before.
+        let total_count = local_counts.total_count + 2 * remote_count;
         JobCounts {
             total_count,
             idle_count: total_count
@@ -307,7 +308,8 @@ impl SharedState {
         end = deadline.map_or(end, |deadline| deadline.min(end));
         let mut batch = remote.batch.lock().expect("no holder panics");
         // This core would be idle meanwhile, so it takes a candidate that has found no helper.
-        if !batch.wait_until(now) && deadline.is_none() {
+        let is_imminent = remote.sent_at + batch_duration <= now + candidate_duration / 2;
+        if !batch.wait_until(now) && !is_imminent && deadline.is_none() {
             self.run_waiting_candidate();
         }
         batch.wait_until(end);

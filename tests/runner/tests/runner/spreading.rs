@@ -140,7 +140,7 @@ impl Fixture {
             candidate.steps.drain(100 * index..100 * index + 50);
             candidate
         };
-        wait_until(|| queue.count_jobs().total_count == 1 + CANDIDATE_COUNT);
+        wait_until(|| queue.count_jobs().total_count > CANDIDATE_COUNT);
         Self {
             queue,
             executor,

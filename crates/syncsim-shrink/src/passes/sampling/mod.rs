@@ -47,6 +47,7 @@ fn try_samples(search: &mut Search<'_, '_>, max_count: usize) -> SearchResult {
         .filter(|&size| size >= MIN_SAMPLE_STEP_COUNT)
         .map(|size| (0, size))
         .collect();
+    let best_hash = search.hash_best();
     let mut near_misses = NearMisses::default();
     let mut skipped_count = 0;
     for _ in 0..max_count {
@@ -61,7 +62,9 @@ fn try_samples(search: &mut Search<'_, '_>, max_count: usize) -> SearchResult {
             (plan.steps.len() < step_count).then_some(plan)
         };
         let previous_work = search.get_remaining_work();
-        if search.try_plan(create_sample)? || near_misses.try_near_miss(search, create_sample)? {
+        if search.try_sample(best_hash, *size, create_sample)?
+            || near_misses.try_near_miss(search, create_sample)?
+        {
             break;
         }
         *work += search.estimate_work(*size);
