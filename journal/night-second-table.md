@@ -3,3 +3,41 @@
 **Question.** With triage on the workers, does the reference engine's red `release` night on 1,000 workers take at most 1.5 times its limit plus 20 s, and 2 times plus 20 s with the
 gate? What limits it: the leader, the client, the start or the tail? Do the loss of 30% of the workers and the leader, or 50 teams, change a conclusion or the time? One machine cannot
 show that, because 32 cores never saturate the leader or the client.
+
+**Method.** 1,000 single-job workers with 3,800 MiB, each pinned to one core with its own cache, on 125 VMs of 8 cores; three store nodes of 4 cores; a client of 2 cores; a round trip of 2 ms. The VMs have other
+tenants, their processors differ, and their traffic passes through tunnels that use their cores. The figures are the product's own timeline, and the kernel's counters for the leader and the client. Each is one run.
+
+    syncsim campaign submit --engine reference --scenario release --first-seed 9000000 --seed-count 50000 \
+        --engine-option bug=backend_ack_before_write,compaction_deletes_snapshot,read_error_overwrites \
+        --engine-option protocol_change=longer_backoff --known-failures known --baseline accepted
+    syncsim campaign export ID --wait
+
+`accepted` is a campaign of 300 seeds from 7000000 without the protocol change, and `known` has the files of its five problems. So the commit is harmless, but changes most traces.
+
+## First measurement, at ea134324
+
+16,563 seeds failed, and W was 0.106 s. The target with the gate is 41 s.
+
+| | No fault | 304 workers lose power at 16 s, and the leader is killed at 22 s |
+| --- | --- | --- |
+| **Wall time**; with the export and the analysis | **150 s**; 159 s | **172 s**; 177 s |
+| Limit | 10.6 s on 999 cores | 13.9 s on 730 cores |
+| First task: half, 90%, last core | 1.3, 1.8, 3.3 s | 0.04, 0.05, 0.1 s (the build was cached) |
+| Last execution | 16, 17, 18 s | 14, 14, 18 s |
+| Last shrink | 21, 22, 61 s | 17, 24, 64 s |
+| Last judgement | 32, 47, 150 s | 37, 54, 172 s |
+| Up to the 90%: computing, sending, on disk | 63%, 1%, 0% | 70%, 3%, 0% |
+| Waiting | 36%: 24% for a task, 5% for the store, 4% for a processor, 3% for a build | 27%: 17% for a task, 1% for a leader |
+| CPU time for each failure: shrink, gate, baseline | 2.2, 6.0, 2.6 W | The same, and 5 minutes lost in all |
+| The leader | 2 cores; 30 to 44 MB/s, and 65 to 100 MB/s for 35 s of the tail | |
+| The client | 18 CPU s, 486 MiB | 18 CPU s, 430 MiB |
+
+The shrunk plans, the problems with their statuses and counts, and the gate's tally were equal in both runs. The median plan has 4 steps, and 5 have more than 36.
+
+**Why the last ones were last: more work, on one core.** At 51 s, 99.6% of the failures were judged. The remaining 100 s belonged to 72 thorough judgements, of which the last used 62 CPU seconds, or 600 W, on its own
+worker while 900 others were idle. The five last shrinks took 27 to 45 s in the same way. The client, which set the end before, no longer matters: 2cd748d4 needed about 510 s, 7.5 cores and 17 GiB for a
+similar night against the *same* build ([first table](night-first-table.md)).
+
+**The harmless commit gave 9 regressions** and so exit status 1, besides 3,027 seeds to review. A rehearsal of 1,000 seeds had given none, so only the full size showed it.
+
+**Wrong guess.** We expected the leader to limit 17,000 conclusions and the spread candidates. It had half of its cores left and held no election.
