@@ -22,7 +22,8 @@ The target is that no seed's triage lasts longer than 15 executions of a seed, o
 - **0.4 s instead of a few executions.** A worker does not know the time of the seed's execution, and three of a real stack would waste a minute of idle workers.
 - **Batches** of about 40 ms, of which the first are shorter. A plan is runs of the seed's steps with time shifts; in the test, that is under a tenth of the compressed plan. Plans of up to 256 steps are sent
   without a base, and a batch with over 2,048 other steps stays on its worker.
-- **The leader** admits 32 MB and 4,000 tasks a second, and lowers each search's share as that budget runs out. Those limits are tested, but a leader was not measured at them.
+- **The leader** admits 12 MB and 4,000 tasks a second, and lowers each search's share as that budget runs out. The first budget, 32 MB, ignored its other traffic of about 33 MB a second:
+  at full size it sent 65 to 100 MB a second during the tail. The new budget was not measured there. A plan whose edit targets are pinned differs from the seed's in many steps, which each batch repeats.
 - **Provenance.** A saved state lists its machines too. Before, a shrink that continued on another worker did not record the first.
 
 ## The prediction was the first limit

@@ -2,11 +2,12 @@
 
 use tokio::time::Instant;
 
-/// The leader sends each input and output once, so this is also what it sends for them.
-const BYTES_PER_SECOND: f64 = 32e6;
+/// The leader sends each input and output once. It may send 50 MB a second, of which the verdicts and
+/// the triage of 1,000 workers take about 33 (journal/spreading-searches.md).
+const BYTES_PER_SECOND: f64 = 12e6;
 const CAPACITY_BYTES: f64 = BYTES_PER_SECOND / 4.0;
 /// What a task counts as besides its payloads. That limits the leader to 4,000 of them a second.
-const TASK_BYTES: usize = 8_000;
+const TASK_BYTES: usize = 3_000;
 
 pub(super) struct SpeculationBudget {
     /// It is negative after outputs that exceeded it.
@@ -47,7 +48,7 @@ mod tests {
 
     #[test]
     fn admitted_tasks_stay_within_the_rates_of_bytes_and_of_tasks() {
-        for (size_bytes, expected_counts) in [(0, 39_000..42_000), (60_000, 2_400..2_600)] {
+        for (size_bytes, expected_counts) in [(0, 39_000..42_000), (60_000, 950..1_050)] {
             let start = Instant::now();
             let mut budget = SpeculationBudget::new(start);
             let mut task_count = 0;
