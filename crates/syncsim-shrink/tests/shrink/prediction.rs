@@ -118,7 +118,7 @@ fn improbable_candidates_are_not_derived_for_a_fast_engine() {
     expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
     let count = executor.candidate_count;
     assert!(
-        executor.predicted_count < 4 * count,
+        executor.predicted_count < 2 * count,
         "{} for {count}",
         executor.predicted_count
     );
