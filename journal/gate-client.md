@@ -44,6 +44,19 @@ at most 13 executions of a shrunk plan for each of 64 to 400 samples of each sta
 
 Each status has its own evidence and thread. Before, the passing neighbors of regressions changed how the known failures were clustered.
 
+## Measurements
+
+`run --farm` with 50,000 `quick` seeds of four bugs, on one machine: 28 job slots, and the client pinned to two other cores. The *tail* is the command's wall time less the campaign's `total_seconds`.
+The first two rows are three alternating runs each.
+
+| Program | Failures | Tail | Client's CPU time | Peak memory |
+| --- | --- | --- | --- | --- |
+| de744317, no gate | 16,430 | 7.1 to 7.6 s | 11.7 to 12.4 s | 242 MiB |
+| f5b42473, no gate | 16,430 | 3.2 to 3.6 s | 14.0 to 16.0 s | 368 to 371 MiB |
+| f5b42473, with the gate and itself as the baseline | 16,248 | 4.6 s | 16.0 s in 92 s | 420 MiB |
+
+The last row is one run. Two more had not ended after about 130 s, with the machine partly idle, and the cause is not known. The changes were not measured one by one.
+
 ## The patched copy
 
 | Option | Verdict |
@@ -51,7 +64,8 @@ Each status has its own evidence and thread. Before, the passing neighbors of re
 | Patch the user's tree and revert it | Rejected. A killed command leaves the fix in the sources, and the next night tests it. |
 | Copy only the project directory | Rejected. Path dependencies, workspace roots and hoisted packages are outside it. |
 | Link everything except the patched files | Rejected. Cargo and npm would write lock files and packages through the links, and Node resolves a link to the unpatched tree. |
-| Copy the checkout, and link only what surrounds it | Chosen. |
+| Copy the checkout, and link what surrounds it | Built first, and wrong. `make` with `../build` wrote the fixed program into the user's directory, and the next plain `run` passed. |
+| Copy the checkout, and nothing else | Chosen. A project with a path dependency outside its checkout cannot use a patch. |
 
 The copy has a fixed path, because debug information holds it: in a temporary directory each command would get another fixed build, and so another gate.
 The library `diffy` parses and applies the diff, so neither `git` nor `patch` must be installed. It has no fuzz, which suits a patch whose effect decides an exit status.

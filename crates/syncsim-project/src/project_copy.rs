@@ -47,7 +47,6 @@ impl ProjectCopy {
         let map_path = |path: &Path| tree.join(path.strip_prefix("/").unwrap_or(path));
         delete_sources(&tree)?;
         copy_sources(source_root, &copies_directory.canonicalize()?, &map_path)?;
-        link_surroundings(source_root, &map_path)?;
         Ok(Self {
             root: map_path(source_root),
             project_directory: map_path(&project_directory),
@@ -123,29 +122,16 @@ fn copy_sources(
                 fs::create_dir_all(&destination)?;
             }
         } else if entry.file_type().is_symlink() {
-            let target = fs::read_link(source)?;
-            if target.starts_with(root) {
-                symlink(map_path(&target), &destination)?;
-            } else {
-                symlink(target, &destination)?;
+            // A build could write through a link that leaves the copy, and so put the fix into the user's artifacts.
+            match source.canonicalize() {
+                Ok(target) if target.starts_with(root) => symlink(map_path(&target), &destination)?,
+                Ok(target) if target.is_file() => _ = fs::copy(target, &destination)?,
+                _ => {}
             }
         } else if entry.file_type().is_file() {
             fs::copy(source, &destination)?;
             // With the original time, Cargo compiles only what has changed.
             File::open(&destination)?.set_modified(entry.metadata()?.modified()?)?;
-        }
-    }
-    Ok(())
-}
-
-/// Links the siblings of `root` and of its ancestors, so that a relative path that leaves the checkout still resolves.
-fn link_surroundings(root: &Path, map_path: &impl Fn(&Path) -> PathBuf) -> io::Result<()> {
-    for ancestor in root.ancestors().skip(1) {
-        for entry in fs::read_dir(ancestor).into_iter().flatten().flatten() {
-            let link = map_path(&entry.path());
-            if link.symlink_metadata().is_err() {
-                symlink(entry.path(), link)?;
-            }
         }
     }
     Ok(())

@@ -91,10 +91,8 @@ fn later_patch_starts_from_the_current_sources() {
     let names = ["new.sh", "old.txt", "src/main.txt", "src/moved.txt"];
     let list_existing = |copy: ProjectCopy| names.map(|it| read_copied_file(&copy, it).is_some());
     let copy = fixture.apply_patch(&patch).unwrap();
-    assert_eq!(
-        read_copied_file(&copy, "../../library/main.txt").unwrap(),
-        SOURCE
-    );
+    // Nothing outside the checkout is reachable, so no build can write there.
+    assert_eq!(read_copied_file(&copy, "../../library/main.txt"), None);
     assert_eq!(list_existing(copy), [true, false, false, true]);
     let copy = fixture.apply_patch(&format!("--- a/src/main.txt\n+++ b/src/main.txt\n{HUNK}"));
     assert_eq!(list_existing(copy.unwrap()), [false, true, true, false]);
@@ -114,7 +112,7 @@ fn unusable_patch_is_refused_with_its_cause() {
             "update the patch",
         ),
         (format_patch("../../library/main.txt"), "outside"),
-        (format_patch("linked/main.txt"), "outside"),
+        (format_patch("linked/main.txt"), "no file"),
     ] {
         let error = fixture.apply_patch(&patch).err().unwrap();
         assert!(error.contains(expected), "{error}");
