@@ -189,7 +189,7 @@ async fn load_current_summary(
         }
     };
     let saved_digest = results.summary.known_failures.as_ref().map(|it| &it.digest);
-    let digest = gate.map(|gate| Gate::compute_summary_digest(&gate.spec));
+    let digest = gate.map(Gate::compute_summary_digest);
     let is_gate_current = saved_digest == digest.as_ref()
         && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete);
     let file_error = results.check_derived_files().err();

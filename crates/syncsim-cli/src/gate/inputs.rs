@@ -97,9 +97,9 @@ impl Gate {
         Ok(Some(gate))
     }
 
-    /// Returns the `digest` in the summary of a gate with `spec`.
-    pub fn compute_summary_digest(spec: &GateSpec) -> String {
-        compute_digest(spec).to_string()
+    /// Returns the `digest` in the summary of this gate.
+    pub fn compute_summary_digest(&self) -> String {
+        compute_digest(&self.spec).to_string()
     }
 
     /// Returns the reason why no farm can take this gate.

@@ -9,7 +9,7 @@ use syncsim_report::problem::{KnownFailureFile, KnownFailures};
 use syncsim_report::text::escape_control_characters;
 use syncsim_triage::{FileChecks, GateInputs};
 
-use super::inputs::Gate;
+use super::progress_file::compute_digest;
 use crate::terminal::print_diagnostic;
 
 /// The errors of later seeds are only counted.
@@ -35,7 +35,7 @@ impl GateResult {
     ) -> Self {
         let mut result = Self {
             known_failures: KnownFailures {
-                digest: Gate::compute_summary_digest(spec),
+                digest: compute_digest(spec).to_string(),
                 files: Vec::new(),
                 baseline: spec.baseline.as_ref().map(|key| key.digest.to_string()),
                 fixed_build: spec.fixed_build.as_ref().map(|key| key.digest.to_string()),
