@@ -72,3 +72,16 @@ as in Kotlin's inline functions. `-Xbatch` makes it likelier, because a thread m
 | Drop `-Xbatch` | It would only make the hang rarer. |
 | `-XX:+PrintTieredEvents` with the output hidden | It reads the clock at the right points, but hides the VM's warnings too. |
 | **Trap the prologue of `InterpreterRuntime::frequency_counter_overflow`** | Chosen. The interpreter calls it after a fixed number of iterations, so the switch is deterministic. It needs the symbols of `libjvm.so`, which Debian's JDK 17 and conda-forge's JDK 25 have. |
+
+With the trap, the template passes seeds 8000 to 8499 of `quick`, each executed twice, in 125 CPU minutes. They include both seeds that hung, although the trap changes every schedule.
+
+## Four kinds of client in one campaign
+
+Kotlin (`weight = 3`, `max_count = 50`), Swift, React Native and browser clients ran against one Go server, on four workers with `--jobs 1 --memory 4096` and the default limit of an execution.
+The workers were processes of one loaded machine, without a cgroup. The Kotlin, Swift and browser clients poll every 30 s; the React Native client is its template's, changed to that server's JSON.
+Every seed passed, with two equal executions. Seed 0 of 200 clients had 50 JVMs, 50 Swift, 48 React Native and 52 browser clients.
+
+| Scenario | Seeds | CPU seconds an execution | Peak MiB |
+| --- | --- | --- | --- |
+| `release` with 200 clients | 0, 1 | 98, 79 | 2,418, 1,885 |
+| `release` | 0 to 3 | 16, 54, 32, 22 | 225, 747, 349, 255 |
