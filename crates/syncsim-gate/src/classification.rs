@@ -158,6 +158,39 @@ pub(crate) fn search_baseline(
     Ok(BaselineEvidence::Undecided(UndecidedReason::ExactTiming))
 }
 
+/// Withdraws `Absent` if `plan` with scaled times fails with `violation` only on the baseline, or often on both builds. A longer
+/// timer gives a known bug a new range of durations, in which all close variants fail only on the current build.
+pub(crate) fn confirm_absence(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+    evidence: BaselineEvidence,
+) -> Result<BaselineEvidence, GateError> {
+    if evidence != BaselineEvidence::Absent || has_same_history(executor, plan)? {
+        return Ok(evidence);
+    }
+    let mut counts = VariantCounts::default();
+    let fails_only_on_baseline =
+        |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
+            counts.add_variant(executor, variant, (BuildRole::Baseline, result), violation)?;
+            Ok(counts.baseline_count > 0)
+        };
+    let mut search = VariantSearch::with_scaled_times(plan);
+    let variant = search.find_variant(
+        executor,
+        BuildRole::Baseline,
+        violation,
+        fails_only_on_baseline,
+    )?;
+    Ok(match variant {
+        Some(_) => MOVED_TRIGGER,
+        None if counts.shared_count > MAX_SHARED_FAILURE_COUNT => {
+            BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
+        }
+        None => evidence,
+    })
+}
+
 /// Returns true if the protocol is unchanged, and other timings of `plan` fail only on the current build too.
 pub(crate) fn is_plain_regression(
     executor: &mut dyn PlanExecutor,

@@ -3,7 +3,7 @@
 use syncsim_runner::failure::ShrunkFailure;
 
 use crate::classification::{
-    BaselineEvidence, has_protocol_changed, is_plain_regression, search_baseline,
+    BaselineEvidence, confirm_absence, has_protocol_changed, is_plain_regression, search_baseline,
 };
 use crate::crash_samples::CrashRecorder;
 use crate::execution::{
@@ -26,8 +26,12 @@ pub fn is_regression(
                 && !has_protocol_changed(executor, plan)?
         }
         Comparison::OtherFailure | Comparison::NoFailure => {
-            is_plain_regression(executor, plan, violation)?
-                || search_baseline(executor, plan, violation)? == BaselineEvidence::Absent
+            let evidence = if is_plain_regression(executor, plan, violation)? {
+                BaselineEvidence::Absent
+            } else {
+                search_baseline(executor, plan, violation)?
+            };
+            confirm_absence(executor, plan, violation, evidence)? == BaselineEvidence::Absent
         }
     })
 }

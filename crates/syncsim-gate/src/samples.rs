@@ -16,6 +16,8 @@ pub const SAMPLE_COUNT: u32 = 8;
 pub const MAX_SAMPLE_KEY_COUNT: usize = 4;
 /// Only remainders find a bug that fails just one of a few dozen seeds. So these get more samples than a difference.
 const KNOWN_KEY_COUNT: u64 = 4;
+/// Larger sets of fault kinds share one key. A night has hundreds of them, each with a few plans that need an exact timing.
+const MAX_KEY_FAULT_KIND_COUNT: usize = 2;
 
 /// Which plan of a failure the baseline does not fail alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +37,14 @@ pub(crate) fn create_known_key(seed: Seed) -> SampleKey {
 
 pub(crate) fn create_difference_key(failure: &ShrunkFailure, plan: DifferingPlan) -> SampleKey {
     let signature = failure.get_signature();
-    let faults = Vec::from_iter(signature.fault_kinds).join(" ");
+    // The faults of a plan that fails on both builds are those of a known bug, and tell no difference from another.
+    let has_own_key =
+        plan == DifferingPlan::Shrunk && signature.fault_kinds.len() <= MAX_KEY_FAULT_KIND_COUNT;
+    let faults = if has_own_key {
+        Vec::from_iter(signature.fault_kinds).join(" ")
+    } else {
+        "*".to_owned()
+    };
     let (oracle, kind) = (signature.oracle, signature.kind);
     create_key(&format!(
         "difference {}\n{faults}\n{oracle}\n{kind}",

@@ -103,12 +103,13 @@ impl CandidateExecutor for Candidates<'_> {
     }
 }
 
-/// Shrinks `plan`, which fails on `build` with `result`.
+/// Shrinks `plan`, which fails on `build` with `result`, for at most `budget` events.
 pub(crate) fn shrink_failure(
     executor: &mut dyn PlanExecutor,
     build: BuildRole,
     plan: &Plan,
     result: &ExecutionResult,
+    budget: u64,
 ) -> Result<ShrunkFailure, GateError> {
     run_shrinker(
         &mut Candidates {
@@ -116,7 +117,7 @@ pub(crate) fn shrink_failure(
             build,
             absent_on_baseline: None,
             is_allowed: &|_| true,
-            remaining_work: u64::MAX,
+            remaining_work: budget,
         },
         plan,
         ShrinkState::from_original_result(plan, result),
@@ -138,11 +139,7 @@ pub(crate) fn shrink_difference(
         is_allowed: &|_| true,
         remaining_work: budget,
     };
-    let mut failure = run_shrinker(&mut candidates, plan, ShrinkState::default())?;
-    if candidates.remaining_work == 0 {
-        failure.status = ShrinkStatus::Partial;
-    }
-    Ok(failure)
+    run_shrinker(&mut candidates, plan, ShrinkState::default())
 }
 
 /// Shrinks `plan`, which crashes with `violation`, among the plans that crash at the same call site and with none of
@@ -182,7 +179,12 @@ fn run_shrinker(
         ..ShrinkOptions::default()
     };
     match resume_shrink(candidates, plan, options, state)? {
-        ShrinkOutcome::Shrunk(failure) => Ok(*failure),
+        ShrinkOutcome::Shrunk(mut failure) => {
+            if candidates.remaining_work == 0 {
+                failure.status = ShrinkStatus::Partial;
+            }
+            Ok(*failure)
+        }
         ShrinkOutcome::Nondeterministic { message } => Err(GateError::Nondeterministic(message)),
     }
 }

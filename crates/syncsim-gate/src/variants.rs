@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use syncsim_core::id::NodeId;
+use syncsim_core::id::{NodeId, Seed};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
@@ -28,6 +28,8 @@ const MAX_CRASH_TIME_COUNT: usize = 4;
 const VARIED_TIMED_VARIANT_COUNT: u64 = 128;
 /// This many of a plan's closest variants precede the random changes of those with timed crashes.
 const FIRST_VARIANT_COUNT: usize = 64;
+const MIN_SCALE_PERCENT: u64 = 50;
+const MAX_SCALE_PERCENT: u64 = 150;
 
 pub(crate) struct VariantSearch<'a> {
     plan: &'a Plan,
@@ -61,6 +63,15 @@ impl<'a> VariantSearch<'a> {
     pub fn with_random_variants(plan: &'a Plan, count: usize) -> Self {
         let variants = list_random_variants(plan).filter(|variant| is_variant(variant, plan));
         Self::from_variants(plan, variants.take(count))
+    }
+
+    /// Has variants whose durations change too. A bug that needs a fault to outlast a timer moves with the timer's period.
+    pub fn with_scaled_times(plan: &'a Plan) -> Self {
+        let key = RandomKey::from_seed(plan.seed).derive_named("scaled variants");
+        let variants = (0..RANDOM_VARIANT_COUNT)
+            .map(move |index| create_scaled_variant(plan, key.derive(index)))
+            .filter(|variant| is_variant(variant, plan));
+        Self::from_variants(plan, variants)
     }
 
     /// Has random variants of whatever `latest_plan` holds when a batch starts. `key` selects the changes.
@@ -160,6 +171,44 @@ impl<'a> VariantSearch<'a> {
         }
         Ok(None)
     }
+}
+
+/// Scales the gaps and durations of `plan`, all alike or each by itself. Half of the variants have other latencies too.
+fn create_scaled_variant(plan: &Plan, key: RandomKey) -> Plan {
+    let mut draw_index = 0;
+    let mut draw_below = |bound: u64| {
+        draw_index += 1;
+        key.derive(draw_index).draw_below(bound)
+    };
+    let mut variant = plan.clone();
+    if draw_below(2) == 0 {
+        variant.seed = Seed(draw_below(u64::MAX));
+    }
+    let percent_count = MAX_SCALE_PERCENT - MIN_SCALE_PERCENT + 1;
+    let common_percent = MIN_SCALE_PERCENT + draw_below(percent_count);
+    let mode = draw_below(3);
+    let mut scale_micros = |micros: u64| {
+        let percent = match mode {
+            0 => common_percent,
+            _ if draw_below(2) == 0 => 100,
+            1 => common_percent,
+            _ => MIN_SCALE_PERCENT + draw_below(percent_count),
+        };
+        micros.saturating_mul(percent) / 100
+    };
+    let (mut previous_time, mut new_time, mut end_time) = (0, 0, 0);
+    for step in &mut variant.steps {
+        new_time += scale_micros(step.at.0 - previous_time);
+        previous_time = std::mem::replace(&mut step.at.0, new_time);
+        let mut step_end = new_time;
+        for duration in step.action.list_durations_mut() {
+            duration.0 = scale_micros(duration.0);
+            step_end = step_end.saturating_add(duration.0);
+        }
+        end_time = end_time.max(step_end);
+    }
+    variant.barrier.0 = end_time.max(new_time + scale_micros(plan.barrier.0 - previous_time));
+    variant
 }
 
 /// A timed crash may put the baseline in the same wrong state, which a later race then hides. So each of `timed_variants`

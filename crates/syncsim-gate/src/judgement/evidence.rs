@@ -8,7 +8,7 @@ use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
 use super::{FailingSeed, Interruption, Judge, LONG_PLAN_BUDGET_FACTOR, is_long_plan};
 use crate::classification::{
-    BaselineEvidence, MOVED_TRIGGER, find_failing_prefix, has_protocol_changed,
+    BaselineEvidence, MOVED_TRIGGER, confirm_absence, find_failing_prefix, has_protocol_changed,
     has_regressed_timings, has_same_history, is_plain_regression, search_baseline,
 };
 use crate::conclusion::{Finding, MaskedFailure, SampleKey, UndecidedReason};
@@ -24,7 +24,10 @@ use crate::shrinking::{add_difference_note, shrink_crash, shrink_difference, shr
 /// `BASE_DIFFERENCE_BUDGET`.
 const DIFFERENCE_BUDGET_FACTOR: u64 = 5;
 const BASE_DIFFERENCE_BUDGET: u64 = 300_000;
-/// If that budget leaves more steps, a reviewer gets the ordinary shrunk plan, although the baseline fails it too.
+/// The same for an ordinary shrink of a long plan with a known symptom. A few in a thousand would take ten times as long.
+const SHRINK_BUDGET_FACTOR: u64 = 10;
+const BASE_SHRINK_BUDGET: u64 = 2_000_000;
+/// If a budget leaves more steps, a reviewer gets the ordinary shrunk plan, although the baseline fails it too.
 const MAX_REVIEWED_STEP_COUNT: usize = 100;
 
 const CANNOT_RUN: BaselineEvidence =
@@ -119,12 +122,17 @@ impl Judge<'_, '_> {
         if !self.seed.is_thorough {
             return Ok(NOT_SAMPLED);
         }
-        if !is_covered(self.known_failures, violation)
+        if is_long_plan(plan) {
+            return Ok(EXACT_TIMING);
+        }
+        let evidence = if !is_covered(self.known_failures, violation)
             && is_plain_regression(self.executor, plan, violation)?
         {
-            return Ok(BaselineEvidence::Absent);
-        }
-        search_baseline(self.executor, plan, violation)
+            BaselineEvidence::Absent
+        } else {
+            search_baseline(self.executor, plan, violation)?
+        };
+        confirm_absence(self.executor, plan, violation, evidence)
     }
 
     /// The campaign's shrink may have moved from a new bug to a known one.
@@ -268,7 +276,12 @@ impl Judge<'_, '_> {
         if evidence == Some(BaselineEvidence::Present) && is_covered {
             return self.judge_message(plan, violation);
         }
-        let failure = shrink_failure(self.executor, BuildRole::Current, plan, result)?;
+        let budget = if is_covered {
+            self.get_shrink_budget(plan)
+        } else {
+            u64::MAX
+        };
+        let failure = shrink_failure(self.executor, BuildRole::Current, plan, result, budget)?;
         let is_passing = comparison == Some(Comparison::NoFailure);
         if is_passing && self.seed.is_thorough {
             return self.judge_difference(plan, violation, &failure);
@@ -321,7 +334,12 @@ impl Judge<'_, '_> {
         };
         let is_readable = failure.plan.steps.len() <= MAX_REVIEWED_STEP_COUNT;
         let evidence = if is_regression {
-            BaselineEvidence::Absent
+            confirm_absence(
+                self.executor,
+                &failure.plan,
+                violation,
+                BaselineEvidence::Absent,
+            )?
         } else if is_long_plan(plan) && !is_readable {
             // The budget of a search would end after a few variants, which decide nothing.
             EXACT_TIMING
@@ -348,6 +366,15 @@ impl Judge<'_, '_> {
         }
         let key = create_difference_key(&failure, DifferingPlan::Shrunk);
         self.record_evidence(plan, failure, (evidence, Some(key)))
+    }
+
+    /// Returns the budget of an ordinary shrink of `plan`, whose failure has a known symptom.
+    pub(super) fn get_shrink_budget(&self, plan: &Plan) -> u64 {
+        if is_long_plan(plan) {
+            BASE_SHRINK_BUDGET + SHRINK_BUDGET_FACTOR * self.max_execution_work
+        } else {
+            u64::MAX
+        }
     }
 
     /// A symptom without a file is reported whatever the evidence, so a short plan with one is shrunk completely.

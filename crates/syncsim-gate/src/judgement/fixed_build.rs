@@ -85,7 +85,7 @@ impl Judge<'_, '_> {
             return self.record_own_finding(FIXED_BUILD_FAILS);
         };
         // Its shrunk plan mostly lacks the known bug's trigger, and then shows the failure on the campaign's build too.
-        let failure = shrink_failure(self.executor, BuildRole::Fixed, &plan, &result)?;
+        let failure = shrink_failure(self.executor, BuildRole::Fixed, &plan, &result, u64::MAX)?;
         let result = self
             .executor
             .execute_plan(BuildRole::Current, &failure.plan, None)?;

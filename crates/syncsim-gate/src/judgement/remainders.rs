@@ -244,7 +244,8 @@ impl Judge<'_, '_> {
             && search.trigger_shrink_count < MAX_TRIGGER_SHRINK_COUNT
         {
             search.trigger_shrink_count += 1;
-            let failure = shrink_failure(self.executor, BuildRole::Current, plan, result)?;
+            let budget = self.get_shrink_budget(plan);
+            let failure = shrink_failure(self.executor, BuildRole::Current, plan, result, budget)?;
             search.trigger = list_actions(&failure);
             remove_step_kinds(plan, &search.trigger, None);
         }

@@ -105,3 +105,50 @@ fn sample_with_a_long_plan_that_differs_executes_few_long_plans() {
     let long_plan_count = executions.filter(|it| it.1.steps.len() > 1_000).count();
     assert!(long_plan_count <= 15, "{long_plan_count}");
 }
+
+#[test]
+fn known_bug_that_needs_a_longer_fault_after_a_change_of_a_timer_is_no_regression() {
+    fn fail_in_range(plan: &Plan, seconds: std::ops::Range<u64>) -> Option<&'static str> {
+        let mut durations = plan
+            .steps
+            .iter()
+            .flat_map(|step| step.action.list_durations());
+        let is_in_range = |duration: VirtualDuration| seconds.contains(&(duration.0 / 1_000_000));
+        durations.any(is_in_range).then_some(KNOWN_KIND)
+    }
+    let suspension = Action::Suspend(Suspend {
+        client: CLIENT,
+        duration: VirtualDuration::from_secs(23),
+    });
+    let plan = Plan {
+        barrier: VirtualDuration::from_secs(60).into(),
+        ..create_plan(&[EDIT, suspension])
+    };
+    let baselines: [(Engine, _); 2] = [
+        (
+            |plan| fail_in_range(plan, 16..20),
+            Finding::Undecided(UndecidedReason::MovedTrigger),
+        ),
+        (|_| None, Finding::Regression),
+    ];
+    for (baseline, expected) in baselines {
+        let mut executor = ScriptedExecutor::new(|plan| fail_in_range(plan, 20..25), baseline);
+        executor.has_protocol_changed = true;
+        assert_eq!(executor.judge_plan(plan.clone()).finding, expected);
+    }
+}
+
+#[test]
+fn differences_with_more_than_two_kinds_of_fault_share_a_key() {
+    let list_keys = |actions: &[Action]| {
+        let mut executor = ScriptedExecutor::new(fail_after_any_fault, |_| None);
+        executor.generate_plan = Some(|_| create_plan(&[EDIT]));
+        let plan = create_plan(actions);
+        executor
+            .run_judgement(&plan, plan.clone(), false)
+            .sample_keys
+    };
+    let keys = list_keys(&[EDIT, RESET, CLOCK_DRIFT, CLOCK_SHIFT]);
+    assert_eq!(keys, list_keys(&[EDIT, RESET, CLOCK_DRIFT, SUSPEND]));
+    assert_ne!(keys, list_keys(&[EDIT, RESET, CLOCK_DRIFT]));
+}
