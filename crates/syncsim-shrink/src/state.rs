@@ -120,6 +120,11 @@ impl ShrinkState {
         }
     }
 
+    /// Returns whether both states have the same result of the original plan.
+    pub fn has_same_original_result(&self, other: &Self) -> bool {
+        self.executions.first() == other.executions.first()
+    }
+
     pub fn get_execution_count(&self) -> usize {
         self.executions.len()
     }

@@ -38,6 +38,7 @@ impl RequestContext<'_> {
             }
             self.propose(Operation::ContinueDiscard).await?;
         }
+        self.leadership.lock_shrink_states().remove_all_states();
         let discards = self.read(move |rows| Ok(rows.list_discard_progress(&machines)?));
         discards.await.map(Response::Discards)
     }

@@ -269,6 +269,7 @@ impl RequestContext<'_> {
         let sequence = worker.sequence;
         let pending_commit =
             (!batches.is_empty()).then(|| leadership.scheduler.begin_commit(worker_id));
+        self.register_state_machine(&worker).await?;
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
         if !batches.is_empty() {
             batches = leadership.scheduler.observe_batches(batches).await?;

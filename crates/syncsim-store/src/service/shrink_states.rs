@@ -8,10 +8,13 @@ use std::collections::BTreeMap;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, LeaseId};
 use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
-use syncsim_farm::message::{ExchangeResponse, Lease, Payload, Task, WorkerState};
+use syncsim_farm::message::{ExchangeResponse, FarmError, Lease, Payload, Task, WorkerState};
 use syncsim_farm::record::RecordBatch;
 
+use super::RequestContext;
 use crate::state::State;
+use crate::state::command::Operation;
+use crate::state::rows::Rows;
 
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 /// What a state costs besides its payload.
@@ -62,6 +65,12 @@ impl ShrinkStates {
         shrinks
     }
 
+    /// A state does not name the machines of the verdict that it has started from, so a discard
+    /// removes every state.
+    pub(super) fn remove_all_states(&mut self) {
+        *self = Self::default();
+    }
+
     fn insert_state(&mut self, key: TaskKey, state: Payload) {
         self.remove_state(key);
         self.update_count += 1;
@@ -80,6 +89,35 @@ impl ShrinkStates {
             self.keys_by_update.remove(&update);
             self.total_bytes -= ENTRY_BYTES + state.count_bytes();
         }
+    }
+}
+
+impl RequestContext<'_> {
+    /// Saves the name of a machine that sends a state before it has saved any record. Another worker may
+    /// finish that shrink, and a discard must then find the machine.
+    pub(super) async fn register_state_machine(
+        &self,
+        worker: &WorkerState,
+    ) -> Result<(), FarmError> {
+        let held = worker.leases.iter().find(|held| {
+            let mut states = worker.shrink_states.iter();
+            states.any(|(lease, _)| *lease == held.lease.id)
+        });
+        let Some(held) = held else {
+            return Ok(());
+        };
+        let (campaign, machine) = (held.lease.campaign, worker.machine);
+        let query = move |rows: &Rows| rows.find_team_to_register(campaign, machine);
+        if let (_, Some(team)) = self.node.state.read(query).await? {
+            let name = worker.machine_name.clone();
+            self.propose(Operation::AddQueueMachine {
+                team,
+                machine,
+                name,
+            })
+            .await?;
+        }
+        Ok(())
     }
 }
 

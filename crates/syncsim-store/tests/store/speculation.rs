@@ -8,7 +8,7 @@ use syncsim_farm::message::{
     CampaignSpec, ExchangeRequest, FarmError, Payload, QueueOwner, Request, Response, ShrinkState,
     TaskRequest, TaskResponse, WorkerState,
 };
-use syncsim_farm::record::ShrinkRecord;
+use syncsim_farm::record::{ResultRecord, ShrinkRecord};
 
 use crate::discard::save_machine_records;
 use crate::exchange::{create_task_request, create_worker, take_leases};
@@ -21,6 +21,7 @@ struct Fixture {
     spec: CampaignSpec,
     campaign: CampaignId,
     owner: QueueOwner,
+    owner_state: WorkerState,
 }
 
 async fn exchange_tasks(
@@ -42,6 +43,17 @@ async fn take_first_lease(farm: &TestFarm, worker: &mut WorkerState) -> QueueOwn
     }
 }
 
+async fn release_leases(farm: &TestFarm, worker: &mut WorkerState) {
+    worker.leases.clear();
+    worker.sequence += 1;
+    worker.idle_job_count = 0;
+    let request = Request::Exchange(Box::new(ExchangeRequest {
+        batches: Vec::new(),
+        worker: worker.clone(),
+    }));
+    farm.worker.call_leader(&request).await.unwrap();
+}
+
 impl Fixture {
     async fn start() -> Self {
         let mut farm = TestFarm::create(1);
@@ -51,13 +63,25 @@ impl Fixture {
         let campaign = farm.submit_campaign("key", 0, 1).await;
         let failures = [1, 2].map(|execution_id| create_failure(0, execution_id));
         farm.save_results(campaign, failures).await;
-        let owner = take_first_lease(&farm, &mut create_worker("owner", &spec, 1)).await;
+        let mut owner_state = create_worker("owner", &spec, 1);
+        let owner = take_first_lease(&farm, &mut owner_state).await;
         Self {
             farm,
             spec,
             campaign,
             owner,
+            owner_state,
         }
+    }
+
+    /// The owner sends `state`, and then returns its lease.
+    async fn interrupt_shrink(&mut self, state: &Payload) {
+        let worker = &mut self.owner_state;
+        worker.machine_name = Some("owner".to_owned());
+        worker.shrink_states = vec![(self.owner.lease, state.clone())];
+        take_leases(&self.farm, worker).await;
+        worker.shrink_states.clear();
+        release_leases(&self.farm, worker).await;
     }
 
     fn create_request(&self, new_tasks: Vec<(u32, Payload)>) -> TaskRequest {
@@ -102,10 +126,23 @@ impl Fixture {
             result: create_shrunk_result(3),
             helper_machines: vec![MachineId::from_name(helper)],
         };
-        save_machine_records(&self.farm, self.campaign, "owner", |batch| {
+        save_machine_records(&self.farm, self.campaign, "finisher", |batch| {
             batch.shrinks.push(record)
         })
         .await;
+    }
+
+    /// Returns the input that the worker `name` gets with the shrink, whose lease it returns.
+    async fn read_shrink_input(&self, name: &str) -> Payload {
+        let mut worker = create_worker(name, &self.spec, 1);
+        let mut inputs = Vec::new();
+        wait_until(async || {
+            inputs = take_leases(&self.farm, &mut worker).await.task_inputs;
+            !inputs.is_empty()
+        })
+        .await;
+        release_leases(&self.farm, &mut worker).await;
+        inputs.remove(0).1
     }
 
     async fn is_shrink_pending(&self) -> bool {
@@ -240,4 +277,27 @@ async fn discard_of_a_helper_repeats_the_shrink_and_refuses_its_later_results() 
     assert!(fixture.is_shrink_pending().await);
     fixture.save_shrink("other").await;
     assert!(!fixture.is_shrink_pending().await);
+}
+
+#[tokio::test]
+async fn discard_finds_a_machine_that_has_sent_only_a_state() {
+    let mut fixture = Fixture::start().await;
+    fixture.interrupt_shrink(&Payload(vec![1].into())).await;
+    fixture.save_shrink("owner").await;
+    assert!(!fixture.is_shrink_pending().await);
+    let operator = fixture.farm.create_operator_client();
+    operator.discard_results("key", "owner").await.unwrap();
+    assert!(fixture.is_shrink_pending().await);
+}
+
+#[tokio::test]
+async fn shrink_starts_from_the_verdict_after_a_discard() {
+    let mut fixture = Fixture::start().await;
+    let state = Payload(vec![1].into());
+    fixture.interrupt_shrink(&state).await;
+    assert_eq!(fixture.read_shrink_input("second").await, state);
+    let operator = fixture.farm.create_operator_client();
+    operator.discard_results("key", "owner").await.unwrap();
+    let input = fixture.read_shrink_input("third").await;
+    assert_eq!(input.decode::<ResultRecord>().unwrap().seed, Seed(0));
 }

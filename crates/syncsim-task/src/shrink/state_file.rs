@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use syncsim_core::plan::Plan;
+use syncsim_farm::id::CampaignId;
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use syncsim_shrink::{ShrinkState, hash_plan};
 
@@ -22,6 +23,13 @@ impl ShrinkStateFile {
             directory: Path::new(".").join(directory),
             path: directory.join(format!(".shrink-{build}-{}", &key.to_hex()[..32])),
         }
+    }
+
+    /// Returns the file of the same shrink in `campaign`. A discard applies only to the campaigns that
+    /// exist, so a later one must not load a state that may rest on the discarded machine.
+    pub fn restrict_to_campaign(mut self, campaign: CampaignId) -> Self {
+        self.path.as_mut_os_string().push(format!("-{campaign}"));
+        self
     }
 
     /// Returns `None` if the file is missing or damaged.

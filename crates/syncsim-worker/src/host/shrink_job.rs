@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
 use syncsim_executor::PlanSource;
-use syncsim_farm::id::MachineId;
+use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::limits::MAX_HELPER_MACHINE_COUNT;
 use syncsim_farm::message::Payload;
 use syncsim_farm::record::ResultRecord;
@@ -123,16 +123,7 @@ impl ShrinkHost {
             &plan,
             job.spec.limits,
         );
-        let leader_state = job
-            .input
-            .as_ref()
-            .and_then(|input| decode_state(input, &plan));
-        let state = leader_state
-            .into_iter()
-            .chain(file.load_state())
-            .filter(|state| state.machine_ids.len() <= MAX_HELPER_MACHINE_COUNT)
-            .max_by_key(ShrinkState::get_execution_count)
-            .unwrap_or_default();
+        let (file, state) = load_state(file, job.campaign, job.input.as_ref(), &plan);
         let mut saved_at = Instant::now();
         let mut observe_progress = |state: &ShrinkState, _: &Plan| {
             backend.set_spare_job_count(self.count_spare_jobs());
@@ -167,6 +158,29 @@ impl ShrinkHost {
         let shrink_count = self.running_shrink_count.load(Ordering::Relaxed);
         self.core_count.saturating_sub(job_count) / shrink_count
     }
+}
+
+/// Returns the file of `campaign`, and the longer one of its state and the leader's, which is in `input`.
+fn load_state(
+    file: ShrinkStateFile,
+    campaign: CampaignId,
+    input: Option<&Payload>,
+    plan: &Plan,
+) -> (ShrinkStateFile, ShrinkState) {
+    let file = file.restrict_to_campaign(campaign);
+    let leader_state = input.and_then(|input| decode_state(input, plan));
+    // A discard may have replaced the result from which the file's search has started.
+    let file_state = file.load_state().filter(|state| {
+        leader_state
+            .as_ref()
+            .is_none_or(|leader_state| leader_state.has_same_original_result(state))
+    });
+    let state = leader_state
+        .into_iter()
+        .chain(file_state)
+        .filter(|state| state.machine_ids.len() <= MAX_HELPER_MACHINE_COUNT)
+        .max_by_key(ShrinkState::get_execution_count);
+    (file, state.unwrap_or_default())
 }
 
 /// `input` is the state of an interrupted search, or else the result behind the seed's verdict.
@@ -292,6 +306,34 @@ mod tests {
         }
         let input = Payload(create_state().to_bytes().into());
         assert_eq!(decode_state(&input, &plan), Some(create_state()));
+    }
+
+    #[test]
+    fn file_is_resumed_only_by_its_campaign_and_from_its_original_result() {
+        let directory = tempfile::tempdir().unwrap();
+        let plan = create_plan();
+        let load_campaign_state = |campaign, leader_state: Option<&ShrinkState>| {
+            let build = "0".repeat(64).parse().unwrap();
+            let file = ShrinkStateFile::new(directory.path(), build, &plan, Default::default());
+            let input = leader_state.map(|state| Payload(state.to_bytes().into()));
+            load_state(file, CampaignId(campaign), input.as_ref(), &plan)
+        };
+        let mut saved_state = create_state();
+        saved_state.machine_ids = vec![3];
+        let (file, _) = load_campaign_state(1, None);
+        file.save_state(&saved_state.to_bytes()).unwrap();
+        let same_result = create_state();
+        let failure = Outcome::Fail(Violation::new(Oracle::Model, "kind", "text"));
+        let other_result = ShrinkState::from_original_result(&plan, &create_result(failure));
+        for (campaign, leader_state, expected) in [
+            (1, None, &saved_state),
+            (1, Some(&same_result), &saved_state),
+            (1, Some(&other_result), &other_result),
+            (2, None, &ShrinkState::default()),
+            (2, Some(&same_result), &same_result),
+        ] {
+            assert_eq!(&load_campaign_state(campaign, leader_state).1, expected);
+        }
     }
 
     #[test]

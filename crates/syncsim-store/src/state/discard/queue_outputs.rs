@@ -28,6 +28,22 @@ impl Rows {
         self.contains(&key::encode_queue_machine(team, machine))
     }
 
+    /// Returns the team of `campaign` if `machine` has no saved name and `AddQueueMachine` is enabled.
+    pub fn find_team_to_register(
+        &self,
+        campaign: CampaignId,
+        machine: MachineId,
+    ) -> Result<Option<TeamName>, StoreError> {
+        if !self.has_version_4()
+            || self.contains(&key::encode_machine(key::MACHINE_NAMES, machine))?
+        {
+            return Ok(None);
+        }
+        Ok(self
+            .get_campaign(campaign)?
+            .map(|campaign| campaign.overview.team))
+    }
+
     pub(in crate::state) fn add_queue_machine(
         &mut self,
         team: &TeamName,
