@@ -69,21 +69,26 @@ impl InlineBackend {
     pub(crate) fn create_receiver(&self, ticket: Ticket, task: Arc<PlanTask>) -> OutputReceiver {
         let executor = self.executor.clone();
         let abort_handle = self.abort_handle.clone();
+        // The pool may lose its last core while the task waits there, so the choice is repeated.
         Box::new(move |deadline| {
-            // The spare cores may be busy with predictions that were wrong, or be gone.
-            let guard = if ticket.has_jobs() {
-                executor.0.try_lock().ok()
-            } else {
-                Some(executor.lock_executor())
-            };
-            // A deadline can end a task only by aborting its executor, which is not ours to abort.
-            let guard = guard.filter(|_| deadline.is_none() || !ticket.has_jobs());
-            if let Some(mut executor) = guard
-                && ticket.withdraw_task()
-            {
-                return run_task(&mut executor, &task).into();
+            loop {
+                // The spare cores may be busy with predictions that were wrong, or be gone.
+                let guard = if ticket.has_jobs() {
+                    executor.0.try_lock().ok()
+                } else {
+                    Some(executor.lock_executor())
+                };
+                // A deadline can end a task only by aborting its executor, which is not ours to abort.
+                let guard = guard.filter(|_| deadline.is_none() || !ticket.has_jobs());
+                if let Some(mut executor) = guard
+                    && ticket.withdraw_task()
+                {
+                    return run_task(&mut executor, &task).into();
+                }
+                if let Some(output) = ticket.poll_output(deadline, Some(&abort_handle)) {
+                    return output;
+                }
             }
-            ticket.wait_for_output(deadline, Some(&abort_handle))
         })
     }
 }

@@ -16,7 +16,7 @@ use crate::task::{PlanTask, TaskResult};
 
 /// A canceled task that is younger runs to its end, which is cheaper than starting a new runner.
 const MIN_ABORT_AGE: Duration = Duration::from_secs(5);
-const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type ExecutorKey = (BuildDigest, Option<ContainmentLevel>);
 
@@ -94,35 +94,38 @@ impl Ticket {
         }
     }
 
-    /// Aborts the task at `deadline`, or once `abort_handle` is aborted.
-    pub fn wait_for_output(
-        self,
+    /// Waits until `deadline`, at which it aborts the task.
+    fn wait_for_output(self, deadline: Option<Instant>) -> RoundOutput {
+        loop {
+            if let Some(output) = self.poll_output(deadline, None) {
+                return output;
+            }
+        }
+    }
+
+    /// Returns `None` if the task has not ended within [`POLL_INTERVAL`]. It aborts the task at
+    /// `deadline`, or if `abort_handle` is aborted.
+    pub fn poll_output(
+        &self,
         deadline: Option<Instant>,
         abort_handle: Option<&AbortHandle>,
-    ) -> RoundOutput {
+    ) -> Option<RoundOutput> {
         let receiver = self.receiver.lock().expect("only this call locks it");
-        let error = loop {
-            let remaining_time =
-                deadline.map(|time| time.saturating_duration_since(Instant::now()));
-            let poll_interval = abort_handle.map(|_| ABORT_POLL_INTERVAL);
-            let timeout = remaining_time.into_iter().chain(poll_interval).min();
-            match receiver.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
-                Ok(output) => return output,
-                Err(mpsc::RecvTimeoutError::Disconnected) if self.shared.lock_state().is_closed => {
-                    break create_closed_error();
-                }
-                Err(mpsc::RecvTimeoutError::Disconnected) => {
-                    break ExecutorError::Host("the task's thread panicked".to_owned());
-                }
-                Err(_) if timeout == remaining_time => break create_deadline_error(),
-                Err(_) => {}
+        let remaining_time = deadline.map(|time| time.saturating_duration_since(Instant::now()));
+        let timeout = remaining_time.map_or(POLL_INTERVAL, |time| time.min(POLL_INTERVAL));
+        let error = match receiver.recv_timeout(timeout) {
+            Ok(output) => return Some(output),
+            Err(mpsc::RecvTimeoutError::Disconnected) if self.shared.lock_state().is_closed => {
+                create_closed_error()
             }
-            if let Some(Err(error)) = abort_handle.map(AbortHandle::check_not_aborted) {
-                break error;
+            Err(mpsc::RecvTimeoutError::Disconnected) => {
+                ExecutorError::Host("the task's thread panicked".to_owned())
             }
+            Err(_) if Some(timeout) == remaining_time => create_deadline_error(),
+            Err(_) => abort_handle?.check_not_aborted().err()?,
         };
         self.abort_task(Duration::ZERO);
-        Err(error).into()
+        Some(Err(error).into())
     }
 }
 
@@ -210,7 +213,7 @@ impl Drop for LocalPool {
 impl QueueBackend for LocalBackend {
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
         let ticket = self.shared.submit_task(&self.build, self.level, task);
-        Box::new(move |deadline| ticket.wait_for_output(deadline, None))
+        Box::new(move |deadline| ticket.wait_for_output(deadline))
     }
 
     fn count_jobs(&self) -> JobCounts {

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
@@ -263,4 +264,26 @@ fn seed_is_shrunk_and_judged_on_the_executors_of_two_builds() {
             "{conclusion:?}"
         );
     }
+}
+
+#[test]
+fn waiting_task_runs_inline_after_the_last_spare_core_is_lost() {
+    let executor = SharedExecutor::from(start_executor("action=spin", Full));
+    let backend = InlineBackend::new(executor.clone(), 1);
+    // It holds the only spare core.
+    let spinning_task = TaskQueue::from(backend.clone()).start_operation(
+        get_source(1),
+        ExecutionLimits::default(),
+        TaskOperation::Execute,
+    );
+    let guard = executor.lock_executor();
+    let receiver = backend.start_round(Arc::new(PlanTask::DescribeEngine));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(receiver(None).result));
+    assert!(outputs.recv_timeout(Duration::from_millis(300)).is_err());
+    backend.set_spare_job_count(0);
+    drop(guard);
+    let output = outputs.recv_timeout(Duration::from_secs(120)).unwrap();
+    assert!(matches!(output, Ok(TaskOutput::Description(_))));
+    drop(spinning_task);
 }
