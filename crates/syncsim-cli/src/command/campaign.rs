@@ -19,7 +19,10 @@ use crate::campaign::{
     find_submitted_gate, format_status, get_exit_status, get_state_name,
 };
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::gate::{Gate, check_gate_paths, download_gate_result, find_first_conclusions};
+use crate::gate::{
+    Gate, check_gate_paths, check_submitted_baseline, check_submitted_gate_paths,
+    download_gate_result, find_first_conclusions,
+};
 use crate::output::{
     Analysis, CampaignFollower, CampaignRecord, GateLocation, OutputDirectory, export_campaign,
     print_summary,
@@ -130,6 +133,7 @@ async fn submit_campaign(
     spec: &SpecArguments,
     gate: &GateArguments,
 ) -> CliResult<ExitStatus> {
+    check_submitted_gate_paths(gate)?;
     let client = connect(arguments)?.client;
     let idempotency_key =
         idempotency_key.unwrap_or_else(|| format!("{:016x}", generate_random_u64()));
@@ -261,6 +265,9 @@ async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
     );
     let path = arguments.output_directory.as_deref();
     check_gate_paths(&arguments.gate, path, &record, arguments.overwrite)?;
+    if let Some(gate) = find_submitted_gate(&status).filter(|_| arguments.overwrite) {
+        check_submitted_baseline(&gate.spec, path, &record)?;
+    }
     let directory = OutputDirectory::claim(path, record, arguments.overwrite)?;
     directory.prepare_inputs(&input.build, &input.scenario)()?;
     let gate_location = match &gate {

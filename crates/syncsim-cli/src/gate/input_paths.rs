@@ -3,6 +3,8 @@
 
 use std::path::{Path, PathBuf};
 
+use syncsim_farm::message::GateSpec;
+
 use crate::arguments::{EngineArguments, GateArguments};
 use crate::error::{CliError, CliResult};
 use crate::output::{
@@ -58,6 +60,47 @@ pub fn check_gate_paths(
         return Err(CliError::InvalidInput(format!(
             "cannot use {option} {}: {problem}",
             path.display()
+        )));
+    }
+    Ok(())
+}
+
+/// For `campaign submit`, whose export moves the link to the latest campaign.
+pub fn check_submitted_gate_paths(arguments: &GateArguments) -> CliResult<()> {
+    let inputs = [
+        ("--baseline", &arguments.baseline),
+        ("--known-failures", &arguments.known_failures),
+    ];
+    for (option, path) in inputs {
+        if let Some(path) = path
+            .as_ref()
+            .filter(|it| it.ancestors().any(is_latest_link))
+        {
+            return Err(CliError::InvalidInput(format!(
+                "cannot use {option} {}: the export points that link to this campaign's results, whatever \
+                 its exit status; name the accepted campaign's directory",
+                path.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if `--overwrite` would replace the baseline of the submitted `gate` with another build.
+pub fn check_submitted_baseline(
+    gate: &GateSpec,
+    output_directory: Option<&Path>,
+    record: &CampaignRecord,
+) -> CliResult<()> {
+    let directory = resolve_output_directory(output_directory, record);
+    if let Some(baseline) = &gate.baseline
+        && let Some(saved) = CampaignRecord::load(&directory)?
+        && saved.get_build_name() != record.get_build_name()
+        && saved.get_build_name() == baseline.digest.to_string().as_str()
+    {
+        return Err(CliError::InvalidInput(format!(
+            "{} has the campaign's baseline, which --overwrite would replace; choose another --output-directory",
+            directory.display()
         )));
     }
     Ok(())

@@ -13,7 +13,9 @@ mod progress_file;
 mod result;
 
 pub use self::farm_results::{download_gate_result, find_first_conclusions};
-pub use self::input_paths::{check_engine_paths, check_gate_paths};
+pub use self::input_paths::{
+    check_engine_paths, check_gate_paths, check_submitted_baseline, check_submitted_gate_paths,
+};
 pub use self::inputs::Gate;
 pub use self::local_judgements::{LocalGateOptions, judge_failures_locally};
 pub use self::result::GateResult;

@@ -267,3 +267,28 @@ fn failures_that_are_written_during_the_campaign_equal_those_of_a_later_export()
     workspace.run_command(&format!("{export} expected"), 1);
     assert_equal_triage(&workspace, "out", "expected");
 }
+
+#[test]
+fn export_never_replaces_the_inputs_of_a_submitted_gate() {
+    let workspace = Workspace::new();
+    workspace.write_file("known/.keep", "");
+    let passing_run = "run --scenario quick --seed-count 2";
+    workspace.run_command(passing_run, 0);
+    workspace.run_command(&format!("{passing_run} --output-directory first"), 0);
+    let _guard = start_store(&workspace);
+    let spec = format_spec(2);
+    for inputs in [
+        "known --baseline syncsim-output/latest",
+        "syncsim-output/latest",
+    ] {
+        let submit = format!("campaign submit --farm farm {spec} --known-failures {inputs}");
+        assert_contains(
+            &workspace.run_command(&submit, 2).stderr,
+            "points that link",
+        );
+    }
+    let campaign = submit_campaign(&workspace, &format!("{spec} {GATE_OPTIONS}"));
+    let export = format!("campaign export {campaign} --output-directory first --overwrite");
+    let output = workspace.run_command(&export, 2);
+    assert_contains(&output.stderr, "has the campaign's baseline");
+}
