@@ -30,7 +30,7 @@ A first judgement returns sample keys, and the store repeats the lowest 8 seeds 
 | --- | --- |
 | The symptom | Not built. After a harmless change, moved known bugs would take all samples of a new bug with their symptom. |
 | The symptom and the kinds of fault | A night of 50,000 `release` seeds with three bugs had 3,027 seeds to review, and about 1,450 findings with variants. The gate cost 8.6 W for each failure. |
-| The same, but one key for three or more kinds, and one for plans that differ only before their shrink (chosen) | Not measured at that size. |
+| The same, but one key for three or more kinds, and one for plans that differ only before their shrink (chosen) | Not measured at that size. 1,137 such seeds had 26 keys, and a first judgement cost 3.5 W. |
 
 A seed without variants needs review. If all samples of its key are regressions it becomes one too, or else one bug would be two problems.
 That rule only ever raises a status, and only for a shrunk plan that differs itself.
@@ -51,6 +51,18 @@ Now about 400 variants with scaled gaps and durations run on the baseline before
 
 The rule was chosen on these plans. Scaling the plan that the random walk ends with decided no further one. A change can give a known bug a trigger that the baseline lacks in every timing,
 and executions cannot tell that from a new bug.
+
+## Exit statuses
+
+`scripts/benchmark-gate alone pairs --seed 811` ran with the previous rules and with these. No constant was chosen on it. After the scaled variants and the shared keys,
+a program that links the gate repeated its 120 campaigns, with equal statuses.
+
+| Of 60 campaigns | Before: exit status 0; 1 | Now: 0; 5; 1 |
+| --- | --- | --- |
+| A harmless change | 20; 40 | 20; 37; 3 |
+| An added bug | 1; 59 | 1; 1; 58 |
+
+All 57 pairs with a regression keep it. In the pair that exits with 0, every failing seed fails without the added bug too.
 
 ## The fixed build
 

@@ -86,4 +86,5 @@ With 1,000 `release` seeds on 32 workers, three samples took 46, 35 and 23 s, wh
 Now a plan of over 1,000 steps has budgets of twice the longest execution, only its shrunk plans get variants, and only a regression is shrunk completely.
 Its seed runs no remainders if an extra plan has differed. The three judgements fell from 37, 27 and 8 s of CPU time to 1.1, 2.5 and 0.6 s, with other files than that night's.
 The price: a regression whose shrink moves to a known bug, and that no short plan shows, needs review instead of failing the night.
+A later night had an extra plan whose ordinary shrink took 22 s, so that has a budget too if the symptom is known. Its effect on that seed is not measured, because another change of the shrinker gave it other extra plans.
 What remains is a small plan that ends as `exact_timing`, after up to 2,500 variants of a few milliseconds.
