@@ -22,6 +22,7 @@ use syncsim_executor::{Build, FileContent, SizeBudget, store_file};
 
 /// It lists the libraries of a library, which names no loader of its own.
 const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+const LIBC_NAME: &str = "libc.so.6";
 /// Where a `.pyc` file has the modification time of its source.
 const SOURCE_TIME_RANGE: std::ops::Range<usize> = 8..12;
 
@@ -140,7 +141,11 @@ impl FileSet {
 
     /// Returns the directories of libraries that the dynamic loader may know only from its cache.
     pub fn list_library_directories(&self) -> impl Iterator<Item = &str> {
-        self.library_directories.iter().map(String::as_str)
+        let has_libc = |directory: &&str| self.has_file(&format!("{directory}/{LIBC_NAME}"));
+        let directories = self.library_directories.iter().map(String::as_str);
+        // A loader finds its own C library without a search path, and fails with that of another.
+        let has_several_libcs = directories.clone().filter(has_libc).count() > 1;
+        directories.filter(move |directory| !(has_several_libcs && has_libc(directory)))
     }
 
     /// Adds a file that the build itself has made.
@@ -191,7 +196,7 @@ impl FileSet {
                 }
                 // glibc loads this one at run time, to end a thread.
                 let unwinder = library.with_file_name("libgcc_s.so.1");
-                if library.ends_with("libc.so.6") && unwinder.is_file() {
+                if library.ends_with(LIBC_NAME) && unwinder.is_file() {
                     unwinders.insert(self.get_guest_path(&unwinder), unwinder);
                 }
                 libraries.insert(guest_path, library);
@@ -310,4 +315,28 @@ fn find_source_time(path: &Path) -> Option<u32> {
             .ok()?
             .as_secs() as u32,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_path_has_no_c_library_if_the_build_has_two() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = FileSet::new(directory.path());
+        let mut add_library = |name: &str| {
+            let path = directory.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(&path, "").unwrap();
+            files.add_library(&path).unwrap();
+            Vec::from_iter(files.list_library_directories().map(str::to_owned))
+        };
+        add_library("other/libother.so");
+        assert_eq!(
+            add_library("system/libc.so.6"),
+            ["/app/other", "/app/system"]
+        );
+        assert_eq!(add_library("private/libc.so.6"), ["/app/other"]);
+    }
 }
