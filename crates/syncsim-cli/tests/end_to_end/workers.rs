@@ -116,3 +116,46 @@ fn worker_without_a_usable_cache_directory_runs_builds_from_a_temporary_one() {
     send_signal(worker.get_process_id(), Signal::TERM);
     assert_contains(&worker.wait_for_exit(Some(0)), "using TMPDIR instead");
 }
+
+#[test]
+fn shrink_with_helpers_gives_the_plan_of_a_single_worker() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    // This search has hundreds of rejected candidates in a row, which other workers can execute early.
+    let shrink_seed = || {
+        let run = "run --farm farm --scenario release --first-seed 9040945 --seed-count 1 \
+                   --engine-option bug=backend_ack_before_write --timeout 10m --overwrite \
+                   --engine-option protocol_change=longer_backoff \
+                   --output-directory out";
+        workspace.run_command(run, 1);
+        let failure = workspace.read_json("out/failures/9040945.json");
+        assert_eq!(failure["shrunk_failure"]["status"], "complete");
+        failure["shrunk_failure"].clone()
+    };
+    let names = ["a", "b", "c"];
+    let _first_worker = start_worker(&workspace, names[0]);
+    let expected = shrink_seed();
+    assert!(
+        expected["execution_count"].as_u64().unwrap() > 200,
+        "the search is too short for helpers; choose another seed"
+    );
+    let _other_workers = [names[1], names[2]].map(|name| start_worker(&workspace, name));
+    // A worker helps only once it has the build, which may be after the first search.
+    let has_used_helpers = (0..3).any(|_| {
+        assert_eq!(shrink_seed(), expected);
+        names
+            .iter()
+            .any(|name| has_shrink_with_helpers(&workspace, name))
+    });
+    assert!(has_used_helpers);
+}
+
+fn has_shrink_with_helpers(workspace: &Workspace, name: &str) -> bool {
+    let history = parse_json_lines(&workspace.read_text(&format!("{name}.jsonl")));
+    let batches = history.iter().filter_map(|line| line["batches"].as_array());
+    batches
+        .flatten()
+        .flat_map(|batch| batch["shrinks"].as_array().unwrap())
+        .filter_map(|shrink| shrink["helper_machines"].as_array())
+        .any(|machines| !machines.is_empty())
+}
