@@ -56,3 +56,46 @@ Such a search uses its whole budget, mostly on samples. A smaller budget would s
 
 On TinyBase the fine depth is cheap, although each candidate starts a runtime. Five `release` failures from seed 9201 took 33 to 213 candidates and 52 CPU seconds together, while one execution of each of the
 eight seeds took 957 s. That is 0.09 W, from one run on a loaded machine. The fixed cost matters only beside small seeds.
+
+## The tail of a red night
+
+Eight shrinks of a night on 1,000 workers took 300 to 400 W each. Its bugs were `backend_ack_before_write`, `compaction_deletes_snapshot` and `read_error_overwrites`, with `protocol_change=longer_backoff`.
+Executing each seed with each bug and pair showed two classes:
+
+- **Five need only the backend's bug:** a crash that loses a push which is acknowledged but not synced. With a median sync of 2.5 or 40 ms, most removals lose that race. Windows never had longer syncs.
+  Samples have them, but keep at least 280 of 6,000 steps, and their long series starts only after the coarse stage has spent about 130 W.
+- **Three are `read_regressed`,** and their small plans need the compaction's bug. The backend's bug appears to supply only the timing. The witness is the edit that created the note, up to 44 days before the read, so the windows were around the wrong time.
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| Random windows around the last executed edit | An execution continues after a wrong read, so that is the plan's end. | Useless |
+| Three quarters around the time in the violation's message | Alone, none of the three has a failing window. With stress, two do within 12 W, against none without this center. | Kept |
+| Windows with all the stress of a sample, directly after the plain ones | 8.6 W on the 54 failures above 3 W, against 10.2 W. But one of them, and 9040945, ended with a plan of **another bug**. | Rejected |
+| The same after the first round of removals, if 500 steps remain | 8.4 W; with the next two rows. | Kept |
+| Also copies of random fault kinds shortly after edits | 9040945 took 17 W instead of 21, and 9036709 the same. | Not worth its code |
+| Also before each series of samples | Not measured apart. | Omitted |
+
+| Seed | Steps on the farm | Now | W now |
+| --- | --- | --- | --- |
+| 9036709 | 569 | 7 | 19 |
+| 9040945 | Few | 4 | 21, from 109 in this harness |
+| 9013794 | 465 | 7 | 27 |
+| 9037518 | Few | 6 | 93 |
+| 9019944 | 5,499 | 12 | 264 |
+| 9044014 | 785 | **1,471** | 332 |
+| 8000622 | 2,417 | **337** | 389 |
+| 9014488 | Few; 6 in this harness | **5,934** | 542, from 374 |
+
+So three of the eight stay large instead of five, and **the longest shrink of that night is no shorter**. Where the new windows fail, they take about 30 W from the coarse stage.
+Two of the three are `misordered_text`, which needs a chain of dependent insertions; no window reproduced one. One execution of 9014488 costs 2 W, so it gets few candidates.
+
+Other seeds, in one run each. The position of the stressed windows was chosen on their 54 costly failures, so they are not independent of the choice.
+
+| Failures | | W: mean / median / maximum | Steps: median / maximum |
+| --- | --- | --- | --- |
+| 189 of that night's bugs, in 600 seeds from 9200000 | Before | 3.77 / 1.34 / 230 | 4 / 12 |
+| | Now | 2.70 / 1.34 / 33 | 4 / 12 |
+| 253 of up to three random bugs, in 300 seeds from 9300000 | Before | 1.44 / 0.62 / 30 | 3 / 27 |
+| | Now | 1.42 / 0.62 / 29 | 3 / 14 |
+
+One seed, 9200099, is the whole gain of the first mean. Its new plan fails with no single one of the bugs; the other 53 plans fail with the same bugs as before.

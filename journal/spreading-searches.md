@@ -60,3 +60,12 @@ So spreading alone gains 1.3 times on these, where the model promised about 2. A
 - **Acceptances.** About every fifth candidate is accepted. The next prediction and its round trip then take as long as two or three candidates.
 - **Derivation.** A sample of a plan with 2,400 steps takes 1.3 ms to derive and 12 ms to execute, and was derived three times: by two predictions and by the search.
   A cache now makes that once, and twice as many candidates are predicted as the helpers hold. The table precedes those two changes.
+
+## Saved states and discards
+
+An independent test found that a later campaign resumed a worker's state file, which rested on a discarded machine: a discard applies only to the campaigns that exist.
+The file now belongs to one campaign. Two related gaps were closed with it:
+
+- A state starts from the verdict's result, whose machines it does not list. A discard now removes the leader's states, and a worker ignores a file that starts from another result than its input.
+  A search that still runs after the discard can send such a state again. That needs a verdict from faulty machines alone, and remains open.
+- A machine that had sent only a state had no saved name, so `discard-results` did not find it. The leader now saves the name before it takes the state.

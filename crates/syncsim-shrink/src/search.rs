@@ -8,6 +8,7 @@ use syncsim_core::id::StepId;
 use syncsim_core::plan::{Plan, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Witness;
+use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
@@ -181,6 +182,10 @@ impl<'a, 'e> Search<'a, 'e> {
 
     pub fn get_witness(&self) -> &Witness {
         &self.best.symptom.witness
+    }
+
+    pub fn get_observation_time(&self) -> Option<VirtualTime> {
+        self.best.symptom.observed_at
     }
 
     pub fn get_witness_step(&self) -> Option<&Step> {

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation, Witness};
 use syncsim_core::stage::Stage;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::recording::Recording;
 
 /// Rises when the encoding of [`ShrinkState`] changes.
-const STATE_VERSION: u32 = 3;
+const STATE_VERSION: u32 = 4;
 /// A runner may report any count. No execution reaches this one, and no budget or limit overflows with it.
 const MAX_EVENT_COUNT: u64 = 1 << 48;
 
@@ -33,6 +34,8 @@ pub(crate) struct Symptom {
     pub witness: Witness,
     /// No later stage finds this failure.
     pub last_stage: Stage,
+    /// When a read or an invariant has shown the failure, which may be long after the witness edit.
+    pub observed_at: Option<VirtualTime>,
 }
 
 impl Symptom {
@@ -51,8 +54,16 @@ impl From<&Violation> for Symptom {
             kind: violation.kind.clone(),
             witness: violation.witness.clone(),
             last_stage: Stage::from_violation(violation),
+            observed_at: parse_observation_time(&violation.message),
         }
     }
+}
+
+/// The execution continues after such a violation, and only the start of its message has the time.
+/// A field of the witness would be missing from saved builds.
+fn parse_observation_time(message: &str) -> Option<VirtualTime> {
+    let (time, _) = message.strip_prefix("At ")?.split_once(',')?;
+    Some(VirtualTime(time.parse::<VirtualDuration>().ok()?.0))
 }
 
 /// What the search uses of an execution.

@@ -136,6 +136,11 @@ fn slice_pinned_plan(search: &mut Search<'_, '_>) -> SearchResult {
 /// find the threshold, so something stronger takes their place first.
 fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
     reduce_coarsely(search, ChunkCounts::new(1, 2))?;
+    if search.get_plan().steps.len() >= MIN_WINDOWED_STEP_COUNT
+        && windows::find_stressed_window(search)?
+    {
+        reduce_coarsely(search, ChunkCounts::new(1, 2))?;
+    }
     slice_pinned_plan(search)?;
     let previous_edit_count = search.list_step_ids(is_edit).len();
     reduce_coarsely(search, ChunkCounts::new(4, 4))?;

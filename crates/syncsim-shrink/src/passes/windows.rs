@@ -11,7 +11,7 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::choices::Choices;
-use super::sampling::{NearMisses, add_amplifications, is_permanent};
+use super::sampling::{NearMisses, add_amplifications, add_stress, is_permanent};
 use crate::candidate::{is_edit, map_gaps, retain_clients, retain_notebooks, truncate_plan};
 use crate::search::{Search, SearchResult};
 use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
@@ -92,20 +92,7 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
         let may_change_steps = index >= PLAIN_WINDOW_COUNT;
         let create_plan = |search: &Search<'_, '_>| {
             let choices = &mut Choices::new(key);
-            let steps = &search.get_plan().steps;
-            let [second, ten_minutes] = [1, 600].map(VirtualDuration::from_secs);
-            let shape = Shape {
-                step_count: max_step_count.min(choices.draw_element(&RANDOM_STEP_COUNTS)),
-                edit_thirds: choices.draw_element(&[1, 2]),
-                other_client_count: choices.draw_element(&[0, 0, 0, 2, 3, 4]),
-                has_other_items: choices.draw_bool(67),
-                prefers_item_authors: choices.draw_bool(67),
-                max_gap: choices.draw_element(&[second, above_timeout, above_timeout, ten_minutes]),
-                center: center.unwrap_or_else(|| choices.draw_element(steps).at),
-                noise: Some((choices.draw_key(), choices.draw_element(&[1, 5, 9]))),
-                kind_key: Some(key.derive_named("kinds")).filter(|it| it.draw_below(2) == 0),
-            };
-            let mut window = create_window(search, shape)?;
+            let mut window = create_random_window(search, center, key, choices)?;
             if may_change_steps && choices.draw_bool(75) {
                 add_amplifications(search, &mut window, choices);
             }
@@ -118,6 +105,59 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
         }
     }
     Ok(())
+}
+
+/// Tries random windows with all the stress of a sample, which would have hundreds of steps and most
+/// of the clients. Returns true if one is the new best plan.
+///
+/// Stress can trigger another bug with the same symptom, so this follows the first removals
+/// (journal/cheaper-shrinks.md).
+pub(super) fn find_stressed_window(search: &mut Search<'_, '_>) -> SearchResult<bool> {
+    let step_count = search.get_plan().steps.len();
+    let center = find_center(search);
+    let mut near_misses = NearMisses::default();
+    for _ in 0..MAX_RANDOM_WINDOW_COUNT {
+        let key = search.generate_random_key();
+        let create_plan = |search: &Search<'_, '_>| {
+            let choices = &mut Choices::new(key);
+            let mut window = create_random_window(search, center, key, choices)?;
+            add_stress(search, &mut window, choices);
+            (window.steps.len() < step_count).then_some(window)
+        };
+        if search.try_plan(create_plan)? || near_misses.try_near_miss(search, create_plan)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// `center` is the result of [`find_center`], and `choices` derives from `key`.
+fn create_random_window(
+    search: &Search<'_, '_>,
+    center: Option<VirtualTime>,
+    key: RandomKey,
+    choices: &mut Choices,
+) -> Option<Plan> {
+    let steps = &search.get_plan().steps;
+    let above_timeout = search.contract.transport_timeout + search.contract.transport_timeout;
+    let [second, ten_minutes] = [1, 600].map(VirtualDuration::from_secs);
+    // The fixed windows have tried the witness edit, so three of four are around the observation.
+    let observation_time = search
+        .get_observation_time()
+        .filter(|_| key.derive_named("center").draw_below(4) < 3);
+    let center = observation_time.or(center);
+    let shape = Shape {
+        step_count: (steps.len() / 2).min(choices.draw_element(&RANDOM_STEP_COUNTS)),
+        edit_thirds: choices.draw_element(&[1, 2]),
+        other_client_count: choices.draw_element(&[0, 0, 0, 2, 3, 4]),
+        has_other_items: choices.draw_bool(67),
+        prefers_item_authors: choices.draw_bool(67),
+        max_gap: choices.draw_element(&[second, above_timeout, above_timeout, ten_minutes]),
+        center: center.unwrap_or_else(|| choices.draw_element(steps).at),
+        noise: Some((choices.draw_key(), choices.draw_element(&[1, 5, 9]))),
+        kind_key: Some(key.derive_named("kinds")).filter(|it| it.draw_below(2) == 0),
+    };
+    create_window(search, shape)
 }
 
 /// Returns the time near which the cause probably is, unless nothing indicates one.

@@ -2,7 +2,7 @@
 
 use syncsim_core::contract::Contract;
 use syncsim_core::id::{EditId, StepId};
-use syncsim_core::plan::Plan;
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{Oracle, Outcome};
 use syncsim_shrink::{EngineHost, ShrinkOptions, shrink_plan};
 
@@ -95,4 +95,42 @@ fn budget_allows_fewer_candidates_where_each_starts_processes() {
         process_count * 2 < linked_count,
         "{process_count} and {linked_count}"
     );
+}
+
+#[test]
+fn cause_near_the_observation_needs_no_large_candidate() {
+    const READ_ID: u32 = 1_800;
+    let original = create_edit_sequence(2_000, 1);
+    let mut step_counts = Vec::new();
+    let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
+        step_counts.push(plan.steps.len());
+        let is_failure = has_steps(plan, &[WITNESS_ID, READ_ID - 4, READ_ID]);
+        let mut result = create_result(is_failure.then_some((Oracle::View, "kind")));
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            let time = plan.find_step(StepId(READ_ID)).unwrap().at;
+            violation.message = format!("At {time}, client 0 read note 1, which is absent.");
+            violation.witness.edit = Some(EditId(WITNESS_ID));
+        }
+        Ok(Some(result))
+    }));
+    assert_eq!(shrunk.plan.steps.len(), 3);
+    assert!(step_counts[1..].iter().all(|&count| count <= 300));
+}
+
+#[test]
+fn race_that_every_removal_loses_recurs_in_a_window_with_long_syncs() {
+    let original = create_edit_sequence(2_000, 1);
+    let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
+        let mut actions = plan.steps.iter().map(|step| &step.action);
+        let has_long_syncs = actions.any(|action| matches!(action, Action::SyncLatency(_)));
+        // The smallest sample has 93 steps.
+        let is_failure = plan.steps == original.steps
+            || has_long_syncs && plan.steps.len() <= 80 && has_steps(plan, &[WITNESS_ID]);
+        let mut result = create_result(is_failure.then_some((Oracle::Model, "kind")));
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            violation.witness.edit = Some(EditId(WITNESS_ID));
+        }
+        Ok(Some(result))
+    }));
+    assert_eq!(shrunk.plan.steps.len(), 2);
 }

@@ -10,7 +10,7 @@ mod stress;
 
 pub(super) use self::near_miss::NearMisses;
 pub(super) use self::selection::is_permanent;
-pub(super) use self::stress::add_amplifications;
+pub(super) use self::stress::{add_amplifications, add_stress};
 use super::choices::Choices;
 use crate::search::{Search, SearchResult};
 

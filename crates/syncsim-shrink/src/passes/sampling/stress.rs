@@ -49,7 +49,7 @@ struct Sample<'s, 'a, 'e> {
     next_step_id: StepId,
 }
 
-pub(super) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+pub(crate) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
     // Each kind of stress can also prevent the failure, so none is in every sample.
     let kinds: [(u32, ApplyStress); 7] = [
         (100, enable_fault_points),
