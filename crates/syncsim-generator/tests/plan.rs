@@ -60,6 +60,7 @@ fn list_fault_kinds(at: VirtualTime, action: &Action) -> Vec<FaultKind> {
         "revoke" => vec![FaultKind::Revoke],
         "read_only_member" => vec![FaultKind::ReadOnlyMember],
         "subscription" => vec![FaultKind::Subscription],
+        "bandwidth_limit" => vec![FaultKind::BandwidthLimit],
         "backend_restore" => vec![FaultKind::BackendRestore],
         "error_response" => vec![FaultKind::ErrorResponse],
         "permanent_error" => vec![FaultKind::PermanentError],

@@ -175,3 +175,42 @@ fn each_preset_has_queries_from_the_start_and_changes_them_offline() {
         );
     }
 }
+
+fn create_bandwidth_contract() -> Contract {
+    let mut contract = Contract::default();
+    contract.survived_faults.insert(FaultKind::BandwidthLimit);
+    contract
+}
+
+#[test]
+fn each_preset_limits_links_only_for_an_engine_that_declares_it() {
+    for preset in ["quick", "wide", "release"] {
+        let scenario = Scenario::get_preset(preset).unwrap();
+        let mut directions = BTreeSet::new();
+        for seed in (0..20).map(Seed) {
+            let plan = generate_plan(&scenario, &create_bandwidth_contract(), seed).unwrap();
+            directions.extend(plan.list_bandwidth_limits().into_keys().map(|link| link.1));
+            let undeclared = generate_plan(&scenario, &Contract::default(), seed).unwrap();
+            assert!(undeclared.list_bandwidth_limits().is_empty());
+        }
+        assert_eq!(directions.len(), 2, "{preset}");
+    }
+}
+
+#[test]
+fn stated_bandwidth_limits_every_link_and_0_limits_none() {
+    let list_rates = |text| {
+        let scenario = Scenario::parse(text).unwrap();
+        let plans = (0..20).map(|seed| {
+            generate_plan(&scenario, &create_bandwidth_contract(), Seed(seed)).unwrap()
+        });
+        Vec::from_iter(plans.flat_map(|plan| plan.list_bandwidth_limits().into_values()))
+    };
+    // Each of the 20 plans has 3 clients with 2 directions.
+    assert_eq!(
+        list_rates("network.bandwidth_bits_per_second = 50000"),
+        [50_000; 120]
+    );
+    assert!(list_rates("swarm = true\nnetwork.bandwidth_bits_per_second = 0").is_empty());
+    assert!(list_rates("edit_count = 10").is_empty());
+}

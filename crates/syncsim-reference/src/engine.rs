@@ -14,8 +14,8 @@ use crate::probes::{fault_point, sometimes};
 use crate::services::{ReferenceService, list_services};
 use crate::versions::list_previous_versions;
 
-/// The reference engine. It takes the options `bug=NAME[,NAME]`, `leak=NAME[,NAME]` and
-/// `subscriptions=true`.
+/// The reference engine. It takes the options `bug=NAME[,NAME]`, `leak=NAME[,NAME]`,
+/// `subscriptions=true` and `bandwidth=true`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReferenceEngine {
     defects: Defects,
@@ -44,6 +44,9 @@ impl Engine for ReferenceEngine {
                     ![FaultKind::DelayedWriteLoss, FaultKind::Background].contains(&kind)
                 })
                 .filter(|&kind| kind != FaultKind::Subscription || self.defects.has_subscriptions)
+                .filter(|&kind| {
+                    kind != FaultKind::BandwidthLimit || self.defects.has_bandwidth_limits
+                })
                 .collect(),
             isolates_notebooks: true,
             services: list_services(),

@@ -55,6 +55,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CatchUpOmitsRemoval
+        | Bug::DownloadRestartsForever
         | Bug::WiderQuerySkipsBackfill
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill
@@ -122,6 +123,18 @@ fn correct_engine_passes_with_subscriptions() {
 }
 
 #[test]
+fn correct_engine_passes_with_bandwidth_limits() {
+    let engine = create_engine("bandwidth", true);
+    let mut coverage = Coverage::default();
+    for plan in generate_engine_plans(&engine, 1_000) {
+        let result = execute(&engine, &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
+        coverage.merge(&result.coverage);
+    }
+    assert!(coverage.fault_counts["bandwidth_limit"] > 1_000);
+}
+
+#[test]
 fn each_common_bug_fails_its_oracle() {
     for &bug in Bug::ALL.iter().filter(|bug| !bug.is_rare()) {
         let engine = create_engine("bug", bug);
@@ -129,14 +142,8 @@ fn each_common_bug_fails_its_oracle() {
         let plan = generate_engine_plans(&engine, MAX_SEED_COUNT)
             .find(|plan| get_failed_oracle(&engine, plan) == Some(expected))
             .unwrap_or_else(|| panic!("{bug} never failed {expected}"));
-        assert_eq!(
-            get_failed_oracle(
-                &create_engine("subscriptions", bug.needs_subscriptions()),
-                &plan
-            ),
-            None,
-            "{bug}"
-        );
+        let correct_engine = ReferenceEngine::configure(&bug.create_fixed_options()).unwrap();
+        assert_eq!(get_failed_oracle(&correct_engine, &plan), None, "{bug}");
     }
 }
 

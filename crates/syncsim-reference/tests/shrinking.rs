@@ -172,13 +172,10 @@ fn check_shrinking(bug: Bug) {
                 .any(|step| is_random(step.action.get_kind_name())),
             "{context}"
         );
-        assert!(!bug.needs_subscriptions() || steps.len() <= 12, "{context}");
-        let options = [(
-            "subscriptions".into(),
-            bug.needs_subscriptions().to_string(),
-        )];
+        let needs_option = bug.needs_subscriptions() || bug.needs_bandwidth_limits();
+        assert!(!needs_option || steps.len() <= 12, "{context}");
         let result = execute_plan(
-            &ReferenceEngine::configure(&options.into()).unwrap(),
+            &ReferenceEngine::configure(&bug.create_fixed_options()).unwrap(),
             &shrunk.plan,
             Box::new(NullObserver),
         );

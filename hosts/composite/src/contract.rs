@@ -20,7 +20,8 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::Eviction
         | FaultKind::Tab
         | FaultKind::Background
-        | FaultKind::Subscription => true,
+        | FaultKind::Subscription
+        | FaultKind::BandwidthLimit => true,
         FaultKind::MessageLoss
         | FaultKind::MessageDuplication
         | FaultKind::MessageReordering

@@ -56,7 +56,8 @@ export type FaultKind =
   | "read_only_member"
   | "delayed_write_loss"
   | "background"
-  | "subscription";
+  | "subscription"
+  | "bandwidth_limit";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -97,12 +97,12 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     type Backend = BoxedBackend;
 
     /// `design=A+B` selects one kind of client for each design, and the backend of the first.
-    /// `filters_reads=true` declares the fault `subscription` for each.
+    /// `filters_reads=true` declares the fault `subscription` for each, and `bandwidth=true` declares
+    /// `bandwidth_limit`. A design that repeats its requests at a fixed interval does not survive that.
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         let names = options.get("design").map_or("rebase", String::as_str);
-        let filters_reads = options
-            .get("filters_reads")
-            .is_some_and(|value| value == "true");
+        let is_enabled = |key| options.get(key).is_some_and(|value| value == "true");
+        let filters_reads = is_enabled("filters_reads");
         let build_design = |name| {
             let entry = DESIGNS
                 .iter()
@@ -116,6 +116,10 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                     .contract
                     .survived_faults
                     .insert(FaultKind::Subscription);
+            }
+            if is_enabled("bandwidth") {
+                let faults = &mut design.contract.survived_faults;
+                faults.insert(FaultKind::BandwidthLimit);
             }
             Ok((entry.name, design))
         };

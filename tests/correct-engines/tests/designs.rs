@@ -67,6 +67,19 @@ fn designs_pass_with_a_filter_on_their_reads() {
     }
 }
 
+/// These have at most one request outstanding for each notebook, and no timeout of their own.
+#[test]
+fn designs_pass_with_bandwidth_limits() {
+    for (runner_path, design) in [
+        (NOTEBOOK_RUNNER_PATH, "rebase"),
+        (NOTEBOOK_RUNNER_PATH, "long_backoff"),
+        (ROW_RUNNER_PATH, "last_writer_wins_columns"),
+    ] {
+        TestRunner::start(runner_path, &[("design", design), ("bandwidth", "true")])
+            .assert_seeds_pass("quick", 0..DEFAULT_SEED_COUNT);
+    }
+}
+
 #[test]
 fn subscribers_pass_beside_a_kind_that_replicates_everything() {
     let designs = "partial_replication+shape_refetch+whole_records";

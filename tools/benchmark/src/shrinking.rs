@@ -37,7 +37,7 @@ fn measure_shrinking(scenario: &Scenario, bug: Bug, sample: &Sample) -> Measurem
     };
     let is_verified = is_repeated
         && get_oracle(&runner.execute_plan(&shrunk.plan)) == get_oracle(&sample.outcome)
-        && Runner::start_correct_engine().execute_plan(&shrunk.plan) == Outcome::Pass;
+        && Runner::start_correct_engine(&shrunk.plan).execute_plan(&shrunk.plan) == Outcome::Pass;
     Measurement {
         shrunk,
         relative_cost: cpu_seconds / sample.cpu_seconds,

@@ -1,5 +1,5 @@
-//! Access changes, restores of the backend, a proxy's responses and sync statuses, through the stdio
-//! protocol, the TypeScript SDK and the process host.
+//! Access changes, restores of the backend, a proxy's responses, sync statuses and bandwidth limits, through
+//! the stdio protocol, the TypeScript SDK and the process host.
 
 use syncsim_core::result::{Coverage, Oracle, Outcome};
 use syncsim_generator::scenario::Scenario;
@@ -112,4 +112,37 @@ fn guest_gets_proxy_faults_and_reports_its_status() {
     let project = Project::new("tests/conformance/process/proxy", BuildTarget::Native);
     assert_proxy_faults_arrive(&project, &[], true);
     assert_wrong_status_fails(&project);
+}
+
+const BANDWIDTH_SCENARIO: &str = r#"
+    client_count = 2
+    edit_count = 10
+    duration = "2m"
+    workload.edit_weights = { insert_row = 1 }
+    network.bandwidth_bits_per_second = 8000
+"#;
+
+fn assert_engine_passes_on_slow_links(project: &Project, options: &[(&str, &str)]) {
+    let scenario = Scenario::parse(BANDWIDTH_SCENARIO).unwrap();
+    let mut executor = project.start_executor(options).unwrap();
+    for seed in 0..2 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "{options:?}, seed {seed}");
+        let delayed_count = result.coverage.fault_counts["bandwidth_limit"];
+        assert!(delayed_count >= 10, "{options:?}, seed {seed}");
+    }
+}
+
+#[test]
+fn typescript_engine_passes_on_slow_links() {
+    for transport in ["http", "websocket", "messages"] {
+        assert_engine_passes_on_slow_links(&ENGINE, &[("transport", transport)]);
+    }
+}
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+#[test]
+fn guest_passes_on_slow_links() {
+    let project = Project::new("tests/conformance/process/proxy", BuildTarget::Native);
+    assert_engine_passes_on_slow_links(&project, &[]);
 }

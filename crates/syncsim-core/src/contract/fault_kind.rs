@@ -96,6 +96,8 @@ define_fault_kinds! {
         Background,
         /// A client replicates only the items that match its query, and changes that query.
         Subscription,
+        /// A client's link has a limited bandwidth in each direction, also after the barrier.
+        BandwidthLimit,
     }
 }
 

@@ -122,7 +122,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(self.world.now + duration)?;
         // A drain would outlast the downtime.
         if stopped_clients.is_empty() {
-            self.drain_events()?;
+            self.drain_unless_transferring()?;
         }
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
@@ -174,6 +174,14 @@ impl<E: Engine> Simulation<'_, E> {
 
     pub(super) fn finish_recovery_stage(&mut self) -> Result<(), Abort> {
         self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
+        self.drain_unless_transferring()
+    }
+
+    /// A drain stops the engine's timeouts, which would let a download finish that otherwise restarts forever.
+    fn drain_unless_transferring(&mut self) -> Result<(), Abort> {
+        if self.world.links.has_transfers() {
+            return Ok(());
+        }
         self.drain_events()
     }
 

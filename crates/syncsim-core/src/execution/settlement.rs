@@ -100,10 +100,9 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     pub(super) fn get_settlement_timeout(&self) -> VirtualDuration {
-        self.plan
-            .settlement
-            .timeout
-            .max(self.contract.max_convergence_time)
+        let timeout = self.plan.settlement.timeout;
+        timeout.max(self.contract.max_convergence_time)
+            + self.checkers.transfer_allowance.compute_duration()
     }
 
     pub(super) fn begin_phase(&mut self, name: &'static str) {

@@ -81,6 +81,7 @@ impl Step {
             Action::ReadOnlyMember(_) => FaultKind::ReadOnlyMember,
             Action::Background(_) | Action::LaunchInBackground(_) => FaultKind::Background,
             Action::Subscribe(_) => FaultKind::Subscription,
+            Action::LimitBandwidth(_) => FaultKind::BandwidthLimit,
         })
     }
 

@@ -25,6 +25,8 @@ pub const MAX_EDIT_BYTES: u32 = 1 << 20;
 pub const MAX_PREFIX_COUNT: usize = 16;
 /// The limit of the size of one prefix of a query.
 pub const MAX_PREFIX_BYTES: usize = 32;
+/// The limit of the bandwidth of a link.
+pub const MAX_BITS_PER_SECOND: u32 = 1_000_000_000;
 /// The limit of a plan's `event_limit`.
 pub const MAX_EVENT_LIMIT: u64 = 1_000_000_000_000;
 
@@ -46,6 +48,8 @@ pub enum LimitError {
     PrefixCount(usize),
     #[error("a prefix of the query has {0} bytes; the limit is {MAX_PREFIX_BYTES}")]
     PrefixSize(usize),
+    #[error("bits_per_second {0} is not between 1 and {MAX_BITS_PER_SECOND}")]
+    Bandwidth(u32),
 }
 
 pub(super) fn check_duration(

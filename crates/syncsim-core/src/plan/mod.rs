@@ -136,6 +136,19 @@ impl Plan {
         subscribers.collect()
     }
 
+    /// Returns the bits per second of each direction of a client's link that a step limits.
+    pub fn list_bandwidth_limits(&self) -> BTreeMap<(ClientId, LinkDirection), u32> {
+        let mut limits = BTreeMap::new();
+        for step in &self.steps {
+            if let Action::LimitBandwidth(limit) = &step.action {
+                let link = (limit.client, limit.direction);
+                let rate = limits.entry(link).or_insert(u32::MAX);
+                *rate = limit.bits_per_second.min(*rate);
+            }
+        }
+        limits
+    }
+
     /// Returns the unlisted member of a plan of version 1.
     pub(crate) fn find_implicit_member(&self) -> Option<ClientId> {
         let last_client = self.clients.last().filter(|_| self.version == 1)?;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::limits::MAX_DURATION;
 use crate::distribution::Distribution;
 use crate::id::MessageKey;
 use crate::random::Probability;
@@ -75,6 +76,22 @@ pub enum NetworkCondition {
         /// The time that is added to its latency.
         delay: Distribution<VirtualDuration>,
     },
+}
+
+/// One direction of a client's link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkDirection {
+    /// What the client sends.
+    Upload,
+    /// What the client receives.
+    Download,
+}
+
+/// Returns the time that `byte_count` bytes take at `bits_per_second`, but at most [`MAX_DURATION`].
+pub(crate) fn compute_transfer_time(byte_count: u64, bits_per_second: u32) -> VirtualDuration {
+    let micros = (u128::from(byte_count) * 8 * 1_000_000).div_ceil(bits_per_second.into());
+    VirtualDuration(micros.min(MAX_DURATION.0.into()) as u64)
 }
 
 /// Which message of a link gets a fault.

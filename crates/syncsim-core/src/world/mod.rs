@@ -25,7 +25,7 @@ use self::device::Device;
 use self::device::backend_backups::BackendBackups;
 use self::device::backend_pause::BackendPause;
 use self::network::payloads::Payloads;
-use self::network::{Connections, Proxy};
+use self::network::{Connections, LimitedLinks, Proxy};
 use self::process::Process;
 use self::process::handler::{Choice, RunningHandler};
 use self::process::timers::Timers;
@@ -63,6 +63,7 @@ pub(crate) struct World {
     pub(crate) timers: Timers,
     pub(crate) backend_pause: BackendPause,
     pub(crate) connections: Connections,
+    pub(crate) links: LimitedLinks,
     pub(crate) payloads: Payloads,
     pub(crate) proxy: Proxy,
     backend_backups: BackendBackups,
@@ -101,6 +102,7 @@ impl World {
             timers: Timers::default(),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Connections::default(),
+            links: LimitedLinks::new(plan),
             payloads: Payloads::default(),
             proxy: Proxy::default(),
             backend_backups: BackendBackups::default(),

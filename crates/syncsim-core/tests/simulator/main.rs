@@ -1,5 +1,6 @@
 //! The simulator's semantics, observed through the traces and outcomes of scripted engines.
 
+mod bandwidth;
 mod crashes;
 mod creation_leaks;
 mod devices;

@@ -9,8 +9,8 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::distribution::Distribution::{Constant, LogNormal, LogUniform, Uniform};
 use syncsim_core::distribution::Exponent;
 use syncsim_core::plan::{
-    MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION, MAX_EDIT_BYTES,
-    MAX_MESSAGE_DELAY,
+    MAX_BITS_PER_SECOND, MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION,
+    MAX_DURATION, MAX_EDIT_BYTES, MAX_MESSAGE_DELAY,
 };
 use syncsim_core::random::Probability;
 use syncsim_core::time::{ClockOffset, VirtualDuration};
@@ -213,6 +213,8 @@ define_section! {
         /// The number of periods in which a captive portal answers one client.
         altered_response_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         altered_response_duration: Period = span_seconds(10, 600) => ZERO..=MAX_DURATION,
+        /// Drawn for each client and direction. 0 means no limit, and so does `None` without `swarm`.
+        bandwidth_bits_per_second: Option<Count> = None => 0..=MAX_BITS_PER_SECOND,
     }
 }
 

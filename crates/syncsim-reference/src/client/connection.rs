@@ -34,6 +34,11 @@ enum State {
 pub struct Connection {
     state: State,
     unanswered_heartbeat_count: u32,
+    /// It doubles with each timeout if links may be slow, so that every download eventually fits.
+    max_unanswered_heartbeat_count: u32,
+    sent_heartbeat_count: u32,
+    /// The value of `sent_heartbeat_count` when the latest answer to a heartbeat arrived.
+    answered_heartbeat_count: u32,
     /// The connections that ended since the last message arrived.
     failure_count: u32,
     encoder: Encoder,
@@ -46,6 +51,9 @@ impl Connection {
         Self {
             state: State::Offline,
             unanswered_heartbeat_count: 0,
+            max_unanswered_heartbeat_count: MAX_UNANSWERED_HEARTBEAT_COUNT,
+            sent_heartbeat_count: 0,
+            answered_heartbeat_count: 0,
             failure_count: 0,
             encoder: Encoder::default(),
             jitter_seed,
@@ -107,17 +115,42 @@ impl Connection {
         (self.unanswered_heartbeat_count, self.failure_count) = (0, 0);
     }
 
+    pub fn record_heartbeat_answer(&mut self) {
+        self.answered_heartbeat_count = self.sent_heartbeat_count;
+    }
+
+    pub fn get_sent_heartbeat_count(&self) -> u32 {
+        self.sent_heartbeat_count
+    }
+
+    /// Returns whether a request that followed `heartbeat_count` heartbeats, or its response, may still be
+    /// in the queue of a slow link. The answer to a later heartbeat would wait behind them.
+    pub fn may_have_queued_request(&self, heartbeat_count: u32) -> bool {
+        self.defects.has_bandwidth_limits && self.answered_heartbeat_count <= heartbeat_count
+    }
+
+    /// Closes the connection if it is open, and reconnects after the backoff.
+    pub fn close(&mut self, context: &mut Context<'_>) {
+        if let State::Open { id, .. } = self.state {
+            context.close(id);
+            self.handle_closed(context);
+        }
+    }
+
     /// Sends a heartbeat, or closes the connection if the backend has stopped answering.
     pub fn handle_heartbeat_timer(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
         let State::Open { id, .. } = self.state else {
             return Ok(());
         };
-        if self.unanswered_heartbeat_count == MAX_UNANSWERED_HEARTBEAT_COUNT {
+        if self.unanswered_heartbeat_count == self.max_unanswered_heartbeat_count {
             context.assert_sometimes(sometimes::HEARTBEAT_TIMED_OUT, true);
-            context.close(id);
-            self.handle_closed(context);
+            if self.defects.has_bandwidth_limits {
+                self.max_unanswered_heartbeat_count *= 2;
+            }
+            self.close(context);
             return Ok(());
         }
+        self.sent_heartbeat_count += 1;
         self.unanswered_heartbeat_count += 1;
         self.schedule_heartbeat(context, id);
         context.send(id, HEARTBEAT_TAG);

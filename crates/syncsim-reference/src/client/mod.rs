@@ -115,6 +115,7 @@ impl ReferenceClient {
 
     #[inline(always)]
     fn handle_heartbeat(&mut self, context: &mut Context<'_>, head_sum: u64) -> EngineResult<()> {
+        self.connection.record_heartbeat_answer();
         let subscriptions = self.subscriptions.iter();
         let cursors = subscriptions.map(|subscription| subscription.replica.get_cursor());
         if cursors.sum::<u64>() >= head_sum {
@@ -159,6 +160,13 @@ impl ReferenceClient {
             }
             _ => {
                 let index = self.find_index(NotebookId(u32::try_from(token)?))?;
+                if self.defects.has_bug(Bug::DownloadRestartsForever)
+                    && self.subscriptions[index].retry_count > 0
+                {
+                    self.connection.close(context);
+                    self.abandon_requests(context);
+                    return Ok(());
+                }
                 self.subscriptions[index].retry_request(context, &mut self.connection)?;
             }
         }

@@ -37,6 +37,8 @@ pub struct Subscription {
     /// It is set while that request is outstanding.
     pub retry_timer: Option<TimerId>,
     pub retry_count: u32,
+    /// The heartbeats that were sent before the latest attempt of that request.
+    preceding_heartbeat_count: u32,
     defects: Defects,
 }
 
@@ -54,6 +56,7 @@ impl Subscription {
             request_id: 0,
             retry_timer: None,
             retry_count: 0,
+            preceding_heartbeat_count: 0,
             defects,
         })
     }
@@ -97,6 +100,11 @@ impl Subscription {
         connection: &mut Connection,
     ) -> EngineResult<()> {
         self.retry_count += 1;
+        if connection.may_have_queued_request(self.preceding_heartbeat_count) {
+            // A copy would only lengthen the queue.
+            self.set_retry_timer(context, connection);
+            return Ok(());
+        }
         context.log(format_args!("retry {}", self.retry_count));
         self.send_request(context, connection)
     }
@@ -152,14 +160,19 @@ impl Subscription {
         Ok(())
     }
 
+    fn set_retry_timer(&mut self, context: &mut Context<'_>, connection: &Connection) {
+        let delay = connection.compute_backoff(self.retry_count);
+        self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
+    }
+
     fn send_request(
         &mut self,
         context: &mut Context<'_>,
         connection: &mut Connection,
     ) -> EngineResult<()> {
         self.load_changes(context)?;
-        let delay = connection.compute_backoff(self.retry_count);
-        self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
+        self.set_retry_timer(context, connection);
+        self.preceding_heartbeat_count = connection.get_sent_heartbeat_count();
         let max_count = if self.is_behind { 0 } else { MAX_PAGE_LENGTH };
         let cursor = self.replica.get_cursor();
         let operations = self.replica.encode_outbox(max_count);

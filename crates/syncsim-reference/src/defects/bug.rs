@@ -1,6 +1,7 @@
 //! The injectable bugs.
 
 use strum::{Display, EnumString, VariantArray, VariantNames};
+use syncsim::EngineOptions;
 
 /// A value of the engine option `bug`. `Display` and `FromStr` use the name in snake case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumString, VariantArray, VariantNames)]
@@ -91,6 +92,9 @@ pub enum Bug {
     WiderQuerySkipsBackfill,
     /// A client that evicts a note outside its query removes that note's operations from the outbox too.
     EvictionDropsPendingEdit,
+    /// A client reconnects if a response takes more than a fixed time, so a download that needs longer on a slow
+    /// link restarts forever.
+    DownloadRestartsForever,
 }
 
 impl Bug {
@@ -104,6 +108,22 @@ impl Bug {
                 | Self::WiderQuerySkipsBackfill
                 | Self::EvictionDropsPendingEdit
         )
+    }
+
+    /// Returns true if only a slow link shows this bug. It then implies `bandwidth=true`.
+    pub fn needs_bandwidth_limits(self) -> bool {
+        self == Self::DownloadRestartsForever
+    }
+
+    /// Returns the options of the engine that has the same contract, but not the bug.
+    pub fn create_fixed_options(self) -> EngineOptions {
+        let options = [
+            ("subscriptions", self.needs_subscriptions()),
+            ("bandwidth", self.needs_bandwidth_limits()),
+        ];
+        options
+            .map(|(key, value)| (key.to_owned(), value.to_string()))
+            .into()
     }
 
     /// Returns true if a few thousand seeds of `quick` may all pass with this bug.

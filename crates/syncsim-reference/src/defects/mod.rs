@@ -25,6 +25,9 @@ pub struct Defects {
     /// Whether the engine declares the fault `subscription`. It is off by default, so that each seed keeps its
     /// plan, and the measurements of different releases stay comparable (journal/subscriptions.md).
     pub has_subscriptions: bool,
+    /// Whether the engine declares the fault `bandwidth_limit`, and adapts its timeouts to slow links. It is off
+    /// by default for the same reason (journal/bandwidth.md).
+    pub has_bandwidth_limits: bool,
 }
 
 impl Defects {
@@ -38,20 +41,19 @@ impl Defects {
                     defects.protocol_changes =
                         parse_names(key, names, |change: ProtocolChange| change as u32)?
                 }
-                "subscriptions" => {
-                    defects.has_subscriptions = names.parse().map_err(|_| {
-                        EngineError::new(format!("subscriptions is {names:?}; use true or false"))
-                    })?
-                }
+                "subscriptions" => defects.has_subscriptions = parse_bool(key, names)?,
+                "bandwidth" => defects.has_bandwidth_limits = parse_bool(key, names)?,
                 _ => {
                     return Err(EngineError::new(format!(
-                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak`, `protocol_change` and `subscriptions`"
+                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak`, `protocol_change`, `subscriptions` and `bandwidth`"
                     )));
                 }
             }
         }
         let needs_subscriptions = |&bug: &Bug| defects.has_bug(bug) && bug.needs_subscriptions();
         defects.has_subscriptions |= Bug::ALL.iter().any(needs_subscriptions);
+        let needs_limits = |&bug: &Bug| defects.has_bug(bug) && bug.needs_bandwidth_limits();
+        defects.has_bandwidth_limits |= Bug::ALL.iter().any(needs_limits);
         Ok(defects)
     }
 
@@ -72,6 +74,12 @@ impl Defects {
     fn has_leak(self, leak: Leak) -> bool {
         self.leaks & (1 << leak as u32) != 0
     }
+}
+
+fn parse_bool(key: &str, value: &str) -> EngineResult<bool> {
+    value
+        .parse()
+        .map_err(|_| EngineError::new(format!("{key} is {value:?}; use true or false")))
 }
 
 /// Parses the comma-separated `names` of the option `key` into a bit set.

@@ -90,9 +90,11 @@ fn read_plans() -> Vec<(String, Plan)> {
 
 fn execute_with_option(plan: &Plan, key: &str, value: &str) -> ExecutionResult {
     let has_queries = !plan.list_subscribers().is_empty();
+    let has_limits = !plan.list_bandwidth_limits().is_empty();
     let options = EngineOptions::from([
         (key.to_owned(), value.to_owned()),
         ("subscriptions".to_owned(), has_queries.to_string()),
+        ("bandwidth".to_owned(), has_limits.to_string()),
     ]);
     let engine = TransportEngine::configure(&options).unwrap();
     execute_plan(&engine, plan, Box::new(NullObserver))

@@ -57,6 +57,8 @@ impl Checkers {
         self.ledger.insert_record(record);
         self.activity.record_edit(!submission.is_online);
         self.meters.record_edit(author.process, json);
+        self.transfer_allowance
+            .record_edit(author.notebook, submission.json);
         if let Some(search) = &mut self.delivery_search {
             search.record_edit(id, json, submission.json, !membership.is_excluded());
         }

@@ -250,6 +250,7 @@ impl Checkers {
             view_log: &self.view_log,
             memberships: &self.memberships,
             subscriptions: &self.subscriptions,
+            transfer_allowance: &self.transfer_allowance,
             restores: &self.restores,
         }
     }

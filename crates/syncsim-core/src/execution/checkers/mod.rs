@@ -19,6 +19,7 @@ use self::activity::ActivityLog;
 use self::deliveries::DeliverySearch;
 use self::membership::Memberships;
 use self::meters::Meters;
+use self::meters::transfer_time::TransferAllowance;
 use self::oracle::classification::BackendRestore;
 use self::oracle::engine_error;
 use self::oracle::sync_status::SyncStatusLog;
@@ -54,6 +55,7 @@ pub(super) struct Checkers {
     revoked_item: Option<Box<Violation>>,
     pub(super) view_log: ViewLog,
     pub(super) meters: Meters,
+    pub(super) transfer_allowance: TransferAllowance,
     /// The counts of what has been judged.
     pub(super) coverage: Coverage,
     /// The reads of a notebook that have no result, because of `ExcuseReason::ConcurrentWrite`.
@@ -81,6 +83,7 @@ impl Checkers {
             revoked_item: None,
             view_log,
             meters: Meters::new(plan, &contracts, table.clone()),
+            transfer_allowance: TransferAllowance::new(plan, &table),
             coverage: Coverage::default(),
             abandoned_read_count: 0,
             abandoned_edit_count: 0,

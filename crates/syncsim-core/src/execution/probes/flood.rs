@@ -12,6 +12,9 @@ use crate::world::scheduler::pending::{Cause, Effect, Input, PendingKind};
 /// its notebook.
 const MIN_LARGE_MESSAGE_COUNT: u64 = 1_000;
 
+/// The queue of a link may exceed the bytes that the deadlines allow for by this much.
+const MAX_EXCESS_QUEUE_BYTES: u64 = 32 << 20;
+
 /// A limit on the messages in flight to which `min_depth` or more events led without a timer delay.
 struct FloodLimit {
     min_depth: u32,
@@ -38,6 +41,7 @@ impl<E: Engine> Simulation<'_, E> {
     #[cold]
     pub(in crate::execution) fn check_message_backlog(&mut self) -> Result<(), Abort> {
         self.next_backlog_check_bytes = self.world.payloads.get_backlog_bytes() / 4 * 5;
+        self.check_link_queues()?;
         for limit in FLOOD_LIMITS {
             let (count, bytes) = self.measure_deep_messages(limit.min_depth);
             if count > self.compute_convergence_event_limit() + limit.extra_count
@@ -52,6 +56,20 @@ impl<E: Engine> Simulation<'_, E> {
             }
         }
         Ok(())
+    }
+
+    /// Fails an engine that keeps sending faster than a link transmits.
+    fn check_link_queues(&self) -> Result<(), Abort> {
+        let Some((client, byte_count)) = self.world.links.find_longest_queue() else {
+            return Ok(());
+        };
+        let max_byte_count =
+            MAX_EXCESS_QUEUE_BYTES + self.checkers.transfer_allowance.compute_max_byte_count();
+        if byte_count <= max_byte_count {
+            return Ok(());
+        }
+        let activity = self.describe_activity(&Default::default());
+        Err(settlement::report_growing_queue(client, self.world.now, byte_count, &activity).into())
     }
 
     /// Returns the number and total size of the undelivered messages of `min_depth` or more.

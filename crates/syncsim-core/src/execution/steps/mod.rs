@@ -124,6 +124,7 @@ impl StepRunner<'_> {
             Internal::Accept(connection) => {
                 self.world.accept_connection(process, connection, cause)
             }
+            Internal::FinishPacket(direction) => self.world.finish_packet(process, direction),
             Internal::CompleteSync { start_count } => {
                 if self.world.processes[process].is_running_since(start_count) {
                     self.world.complete_sync(process, cause);
@@ -171,6 +172,8 @@ impl StepRunner<'_> {
                 PendingKind::Internal(Internal::EndDowntime) => time = self.world.now,
                 // Every app has returned to the foreground.
                 PendingKind::Internal(Internal::EndBackgroundTime) => continue,
+                // The deadline does not depend on what the engine has queued.
+                PendingKind::Internal(Internal::FinishPacket(_)) => {}
                 kind if kind.is_timeout() => {}
                 _ => last_arrival = last_arrival.max(time),
             }

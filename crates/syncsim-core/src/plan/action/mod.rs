@@ -1,5 +1,5 @@
 //! The actions of steps: edits, reads and faults. Every fault ends at the barrier, whatever its
-//! duration.
+//! duration, except a bandwidth limit.
 //!
 //! Each kind is one module, with its fields, description, limits, effect and weaker forms. It
 //! implements [`ActionKind`] and has one line in `define_actions!`.
@@ -101,6 +101,7 @@ define_actions! {
     Background(Background in device::background),
     LaunchInBackground(LaunchInBackground in device::background),
     Subscribe(Subscribe in access::subscribe),
+    LimitBandwidth(LimitBandwidth in link::bandwidth_limit),
 }
 
 impl Action {

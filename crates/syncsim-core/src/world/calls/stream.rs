@@ -8,7 +8,7 @@ use crate::engine::stream::{StreamError, StreamId, StreamResult};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::random::RandomKey;
-use crate::world::network::{End, EndState};
+use crate::world::network::{End, EndState, PACKET_BYTES};
 use crate::world::process::handler::Choice;
 use crate::world::scheduler::pending::Input;
 
@@ -83,9 +83,19 @@ impl WorldContext<'_> {
         state.send_capacity -= length as u32;
         state.undelivered_byte_count += length as u32;
         let mut remaining = &data[..length];
+        // The reader must see the progress of a slow transfer, so each packet is a segment.
+        let max_length = if self
+            .world
+            .is_bandwidth_limited(stream.0, self.world.handler.process)
+        {
+            PACKET_BYTES
+        } else {
+            length
+        };
         while !remaining.is_empty() {
             let key = self.world.derive_choice(Choice::Segment).key;
-            let (segment, rest) = remaining.split_at(draw_segment_length(key, remaining.len()));
+            let segment_length = draw_segment_length(key, remaining.len().min(max_length));
+            let (segment, rest) = remaining.split_at(segment_length);
             self.send(stream.0, segment);
             remaining = rest;
         }

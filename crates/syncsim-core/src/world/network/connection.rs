@@ -265,6 +265,7 @@ impl World {
                     self.schedule_timeout(timeout, end_process, cause, timed_out);
                 }
             }
+            self.lose_queued_messages(connection);
         }
         broken_count
     }
@@ -304,6 +305,9 @@ impl World {
                     let cause = cause.derive(world.processes[peer].get_number());
                     let timed_out = Input::Closed(connection, CloseReason::TimedOut);
                     world.schedule_timeout(timeout, peer, cause, timed_out);
+                }
+                if is_silent {
+                    world.lose_queued_messages(connection);
                 }
             }
         });
@@ -349,6 +353,19 @@ impl World {
 
     /// Closes the end of `process` after the messages that are ahead in an ordered connection.
     pub(super) fn notify_closed_in_order(
+        &mut self,
+        connection: ConnectionId,
+        process: ProcessIndex,
+        reason: CloseReason,
+        cause: Cause,
+    ) {
+        if self.links.is_empty() || !self.queue_close(connection, process, reason, cause) {
+            self.notify_closed_after_arrivals(connection, process, reason, cause);
+        }
+    }
+
+    /// Like [`World::notify_closed_in_order`], when no message is ahead in the queue of a link.
+    pub(super) fn notify_closed_after_arrivals(
         &mut self,
         connection: ConnectionId,
         process: ProcessIndex,

@@ -28,7 +28,9 @@ impl World {
         let content_hash = self.payloads.compute_hash(payload);
         (self.tracer.hasher).update(Tag::Send, connection.0.into(), content_hash);
         let state = &mut self.connections[connection];
-        let is_plain = !state.is_broken && self.tracer.get_interest() == Interest::default();
+        let is_plain = !state.is_broken
+            && self.links.is_empty()
+            && self.tracer.get_interest() == Interest::default();
         let peer_end = state.get_ends(process).1;
         let peer = peer_end.process;
         let link = Link {
@@ -105,7 +107,25 @@ impl World {
         if let Some(fault) = delivery.delay_fault {
             self.count_link_fault([process, peer], fault);
         }
+        if self.is_bandwidth_limited(connection, process) {
+            return self.queue_message(connection, process, payload, delivery, cause);
+        }
+        self.schedule_message(process, connection, payload, delivery, cause);
+    }
+
+    /// Schedules the arrival of a message that `process` has sent, and of its copy. Their delays begin now.
+    pub(super) fn schedule_message(
+        &mut self,
+        process: ProcessIndex,
+        connection: ConnectionId,
+        payload: PayloadId,
+        delivery: Delivery,
+        cause: Cause,
+    ) {
         let peer_end = self.connections[connection].get_ends(process).1;
+        let peer = peer_end.process;
+        let to = peer_end.node;
+        let message = MessageKey(cause.key.0);
         let earliest_arrival = peer_end.earliest_arrival;
         let arrival = peer_end.reserve_arrival(self.now + delivery.delay.unwrap_or(PROMPT_LATENCY));
         self.schedule_input(

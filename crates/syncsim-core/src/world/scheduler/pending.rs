@@ -5,6 +5,7 @@ use crate::engine::{CloseReason, ConnectionId, FileId, SyncScope, TimerId};
 use crate::id::EditId;
 use crate::id::NotebookId;
 use crate::index::ProcessIndex;
+use crate::plan::LinkDirection;
 use crate::random::RandomKey;
 use crate::world::network::payloads::PayloadId;
 use crate::world::network::proxy_rule::ProxyResponse;
@@ -205,6 +206,8 @@ pub(crate) enum Internal {
     EndFreeze,
     ResumeBackend,
     Accept(ConnectionId),
+    /// The link of the process's device has transmitted a packet.
+    FinishPacket(LinkDirection),
     /// One of the process's running syncs completes.
     CompleteSync {
         start_count: u32,

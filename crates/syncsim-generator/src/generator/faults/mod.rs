@@ -4,6 +4,7 @@
 mod access;
 mod backend_restore;
 mod background;
+mod bandwidth_limit;
 mod clock;
 mod conditions;
 mod connection_reset;
@@ -88,6 +89,7 @@ register_faults! {
     AlteredResponse => proxy::ALTERED_RESPONSE,
     DelayedWriteLoss => storage_error::DELAYED_WRITE_LOSS,
     Subscription => subscription::SUBSCRIPTION,
+    BandwidthLimit => bandwidth_limit::BANDWIDTH_LIMIT,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

@@ -77,6 +77,7 @@ pub(crate) fn is_permanent(step: &Step) -> bool {
     matches!(
         step.action,
         Action::Network(action::Network { duration: None, .. })
+            | Action::LimitBandwidth(_)
             | Action::SyncLatency(_)
             | Action::FaultPoint(_)
     )

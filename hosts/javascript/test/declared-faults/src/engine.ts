@@ -138,6 +138,7 @@ export default defineEngine({
       "stale_response",
       "altered_response",
       "read_only_member",
+      "bandwidth_limit",
     ],
     restorePolicy: "reupload",
     isolatesNotebooks: true,

@@ -5,6 +5,7 @@ mod reconnect_loop;
 mod retry_loop;
 mod stale_sends;
 pub(in crate::execution) mod timer;
+pub(super) mod transfer_time;
 
 use std::rc::Rc;
 

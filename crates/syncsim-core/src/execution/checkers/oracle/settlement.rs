@@ -90,6 +90,18 @@ pub(crate) fn report_flood(
     Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message)
 }
 
+pub(crate) fn report_growing_queue(
+    client: ClientId,
+    time: VirtualTime,
+    byte_count: u64,
+    activity: &str,
+) -> Box<Violation> {
+    let message = format!(
+        "messages are sent faster than the link of {client} transmits them: at {time}, {byte_count} bytes are in its queue; {activity}"
+    );
+    create_node_violation(client.into(), ENDLESS_MESSAGES, message)
+}
+
 pub(crate) fn report_endless_chain(
     node: NodeId,
     time: VirtualTime,

@@ -24,6 +24,7 @@ use crate::contract::{Check, Contract, NodeContracts};
 use crate::excuse::ExcuseReason;
 use crate::execution::checkers::activity::ActivityLog;
 use crate::execution::checkers::membership::Memberships;
+use crate::execution::checkers::meters::transfer_time::TransferAllowance;
 use crate::execution::checkers::subscriptions::Subscriptions;
 use crate::id::{ClientId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
@@ -66,6 +67,7 @@ pub(crate) struct Evidence<'a> {
     pub memberships: &'a Memberships,
     pub subscriptions: &'a Subscriptions,
     pub restores: &'a [BackendRestore],
+    pub transfer_allowance: &'a TransferAllowance,
 }
 
 impl<'a> Evidence<'a> {

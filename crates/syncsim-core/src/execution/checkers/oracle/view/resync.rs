@@ -134,7 +134,8 @@ impl Resync {
         };
         let first = *self.first_exchange.get_or_insert(exchange);
         let edit_time = records[index as usize].time;
-        let timeout = evidence.contracts.shared.max_convergence_time;
+        let timeout = evidence.contracts.shared.max_convergence_time
+            + evidence.transfer_allowance.compute_duration();
         let is_completed = self.completion.is_none()
             && edit_time > first.time
             && (evidence.activity).has_run_for(reader.process, first.time, edit_time, timeout);
