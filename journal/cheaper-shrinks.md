@@ -99,3 +99,12 @@ Other seeds, in one run each. The position of the stressed windows was chosen on
 | | Now | 1.42 / 0.62 / 29 | 3 / 14 |
 
 One seed, 9200099, is the whole gain of the first mean. Its new plan fails with no single one of the bugs; the other 53 plans fail with the same bugs as before.
+
+New seeds, run once after the choice, show neither a gain nor a loss. None of them is as hard as the eight.
+
+| Failures | | W: mean / median / maximum | Steps: median / maximum |
+| --- | --- | --- | --- |
+| 223 of that night's bugs, in 700 seeds from 9400000 | Before | 2.95 / 1.41 / 65 | 4 / 12 |
+| | Now | 2.94 / 1.41 / 89 | 4 / 12 |
+| 343 of up to three random bugs, in 400 seeds from 9500000 | Before | 2.11 / 0.70 / 57 | 3 / 34 |
+| | Now | 2.15 / 0.70 / 57 | 3 / 34 |
