@@ -63,16 +63,37 @@ pub fn build_patched_project(
         ExecutorError::InvalidInput("a patch needs a cache directory; set XDG_CACHE_HOME".into())
     })?;
     let copies_directory = cache_directory.join("patched-projects");
+    build_patched_copy(directory, &patch, &copies_directory, cargo_options)
+}
+
+fn build_patched_copy(
+    directory: &Path,
+    patch: &patch::Patch,
+    copies_directory: &Path,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
+    let report_error = |error: std::io::Error| {
+        ExecutorError::InvalidInput(format!(
+            "cannot copy {} to {}: {error}",
+            directory.display(),
+            copies_directory.display()
+        ))
+    };
+    let build_copy = |copy: &project_copy::ProjectCopy| {
+        build_project(&copy.project_directory, BuildTarget::Native, cargo_options)
+    };
     let copy =
-        project_copy::ProjectCopy::create(directory, &copies_directory).map_err(|error| {
-            ExecutorError::InvalidInput(format!(
-                "cannot copy {} to {}: {error}",
-                directory.display(),
-                copies_directory.display()
-            ))
-        })?;
-    patch.apply_to_copy(&copy)?;
-    build_project(&copy.project_directory, BuildTarget::Native, cargo_options)
+        project_copy::ProjectCopy::create(directory, copies_directory).map_err(report_error)?;
+    let patched_paths = patch.apply_to_copy(&copy)?;
+    let result = build_copy(&copy);
+    if copy.has_build_command() {
+        // That command may have written the fix to an absolute path, where the user's next build would find it up to
+        // date. A build of the reverted sources overwrites it, also after a failure.
+        copy.revert_sources(&patched_paths).map_err(report_error)?;
+        let reverted_result = build_copy(&copy);
+        return result.and_then(|build| reverted_result.map(|_| build));
+    }
+    result
 }
 
 /// Like [`build_project`], but ignores a manifest that names other projects.

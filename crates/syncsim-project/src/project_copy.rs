@@ -24,6 +24,7 @@ pub struct ProjectCopy {
     pub root: PathBuf,
     /// The copy of the project directory: `root` or a descendant of it.
     pub project_directory: PathBuf,
+    source_root: PathBuf,
     _lock: File,
 }
 
@@ -50,8 +51,38 @@ impl ProjectCopy {
         Ok(Self {
             root: map_path(source_root),
             project_directory: map_path(&project_directory),
+            source_root: source_root.to_owned(),
             _lock: lock,
         })
+    }
+
+    /// Returns true if a manifest of the copy, which may be that of a service, mentions `build_command`.
+    pub fn has_build_command(&self) -> bool {
+        WalkDir::new(&self.root)
+            .into_iter()
+            .filter_entry(|entry| entry.file_name() != super::command::CHECKOUTS_DIRECTORY_NAME)
+            .flatten()
+            .filter(|entry| entry.file_name() == MANIFEST_NAME)
+            .filter_map(|entry| fs::read_to_string(entry.path()).ok())
+            .any(|text| text.contains("build_command"))
+    }
+
+    /// Gives each of `paths` the user's content again, and a modification time after that of every artifact.
+    pub fn revert_sources(&self, paths: &[PathBuf]) -> io::Result<()> {
+        for path in paths {
+            let path = path.canonicalize().unwrap_or_else(|_| path.clone());
+            let relative_path = path.strip_prefix(&self.root).map_err(io::Error::other)?;
+            let source = self.source_root.join(relative_path);
+            if path.exists() {
+                fs::remove_file(&path)?;
+            }
+            if source.is_file() {
+                fs::copy(source, &path)?;
+                // The file system's own clock is coarse, so it could give the time of the last artifact.
+                File::open(&path)?.set_modified(SystemTime::now())?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -3,6 +3,8 @@
 //! Line endings and byte order marks of the diff and of the sources are ignored, because editors and git's `autocrlf`
 //! convert each of them independently.
 
+mod sections;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
@@ -13,6 +15,7 @@ use diffy::patch_set::{FileMode, FileOperation, FilePatch, ParseOptions, PatchSe
 use syncsim_executor::ExecutorError::{self, InvalidInput};
 use syncsim_runner::text_file::read_text_file;
 
+use self::sections::{Section, split_sections};
 use super::npm_packages::install_declared_packages;
 use super::project_copy::ProjectCopy;
 
@@ -66,77 +69,67 @@ impl Patch {
             path: path.to_owned(),
             text,
         };
-        patch.parse_files()?;
+        for section in split_sections(&patch.text) {
+            patch.parse_files(&section)?;
+        }
         Ok(patch)
     }
 
-    pub fn apply_to_copy(&self, copy: &ProjectCopy) -> Result<(), ExecutorError> {
-        let (package_patches, source_patches): (Vec<_>, Vec<_>) = self
-            .parse_files()?
-            .into_iter()
-            .partition(|file| find_package_parent(file).is_some());
-        let bases = self.list_bases(copy);
-        self.apply_files(&source_patches, &bases, copy)?;
+    /// Returns the paths that it has changed.
+    pub fn apply_to_copy(&self, copy: &ProjectCopy) -> Result<Vec<PathBuf>, ExecutorError> {
+        let mut paths = Vec::new();
+        let mut package_sections = Vec::new();
+        for section in split_sections(&self.text) {
+            let (package_patches, source_patches): (Vec<_>, Vec<_>) = self
+                .parse_files(&section)?
+                .into_iter()
+                .partition(|file| find_package_parent(file).is_some());
+            let bases = list_bases(&section, copy);
+            paths.extend(self.apply_files(&source_patches, &bases, copy)?);
+            package_sections.push((package_patches, bases));
+        }
         // A later installation, which a changed package.json causes, would replace the patched packages.
-        let mut parents = Vec::from_iter(package_patches.iter().filter_map(find_package_parent));
-        parents.dedup();
-        for parent in parents {
-            let directory = bases
-                .iter()
-                .filter_map(|base| base.resolve_path(&parent.to_string_lossy()))
-                .find(|directory| directory.join("package.json").is_file());
-            if let Some(directory) = directory.filter(|path| is_inside(path, &copy.root)) {
-                install_declared_packages(&directory)?;
+        for (package_patches, bases) in &package_sections {
+            let mut parents =
+                Vec::from_iter(package_patches.iter().filter_map(find_package_parent));
+            parents.dedup();
+            for parent in parents {
+                let directory = bases
+                    .iter()
+                    .filter_map(|base| base.resolve_path(&parent.to_string_lossy()))
+                    .find(|directory| directory.join("package.json").is_file());
+                if let Some(directory) = directory.filter(|path| is_inside(path, &copy.root)) {
+                    install_declared_packages(&directory)?;
+                }
             }
         }
-        self.apply_files(&package_patches, &bases, copy)
+        for (package_patches, bases) in &package_sections {
+            paths.extend(self.apply_files(package_patches, bases, copy)?);
+        }
+        Ok(paths)
     }
 
-    fn is_git_diff(&self) -> bool {
-        self.text
-            .lines()
-            .any(|line| line.starts_with("diff --git "))
-    }
-
-    fn parse_files(&self) -> Result<Vec<FilePatch<'_, str>>, ExecutorError> {
-        let options = if self.is_git_diff() {
+    fn parse_files<'a>(
+        &self,
+        section: &Section<'a>,
+    ) -> Result<Vec<FilePatch<'a, str>>, ExecutorError> {
+        let options = if section.is_git_diff {
             ParseOptions::gitdiff()
         } else {
             ParseOptions::unidiff()
         };
-        PatchSet::parse(&self.text, options)
+        PatchSet::parse(section.text, options)
             .collect::<Result<_, _>>()
             .map_err(|error| create_error(&self.path, format!("it is no unified diff: {error}")))
     }
 
-    /// Returns the most probable interpretation first. The paths of `git diff` are relative to the checkout.
-    fn list_bases<'a>(&self, copy: &'a ProjectCopy) -> Vec<PathBase<'a>> {
-        let mut directories = vec![&*copy.project_directory, &*copy.root];
-        directories.dedup();
-        if self.is_git_diff() {
-            directories.reverse();
-        }
-        let has_prefixes = self
-            .text
-            .lines()
-            .any(|line| line.starts_with("+++ b/") || line.starts_with("--- a/"));
-        let strip_counts = if has_prefixes { [1, 0] } else { [0, 1] };
-        let create_bases = |directory| {
-            strip_counts.map(|strip_count| PathBase {
-                directory,
-                strip_count,
-            })
-        };
-        directories.into_iter().flat_map(create_bases).collect()
-    }
-
-    /// Uses the first of `bases` in which every hunk applies.
+    /// Uses the first of `bases` in which every hunk applies. Returns the changed paths.
     fn apply_files(
         &self,
         files: &[FilePatch<'_, str>],
         bases: &[PathBase<'_>],
         copy: &ProjectCopy,
-    ) -> Result<(), ExecutorError> {
+    ) -> Result<Vec<PathBuf>, ExecutorError> {
         let mut errors = Vec::new();
         for &base in bases {
             let mut changes = Changes::new();
@@ -145,7 +138,9 @@ impl Patch {
                 .try_for_each(|file| add_changes(&mut changes, file, base, &copy.root));
             match result {
                 Ok(()) => {
+                    let paths = changes.keys().cloned().collect();
                     return write_changes(changes)
+                        .map(|()| paths)
                         .map_err(|error| create_error(&self.path, error.to_string()));
                 }
                 Err(error) => errors.push(error),
@@ -186,6 +181,27 @@ impl PathBase<'_> {
         }
         Some(self.directory.join(components.as_path()))
     }
+}
+
+/// Returns the most probable interpretation first. The paths of `git diff` are relative to the checkout.
+fn list_bases<'a>(section: &Section<'_>, copy: &'a ProjectCopy) -> Vec<PathBase<'a>> {
+    let mut directories = vec![&*copy.project_directory, &*copy.root];
+    directories.dedup();
+    if section.is_git_diff {
+        directories.reverse();
+    }
+    let has_prefixes = section
+        .text
+        .lines()
+        .any(|line| line.starts_with("+++ b/") || line.starts_with("--- a/"));
+    let strip_counts = if has_prefixes { [1, 0] } else { [0, 1] };
+    let create_bases = |directory| {
+        strip_counts.map(|strip_count| PathBase {
+            directory,
+            strip_count,
+        })
+    };
+    directories.into_iter().flat_map(create_bases).collect()
 }
 
 fn create_error(path: &Path, cause: String) -> ExecutorError {
@@ -254,13 +270,16 @@ fn add_changes(
             (name, require_file(name, base)?, None, Some(path))
         }
         FileOperation::Modify { original, modified } => {
-            // Of `diff -u FILE.orig FILE` and `diff -u FILE FILE.new`, the shorter name is the project's.
-            let mut names = [modified, original];
-            names.sort_by_key(|name| name.len());
-            let existing_name = names
-                .into_iter()
-                .find(|name| matches!(read_file(name, base), Ok(Some(_))));
-            let name = existing_name.unwrap_or(modified);
+            let read_text = |name: &str| Some(read_file(name, base).ok()??.text);
+            let is_original = match (read_text(original), read_text(modified), hunks) {
+                (Some(original_text), Some(modified_text), Some(hunks)) => is_original_the_target(
+                    [original, modified],
+                    [&original_text, &modified_text],
+                    hunks,
+                ),
+                (original_text, ..) => original_text.is_some(),
+            };
+            let name = if is_original { original } else { modified };
             // `diff -N` describes a new file as a change of an empty one.
             let is_created = hunks.is_some_and(
                 |patch| matches!(patch.hunks(), [hunk] if hunk.old_range().range() == (0..0)),
@@ -296,6 +315,22 @@ fn add_changes(
     changes.extend(deleted_path.map(|path| (path, None)));
     changes.extend(destination.map(|path| (path, Some(patched_file))));
     Ok(())
+}
+
+/// Returns true if the first of a diff's two `names`, which both exist with `texts`, is the project's file.
+fn is_original_the_target(
+    names: [&str; 2],
+    texts: [&str; 2],
+    hunks: &diffy::Patch<'_, str>,
+) -> bool {
+    // Of `FILE.orig` and `FILE`, or `FILE` and `FILE.new`, it is the name without the suffix.
+    let [original, modified] = names.map(|name| name.rsplit('/').next().unwrap_or(name));
+    if original != modified && (original.starts_with(modified) || modified.starts_with(original)) {
+        return modified.starts_with(original);
+    }
+    // Otherwise it is the file that lacks the fix. A hunk that only appends lines also applies to the fixed file.
+    let fixed_text = apply_hunks(texts[0], hunks);
+    fixed_text.is_ok_and(|text| text == texts[1]) || apply_hunks(texts[1], hunks).is_err()
 }
 
 /// Returns the content of `path` after `changes`, or `None` if there is no such file.

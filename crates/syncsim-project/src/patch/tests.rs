@@ -120,3 +120,86 @@ fn unusable_patch_is_refused_with_its_cause() {
     let library = fs::read_to_string(fixture.get_path("library/main.txt"));
     assert_eq!(library.unwrap(), SOURCE);
 }
+
+#[test]
+fn joined_formats_are_all_applied() {
+    let fixture = Fixture::new();
+    fixture.write_file("checkout/engine/query.sql", "-- old\nSELECT 1;\n");
+    fixture.write_file("checkout/engine/run.sh", "");
+    // The lines of the first hunk look like a file header.
+    let git_diff = "diff --git a/engine/query.sql b/engine/query.sql\n--- a/engine/query.sql\n+++ b/engine/query.sql\n\
+                    @@ -1 +1 @@\n--- old\n+++ new\n@@ -2 +2 @@\n-SELECT 1;\n+SELECT 2;\n";
+    let mode_diff =
+        "diff --git a/engine/run.sh b/engine/run.sh\nold mode 100644\nnew mode 100755\n";
+    let plain_diff = format!("--- src/main.txt.orig\n+++ src/main.txt\n{HUNK}");
+    let message = format!("From 1a Mon Sep 17 00:00:00 2001\nSubject: Fix\n\n{plain_diff}---\n");
+    for parts in [
+        [git_diff, &plain_diff, ""],
+        [&plain_diff, git_diff, ""],
+        [mode_diff, &plain_diff, git_diff],
+        [&message, git_diff, &plain_diff],
+    ] {
+        let copy = fixture.apply_patch(&parts.concat()).unwrap();
+        let texts = ["query.sql", "src/main.txt"].map(|it| read_copied_file(&copy, it).unwrap());
+        assert_eq!(
+            texts,
+            ["++ new\nSELECT 2;\n", "one\n2\nthree\n"],
+            "{parts:?}"
+        );
+    }
+}
+
+#[test]
+fn diff_of_two_existing_files_changes_the_one_of_the_project() {
+    let appending_hunk = "@@ -3 +3,2 @@\n three\n+four\n";
+    for (hunk, expected) in [
+        (HUNK, "one\n2\nthree\n"),
+        (appending_hunk, "one\ntwo\nthree\nfour\n"),
+    ] {
+        for (original, modified, other_text) in [
+            ("src/main.txt", "src/a.txt", expected),
+            ("src/main.txt", "src/main.txt.new", expected),
+            ("src/a.txt", "src/main.txt", SOURCE),
+            ("src/main.txt.orig", "src/main.txt", SOURCE),
+        ] {
+            let fixture = Fixture::new();
+            for name in [original, modified] {
+                fixture.write_file(&format!("checkout/engine/{name}"), other_text);
+            }
+            fixture.write_file("checkout/engine/src/main.txt", SOURCE);
+            let copy = fixture.apply_patch(&format!("--- {original}\n+++ {modified}\n{hunk}"));
+            let text = read_copied_file(&copy.unwrap(), "src/main.txt");
+            assert_eq!(text.unwrap(), expected, "{original} {modified}");
+        }
+    }
+}
+
+#[test]
+fn artifact_at_an_absolute_path_does_not_keep_the_fix() {
+    let fixture = Fixture::new();
+    let artifact = fixture.get_path("artifact.txt");
+    // As `make` does, the script rebuilds only an outdated artifact.
+    let script = format!(
+        "[ '{0}' -nt src/main.txt ] || cp src/main.txt '{0}'; cat '{0}' >> '{0}.log'",
+        artifact.display()
+    );
+    fixture.write_file("checkout/engine/build.sh", &script);
+    fixture.write_file(
+        "checkout/engine/syncsim.toml",
+        "version = 1\ncommand = ['true']\nfiles = ['absent']\nbuild_command = ['sh', 'build.sh']\n",
+    );
+    fixture.write_file(
+        "fix.patch",
+        &format!("--- a/src/main.txt\n+++ b/src/main.txt\n{HUNK}"),
+    );
+    // The missing file fails the build after its command, which must be reverted then too.
+    let result = crate::build_patched_copy(
+        &fixture.get_path("checkout/engine"),
+        &Patch::load(&fixture.get_path("fix.patch")).unwrap(),
+        &fixture.get_path("cache"),
+        &crate::CargoOptions::default(),
+    );
+    assert!(result.is_err_and(|error| error.to_string().contains("absent")));
+    let log = fs::read_to_string(fixture.get_path("artifact.txt.log")).unwrap();
+    assert_eq!(log, format!("one\n2\nthree\n{SOURCE}"));
+}
