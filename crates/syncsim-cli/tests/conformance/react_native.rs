@@ -147,6 +147,21 @@ fn app_gets_its_state_and_network_and_no_timer_while_paused() {
 }
 
 #[test]
+fn launch_in_the_background_starts_in_that_state_without_a_change_event() {
+    let text = "client_count = 3\nedit_count = 1\nduration = '30m'\n\
+                [crashes]\nclient_crash_count = 1\n\
+                [devices]\nbackground_count = 20\nbackground_duration = '2m'\n\
+                background_time_limit = '5s'";
+    let scenario = Scenario::parse(text).unwrap();
+    let mut executor = BARE_APP.start_executor(&[("probe", "launch")]).unwrap();
+    let lines: BTreeSet<String> = (0..FAULT_SEED_COUNT)
+        .flat_map(|seed| trace_log(&mut executor, PlanSource::Seed(&scenario, Seed(seed))))
+        .collect();
+    let expected = ["active false", "background true", "onAppStateChange"];
+    assert_eq!(lines, BTreeSet::from(expected.map(String::from)));
+}
+
+#[test]
 fn template_passes_and_loses_data_without_its_sync() {
     let directory = tempfile::tempdir().unwrap();
     let project = directory.path().join("app");

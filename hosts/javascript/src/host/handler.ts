@@ -30,3 +30,13 @@ export function mapResponse(
     },
   };
 }
+
+/** Returns a handler that runs all tasks of `first`, and then the handler that gives the response. */
+export function chainHandlers(first: Handler, startSecond: () => Handler): Handler {
+  let second: Handler | undefined;
+  return {
+    runTasks: () =>
+      second ? second.runTasks() : (first.runTasks() ?? (second = startSecond()).runTasks()),
+    createResponse: () => (second ?? first).createResponse(),
+  };
+}

@@ -6,7 +6,7 @@ import type { RealmServices } from "./active-realm.js";
 export function createDevice({ runtime, timers, completionDelays }: RealmServices): Device {
   if (runtime.contract.survivedFaults?.includes("tab"))
     runtime.rejectUnsupported("the fault `tab` in React Native", "remove it from the contract");
-  let wasBackground = false;
+  let wasBackground = runtime.isInBackground;
   runtime.deviceEvents.on("app_state_changed", (isBackground) => {
     // Android pauses the timers with the activity, except while a launch runs a headless task.
     const isLaunch = wasBackground || runtime.elapsedMicros === 0;
@@ -16,6 +16,7 @@ export function createDevice({ runtime, timers, completionDelays }: RealmService
   return {
     hasDisk: !runtime.isDetached,
     isOnline: () => runtime.isOnline,
+    isInBackground: () => runtime.isInBackground,
     makeCall: (call) => runtime.makeCall(call),
     queueTask: (task) => runtime.tasks.queueTask(task),
     delayTask: (api, task) => completionDelays.delayTask(api, task),

@@ -7,7 +7,7 @@ import type { AppState, BackendNode, ClientNode, EngineOptions, SimulatedNode } 
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver } from "./client-driver.js";
-import type { Handler } from "./handler.js";
+import { chainHandlers, type Handler } from "./handler.js";
 import { copyAsJson } from "./json-copy.js";
 import { loadPage, loadProfile, loadServeHttp } from "./lazy-modules.js";
 import { Connections } from "./network/connections.js";
@@ -52,6 +52,8 @@ export class RunningNode {
   #client: ClientNode | undefined;
   /** When the app is suspended or killed. It is `Infinity` in the foreground. */
   #backgroundDeadlineMicros = Infinity;
+  /** Starts an app that waits for its initial state. See `#deferStart`. */
+  #resumeStart: (() => void) | undefined;
 
   constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
     const { node, process: name = "", services } = request;
@@ -77,9 +79,20 @@ export class RunningNode {
 
   handleRequest(id: number, request: NodeRequest): Handler {
     const runtime = this.#runtime;
-    const { timers, disk, network } = this.#realm;
     runtime.setFrame(request);
-    runtime.mayDelayCompletions = !UNDELAYED_REQUESTS.has(request.type);
+    const isUndelayed = UNDELAYED_REQUESTS.has(request.type);
+    runtime.mayDelayCompletions = !isUndelayed;
+    if (this.#resumeStart && isUndelayed && request.type !== "report_state") {
+      // An edit or a read may precede the timer of `#deferStart`. The oracles would excuse it in a loading client.
+      const start = runtime.startHandler(id, this.#resumeStart);
+      return chainHandlers(start, () => this.#dispatchRequest(id, request));
+    }
+    return this.#dispatchRequest(id, request);
+  }
+
+  #dispatchRequest(id: number, request: NodeRequest): Handler {
+    const runtime = this.#runtime;
+    const { timers, disk, network } = this.#realm;
     switch (request.type) {
       case "message":
       case "connection_opened":
@@ -137,9 +150,37 @@ export class RunningNode {
       case "start_client":
       case "start_backend":
         return runtime.startHandler(id, () => {
-          this.#start(request).catch((error: unknown) => runtime.fail(error));
+          const hasAppState =
+            runtime.platform === "react-native" &&
+            runtime.contract.survivedFaults?.includes("background");
+          if (hasAppState) this.#deferStart(request);
+          else this.#start(request).catch((error: unknown) => runtime.fail(error));
         });
     }
+  }
+
+  /**
+   * An app's modules can read `AppState.currentState`, but the event of a launch in the background follows the start
+   * request. It precedes every edit, read and timer, so the app starts at the first of those four.
+   */
+  #deferStart(request: Frame & StartRequest): void {
+    const runtime = this.#runtime;
+    const resumeStart = (): void => {
+      this.#resumeStart = undefined;
+      timeout.close();
+      runtime.mayDelayCompletions = false;
+      const deadlineMicros = this.#backgroundDeadlineMicros;
+      this.#start(request)
+        .then(() => {
+          // The adapter gets the event of the launch as on other platforms, unless a later one has replaced it.
+          if (runtime.isInBackground && deadlineMicros === this.#backgroundDeadlineMicros)
+            this.#client?.onAppStateChange?.(this.#getAppState());
+        })
+        .catch((error: unknown) => runtime.fail(error));
+    };
+    const timeout = this.#realm.timers.startPreciseTimer("start of the app", resumeStart, 0);
+    this.#resumeStart = resumeStart;
+    runtime.emitEffect({ type: "report_loading", is_loading: true });
   }
 
   #changeAccess({ client, notebook, is_member: isMember }: AccessRequest): void {
@@ -156,9 +197,11 @@ export class RunningNode {
   #changeAppState(remainingMicros: number): void {
     this.#backgroundDeadlineMicros = this.#runtime.monotonicMicros + remainingMicros;
     const state = this.#getAppState();
+    this.#runtime.isInBackground = state.isBackground;
     if (this.#realm.isBrowser) loadPage().setAppHidden(this.#realm, state.isBackground);
     this.#runtime.deviceEvents.emit("app_state_changed", state.isBackground);
     this.#client?.onAppStateChange?.(state);
+    this.#resumeStart?.();
   }
 
   #getAppState(): AppState {

@@ -77,6 +77,7 @@ export class Runtime implements Handler {
   monotonicMicros = 0;
   wallClockMicros = 0;
   isOnline = true;
+  isInBackground = false;
   readonly random = new Random();
   /** For the host's own choices, which must not change the numbers that the engine draws. */
   readonly hostRandom = new Random();

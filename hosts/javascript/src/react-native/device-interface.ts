@@ -6,6 +6,7 @@ export interface Device {
   /** It is false for the module-level code and the checks of the engine's definition. */
   readonly hasDisk: boolean;
   isOnline(): boolean;
+  isInBackground(): boolean;
   /** Makes a call on the disk. */
   makeCall(call: Call): CallAnswer;
   queueTask(task: () => void): void;

@@ -7,8 +7,11 @@ import { EventEmitter } from "../event-emitter.js";
 const EVENT_TYPES = ["change", "blur", "focus", "memoryWarning"];
 const events = new EventEmitter();
 
+const getStatus = (isBackground: boolean): api.AppStateStatus =>
+  isBackground ? "background" : "active";
+
 export const AppState = {
-  currentState: "active" as api.AppStateStatus,
+  currentState: getStatus(device.isInBackground()),
   isAvailable: true,
   addEventListener(type, listener) {
     if (!EVENT_TYPES.includes(type))
@@ -18,7 +21,7 @@ export const AppState = {
 } satisfies typeof api.AppState;
 
 device.addAppStateListener((isBackground) => {
-  const state = isBackground ? "background" : "active";
+  const state = getStatus(isBackground);
   // A launch in the background does not resume the activity.
   if (state === AppState.currentState) return;
   AppState.currentState = state;

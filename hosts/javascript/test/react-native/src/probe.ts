@@ -1,5 +1,6 @@
 /** An engine whose first client runs the probe that the option `probe` names, and logs `done` at its end. */
 
+import { AppState } from "react-native";
 import { ALL_FAULTS, type ClientNode, defineEngine } from "syncsim";
 
 export type Probes = Record<string, (node: ClientNode) => unknown>;
@@ -16,6 +17,19 @@ export async function expectError(run: () => unknown, pattern: RegExp): Promise<
 
 export const sleep = (millis: number): Promise<void> =>
   new Promise((resolve) => setTimeout(resolve, millis));
+
+const initialState = AppState.currentState;
+
+/** Logs the app's state as a module and the adapter see it at the start, and each event of that instant. */
+function logLaunch(node: ClientNode): void {
+  const startTime = performance.now();
+  const logEvent = (name: string): void => {
+    if (performance.now() === startTime) console.log(name);
+  };
+  console.log(`${initialState} ${node.getAppState().isBackground}`);
+  AppState.addEventListener("change", (state) => logEvent(`change to ${state}`));
+  node.onAppStateChange = () => logEvent("onAppStateChange");
+}
 
 export function defineProbeEngine(probes: Probes): object {
   return defineEngine({
@@ -39,7 +53,8 @@ export function defineProbeEngine(probes: Probes): object {
       };
       // The other probes expect an empty disk.
       const isDue = node.options.probe.endsWith("_count") || node.allocateSerialNumber() === 0;
-      if (node.id === 0 && isDue) runProbe().catch(utilities.reportFatalError);
+      if (node.options.probe === "launch") logLaunch(node);
+      else if (node.id === 0 && isDue) runProbe().catch(utilities.reportFatalError);
       return { applyEdit() {}, readState: () => 0 };
     },
   });
