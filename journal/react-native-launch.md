@@ -14,3 +14,5 @@ and a `change` event followed. Android starts with `background` and no event. A 
 | Also start it before the first edit or read, in the same request | Chosen. The event precedes those too. |
 
 Only a React Native client that declares `background` starts this way. The defective client now fails 19 of 20 seeds.
+
+On 60 `quick` seeds of the template with a client that does not load its log, the same number fail before and after (6), and 413 and 436 of 7,539 edits are excused.
