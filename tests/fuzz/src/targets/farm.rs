@@ -10,9 +10,9 @@ use syncsim_farm::identity::Identity;
 use syncsim_farm::message::*;
 use syncsim_farm::record::*;
 use syncsim_generator::scenario::Scenario;
+use syncsim_runner::EngineDescription;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::protocol::encode_value;
-use syncsim_runner::EngineDescription;
 
 use crate::samples;
 
