@@ -41,3 +41,40 @@ similar night against the *same* build ([first table](night-first-table.md)).
 **The harmless commit gave 9 regressions** and so exit status 1, besides 3,027 seeds to review. A rehearsal of 1,000 seeds had given none, so only the full size showed it.
 
 **Wrong guess.** We expected the leader to limit 17,000 conclusions and the spread candidates. It had half of its cores left and held no election.
+
+## Second measurement, at 0901df37
+
+Between the two, thorough judgements of long plans got a budget, a gate got far fewer sample keys, a regression had to survive scaled durations, and the leader's budget for candidates fell from 32 to 12 MB/s. They
+were not measured apart. The seeds are new: from 9100000, 9200000 and 9300000. W was 0.12 s.
+
+| | With the gate | Without it | 2,000 seeds with the gate, beside 49 other teams' gated nights |
+| --- | --- | --- | --- |
+| Failures | 16,704 | 16,443 | 636 |
+| **Wall time**; with the export and the analysis | **68 s**; 78 s | **60 s**; 67 s | **84 s**; 87 s |
+| Limit | 12.1 s | 12.3 s | 24 s on a fiftieth of the fleet |
+| Target | 44 s, **missed** | 38 s, **missed** | 68 s, **missed** |
+| Last execution: half, 90%, last core | 19, 19, 20 s | 17, 17, 19 s | 66, 70, 72 s |
+| Last shrink | 20, 21, 60 s | 17, 19, 60 s | 65, 71, 72 s |
+| Last judgement | 29, 31, 68 s | | 74, 75, 84 s |
+| Up to the 90%: computing, sending, on disk | 80%, 1%, 0% | 85%, 1%, 0% | 96% behind other teams' work |
+| Waiting | 6% for a task, 6% for a processor, 4% for a build, 2% for the store | 6%, 5%, 0%, 2% | 2% for the store |
+| CPU time for each failure: shrink, judgement | 2.0, 4.7 W | 2.2 W | 1.7, 6.0 W |
+| The leader: cores; mean and highest second | 2.5; 35 and 137 MB/s | 2.5; 30 and 82 MB/s | 2.9 of 4; 37 and 50 MB/s |
+| The client | 19 CPU s, 478 MiB | 15 CPU s, 436 MiB | 4 CPU s, 176 MiB |
+| Plans above 36 steps | 8 | 9 | 0 |
+| Regressions; seeds to review | **1**; 3,009 | | 0; 120 |
+
+No run had an election. The 50 teams shared the same two builds, which spares the workers downloads that real teams would cause.
+
+**The bulk is within its target, and about 50 seeds are not.** At 33 s, 99.7% of the failures had been judged. At 43 s, twelve shrinks still ran. The five last ones of each night used 29 to 53 CPU seconds on their own worker, which is up to 440 W.
+Two of them had started in the first 5 s, so an earlier start would not help. These searches find no small plan, and spend their whole budget on samples that their own worker must derive.
+
+| Next design | Expected effect |
+| --- | --- |
+| Idle workers derive the samples themselves, from the search's state | The sampling passes are independent, so the tail could fall to the chain of acceptances. See [spreading](spreading-searches.md). |
+| Windows that find these plans | Tried after this run, in [cheaper shrinks](cheaper-shrinks.md). It shortened some of the first night's hard seeds and lengthened another, so the longest stayed. |
+| A smaller budget for sampling | Rejected so far. It would buy time with larger plans. |
+
+The analysis then adds 5 to 9 s, during which the fleet is idle. Most of it could run during the tail.
+
+Among 50 teams the tail is 12 s, and the rest is work: the campaign's triage and analysis used 1.3 times the CPU time of its verdicts, because samples weigh more in a small campaign.
