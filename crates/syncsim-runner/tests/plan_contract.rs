@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use syncsim_core::contract::{Contract, EditKind, FaultKind, Service, TransportMode};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
+use syncsim_core::time::VirtualTime;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::plan_contract::{ContractMismatch, check_plan_contract};
@@ -73,6 +74,19 @@ fn each_undeclared_step_is_a_mismatch() {
             "{kind}: {mismatch:?}"
         );
     }
+    let mut contract = create_full_contract();
+    contract
+        .survived_faults
+        .retain(|kind| !clock_shifts.contains(kind));
+    let mut reported_kinds = BTreeSet::new();
+    for plan in &plans {
+        if let Err(ContractMismatch::Fault(id, kind)) = check_plan_contract(plan, &contract) {
+            let step = plan.steps.iter().find(|step| step.id == id).unwrap();
+            assert_eq!(kind == FaultKind::ClockOffset, step.at == VirtualTime(0));
+            reported_kinds.insert(kind);
+        }
+    }
+    assert_eq!(reported_kinds, clock_shifts.into());
     assert!(matches!(
         find_mismatch(&|contract| _ = contract.edit_kinds.remove(&EditKind::MoveNote)),
         Some(ContractMismatch::EditKind(_, EditKind::MoveNote))

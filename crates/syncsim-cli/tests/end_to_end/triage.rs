@@ -118,7 +118,12 @@ fn lost_client_leader_and_worker_change_no_plan_status_or_problem() {
         let status = workspace.query_json(&format!("campaign status {campaign}"));
         (count_conclusions(&status["gates"][0]) > count).then_some(())
     });
-    assert_contains(&workspace.run_command(&run, 1).stderr, "saved conclusion");
+    let stderr = workspace.run_command(&run, 1).stderr;
+    assert_contains(&stderr, "saved conclusion");
+    assert!(
+        !stderr.contains("the gate runs on this machine"),
+        "{stderr}"
+    );
     assert_equal_triage(&workspace, "out", "undisturbed");
 }
 

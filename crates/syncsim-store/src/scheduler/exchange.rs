@@ -11,7 +11,7 @@ use super::state::Scheduler;
 /// How many waiting workers may be tried in vain for the new tasks of one build. The ticks try the others.
 const MAX_BUILD_MISS_COUNT: usize = 8;
 /// The same for each tick. It bounds the cost of work that no waiting worker can take.
-const MAX_TICK_MISS_COUNT: usize = 64;
+pub(super) const MAX_TICK_MISS_COUNT: usize = 64;
 
 impl Scheduler {
     /// Returns the answer, or `None` if the request is held. Its answer then appears in `replies`.

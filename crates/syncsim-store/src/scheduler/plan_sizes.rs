@@ -11,8 +11,9 @@ use syncsim_generator::scenario::Scenario;
 
 use super::cost_model::Features;
 
+const MAX_PLAN_COUNT: u64 = 1 << 16;
 /// Only this many of a campaign's last seeds can be reordered. The others end long before it does.
-const MAX_TAIL_COUNT: u64 = 1 << 16;
+const MAX_TAIL_COUNT: u64 = MAX_PLAN_COUNT - MAX_HEAD_COUNT;
 /// The results of this many first seeds fit the model before the last ones start.
 const MAX_HEAD_COUNT: u64 = 1 << 11;
 /// A plan's size takes draws for each tier, some from long lists. So both counts above shrink for a
@@ -103,9 +104,9 @@ mod tests {
             spec.scenario = Document::from_value(&scenario);
             let plan_count = PlanSizes::estimate(&spec).unwrap().count_plans();
             let draw_count = (plan_count * tier_count) as u64;
-            let max_draw_count = (MAX_TAIL_COUNT + MAX_HEAD_COUNT) * MAX_UNSCALED_TIER_COUNT as u64;
+            let max_draw_count = MAX_PLAN_COUNT * MAX_UNSCALED_TIER_COUNT as u64;
             assert!(
-                (MAX_TAIL_COUNT..=max_draw_count).contains(&draw_count),
+                (MAX_PLAN_COUNT..=max_draw_count).contains(&draw_count),
                 "{draw_count}"
             );
         }

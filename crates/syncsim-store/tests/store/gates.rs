@@ -201,3 +201,18 @@ async fn the_store_refuses_a_gate_beyond_a_limit() {
     let addition = farm.client.upload_and_add_gate(campaign, &largest, &[]);
     assert_eq!(addition.await.unwrap().gates.len(), 1);
 }
+
+#[tokio::test]
+async fn full_disk_refuses_a_later_gate() {
+    let mut farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    farm.stop_node(1).await;
+    farm.configs[0].admission.min_free_disk_bytes = u64::MAX;
+    farm.start_node(1);
+    let error = get_farm_error(
+        farm.client
+            .upload_and_add_gate(campaign, &create_gate(b"inputs"), &[])
+            .await,
+    );
+    assert!(matches!(error, FarmError::Refused(_)), "{error}");
+}

@@ -5,6 +5,7 @@ use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::{BuildKey, BuildState, HeldBuild, WorkerState};
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
+use crate::scheduler::exchange::MAX_TICK_MISS_COUNT;
 
 const TEAM_COUNT: u64 = 10;
 
@@ -72,9 +73,23 @@ fn thousands_of_blocked_campaigns_cost_a_tick_no_more_than_one() {
         for number in 0..100 {
             add_waiting_worker(&mut fixture, number, builds.clone());
         }
-        count_lookups(&mut fixture, |fixture| {
+        let list_waiting_workers = |fixture: &Fixture| {
+            Vec::from_iter(
+                fixture
+                    .scheduler
+                    .fleet
+                    .get_waiting_workers(None)
+                    .values()
+                    .copied(),
+            )
+        };
+        let mut expected_workers = list_waiting_workers(&fixture);
+        expected_workers.rotate_left(MAX_TICK_MISS_COUNT);
+        let lookup_count = count_lookups(&mut fixture, |fixture| {
             fixture.scheduler.serve_remaining_tasks(fixture.now);
-        })
+        });
+        assert_eq!(list_waiting_workers(&fixture), expected_workers);
+        lookup_count
     });
     assert!(small_count > 0);
     assert_eq!(large_count, small_count);
