@@ -44,3 +44,7 @@ The simulator is generic over the engine, so every engine type of every test pro
 - **`--manifest-path` ignores the project's `.cargo/config.toml`.** The peer benchmark needs its flags from there, so the lint changes into each project.
 - **A lint wrote into the TypeScript template,** which the CLI embeds. That was harmless while the phases were serial; beside the tests, it would make Cargo link the programs again.
 - **`nice` on the adapters' build made it the last job,** from 0 to 1,024 s, with its suite ending at 1,085 s. All other jobs had ended at 1,031 s.
+
+## With triage on the farm, phone clients, subscriptions and bandwidth
+
+One run at 1895c11c, in a fresh clone on 32 cores, took 15:53 minutes, 404 CPU minutes and 26 GB. Debian's packages were already installed. A small build and a short campaign ran beside it, and its last linter stopped early.
