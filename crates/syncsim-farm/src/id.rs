@@ -206,6 +206,15 @@ impl SeedRange {
     }
 
     /// Returns `None` if the range is empty or extends past 2^64-1.
+    /// Returns the longest range from the same first seed that a campaign can have.
+    pub fn extend_to_limit(self) -> Self {
+        let count = (u64::MAX - self.first.0).saturating_add(1);
+        Self {
+            count: count.min(crate::limits::MAX_SEED_COUNT),
+            ..self
+        }
+    }
+
     pub fn get_last(self) -> Option<Seed> {
         self.first
             .0

@@ -16,7 +16,7 @@ use syncsim_timeline::Timeline;
 use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
 use crate::problem::{FailureStatus, GateOutcome, GateTally, KnownFailures, Problem};
-use crate::text::{format_count, format_quantity, join_items};
+use crate::text::{format_count, format_quantity, format_seconds, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
 pub const SUMMARY_VERSION: u32 = 1;
@@ -26,6 +26,15 @@ pub const MAX_LISTED_SEED_COUNT: usize = 100;
 pub const NOTHING_CHECKED_MESSAGE: &str = "The campaign checked nothing: no edit was both required and \
      visible in a final state. Make sure that the engine accepts edits, or run more seeds.";
 
+/// Returns what follows the seed count of a campaign that has run for a duration.
+pub fn describe_min_seed_count(min_seed_count: u64, duration_seconds: f64) -> String {
+    format!(
+        " (at least {}, for {})",
+        format_count(min_seed_count),
+        format_seconds(duration_seconds)
+    )
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub version: u32,
@@ -34,6 +43,11 @@ pub struct Summary {
     /// The number of times that a saved verdict changed to `nondeterminism`.
     pub revision: u64,
     pub seed_count: u64,
+    /// This and `duration_seconds` are `None` without `--duration`.
+    #[serde(default)]
+    pub min_seed_count: Option<u64>,
+    #[serde(default)]
+    pub duration_seconds: Option<f64>,
     pub pass_count: u64,
     pub fail_count: u64,
     pub harness_error_count: u64,
@@ -328,9 +342,13 @@ impl Summary {
 
     /// Returns one sentence with the verdict counts.
     pub fn describe_counts(&self) -> String {
+        let duration = self.min_seed_count.zip(self.duration_seconds);
         let mut text = format!(
-            "{}: {} passed, {} failed, {}",
+            "{}{}: {} passed, {} failed, {}",
             format_quantity(self.seed_count, "seed"),
+            duration.map_or(String::new(), |(count, seconds)| describe_min_seed_count(
+                count, seconds
+            )),
             format_count(self.pass_count),
             format_count(self.fail_count),
             format_quantity(self.harness_error_count, "harness error"),

@@ -9,7 +9,9 @@ use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{BuildKey, CampaignSpec, CampaignState, GateSubmission, Request};
+use syncsim_farm::message::{
+    BuildKey, CampaignDuration, CampaignSpec, CampaignState, GateSubmission, Request,
+};
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +31,8 @@ pub struct Team {
     pub deleted_campaigns: Vec<CampaignId>,
     /// Whether most submissions have a gate, and campaigns get further ones.
     pub uses_gates: bool,
+    /// Whether most campaigns run for a duration.
+    pub uses_durations: bool,
     submission_count: u64,
 }
 
@@ -45,6 +49,7 @@ impl Team {
             campaigns: Vec::new(),
             deleted_campaigns: Vec::new(),
             uses_gates: false,
+            uses_durations: false,
             submission_count: 0,
         }
     }
@@ -141,6 +146,19 @@ impl Team {
         let random = &self.world.random;
         let count = random.draw_in(1..=random.choose(&[10, 40, 100]));
         let first = Seed(random.choose(&[0, 0, 50, u64::MAX - (count - 1)]));
+        let duration = (self.uses_durations && random.draw_bool(75)).then(|| {
+            let total_millis = random.draw_in(1..=random.choose(&[100, 2000, 6000]));
+            CampaignDuration {
+                total_millis,
+                remaining_millis: total_millis,
+                min_seed_count: count,
+            }
+        });
+        // Such a range reaches the last seed while it grows.
+        let first = match duration {
+            Some(_) if first.0 > 50 => Seed(first.0 - random.draw_in(0..=20)),
+            _ => first,
+        };
         CampaignSpec {
             name: name.to_owned(),
             build,
@@ -149,6 +167,7 @@ impl Team {
             seeds: SeedRange { first, count },
             execution_count: random.choose(&[1, 2, 2]),
             max_shrink_count: random.choose(&[None, None, Some(2)]),
+            duration,
             shrink_timeout_millis: None,
             priority: 0,
             environment: create_environment(),

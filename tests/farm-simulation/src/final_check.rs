@@ -44,6 +44,9 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
             overview.counts.seed_count - overview.counts.pending_count,
         );
         world.history.add_to_count("revision", overview.revision);
+        let spec = &export.status.spec;
+        let appended_count = spec.seeds.count - spec.get_min_seeds().count;
+        world.history.add_to_count("appended_seed", appended_count);
         let build = export.status.spec.build;
         let blobs = team.client.download_blobs(build).await?;
         for (machine, blob) in machines

@@ -160,11 +160,17 @@ pub fn run_seed_with_gates(
     run_and_report(seed, defect, Workload::Gates { has_faulty_machine })
 }
 
+/// Like [`run_seed_with_gates`], with campaigns that run for a duration.
+pub fn run_seed_with_durations(seed: u64) -> RunReport {
+    run_and_report(seed, None, Workload::Durations)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Workload {
     Campaigns,
     FaultyMachine,
     TaskQueues,
+    Durations,
     Gates { has_faulty_machine: bool },
 }
 
@@ -273,7 +279,8 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
     for team in &mut teams {
-        team.uses_gates = matches!(workload, Workload::Gates { .. });
+        team.uses_gates = matches!(workload, Workload::Gates { .. } | Workload::Durations);
+        team.uses_durations = workload == Workload::Durations;
     }
     let duration = world.random.draw_millis(5000..=25_000);
     let end = Instant::now() + duration;

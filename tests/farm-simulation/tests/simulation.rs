@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use syncsim_farm_simulation::{
     Defect, FleetCampaign, LeaderFault, Race, RunReport, count_expired_leases, measure_failover,
-    measure_verdict_time, run_race, run_seed, run_seed_with_faulty_machine, run_seed_with_gates,
-    run_seed_with_task_queues, run_seeds,
+    measure_verdict_time, run_race, run_seed, run_seed_with_durations,
+    run_seed_with_faulty_machine, run_seed_with_gates, run_seed_with_task_queues, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -81,6 +81,18 @@ fn faults_and_discards_change_no_conclusion_and_every_gate_ends() {
         }
         assert_eq!(run_seed(0), reports[0]);
     }
+}
+
+#[test]
+fn final_range_has_every_leased_seed_and_each_gets_its_verdict_and_triage() {
+    let reports = Vec::from_iter((0..40).map(run_seed_with_durations));
+    let violations = (0..)
+        .zip(&reports)
+        .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+    assert_eq!(Vec::from_iter(violations), []);
+    let has_grown = |report: &&RunReport| report.event_counts.get("appended_seed") > Some(&0);
+    assert!(reports.iter().filter(has_grown).count() > reports.len() / 4);
+    assert_eq!(run_seed_with_durations(0), reports[0]);
 }
 
 #[test]

@@ -36,6 +36,7 @@ pub async fn create_spec(
         },
         execution_count: 2,
         max_shrink_count: None,
+        duration: None,
         shrink_timeout_millis: None,
         priority: 0,
         environment: Environment {

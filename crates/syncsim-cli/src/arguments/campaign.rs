@@ -17,7 +17,7 @@ The same command after an interruption resumes the campaign.
 Examples:
   syncsim run --scenario quick --engine-option bug=ack_before_sync
   syncsim run --engine . --scenario scenario.toml --seed-count 2000
-  syncsim run --engine . --seed-count 50000 --farm client.toml --timeout 8h";
+  syncsim run --engine . --seed-count 50000 --farm client.toml --duration 8h";
 
 pub const CAMPAIGN_EXAMPLES: &str = "\
 Examples:
@@ -31,9 +31,12 @@ Examples:
 pub struct SpecArguments {
     #[command(flatten)]
     pub scenario: ScenarioArgument,
-    /// The number of consecutive seeds
+    /// The number of consecutive seeds; with --duration, the minimum
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=MAX_SEED_COUNT))]
     pub seed_count: u64,
+    /// Run further consecutive seeds until this time has passed, and finish each that was begun
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "seed_count")]
+    pub duration: Option<Duration>,
     /// The lowest seed
     #[arg(long, value_name = "SEED", default_value = "0", value_parser = parse_seed)]
     pub first_seed: Seed,

@@ -9,7 +9,7 @@ use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::SeedRange;
 use syncsim_farm::limits::MAX_DOCUMENT_BYTES;
-use syncsim_farm::message::{CampaignSpec, CampaignStatus};
+use syncsim_farm::message::{CampaignDuration, CampaignSpec, CampaignStatus};
 use syncsim_generator::scenario::Scenario;
 use syncsim_problems::CoverageSampler;
 use syncsim_report::text::truncate_text;
@@ -64,6 +64,11 @@ impl CampaignInput {
             engine: encode_description(&description)?,
             scenario: Document::from_value(&scenario),
             seeds,
+            duration: arguments.duration.map(|duration| CampaignDuration {
+                total_millis: duration.as_millis() as u64,
+                remaining_millis: duration.as_millis() as u64,
+                min_seed_count: seeds.count,
+            }),
             execution_count: arguments.execution_count,
             max_shrink_count: arguments.max_shrink_count,
             shrink_timeout_millis: arguments
@@ -108,14 +113,14 @@ impl CampaignInput {
     ) -> Option<(CoverageSampler, OwnedQueue)> {
         let queue = CoverageMap::is_supported(&self.build, &self.description)
             .then(|| self.create_queue(options, deadline))?;
-        let CampaignSpec { seeds, limits, .. } = self.spec;
+        let seeds = self.spec.get_min_seeds();
         let scenario = self.scenario.clone();
         let sampler = CoverageSampler::start(
             queue.with_purpose(TaskPurpose::Coverage),
             scenario,
             seeds.iter(),
             seeds.count,
-            limits,
+            self.spec.limits,
         );
         Some((sampler, queue))
     }

@@ -19,6 +19,6 @@ pub use self::progress::{
 pub use self::progress_line::ProgressLine;
 pub use self::signal::{InterruptiblePhase, SignalListener, Watchdog};
 pub use self::status::{
-    OverviewJson, StatusJson, find_submitted_gate, format_status, format_submission_time,
-    get_elapsed_seconds, get_exit_status, get_state_name,
+    OverviewJson, StatusJson, describe_duration, find_submitted_gate, format_status,
+    format_submission_time, get_elapsed_seconds, get_exit_status, get_state_name,
 };

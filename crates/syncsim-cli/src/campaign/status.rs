@@ -5,11 +5,13 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
+use syncsim_farm::message::CampaignSpec;
 use syncsim_farm::message::{
     BuildKey, CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
     FileCheckState, GateCounts, GateState, GateStatus, HarnessErrorGroup, SchedulingStatus,
 };
 use syncsim_gate::GateTally;
+use syncsim_report::summary::describe_min_seed_count;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds,
@@ -63,6 +65,9 @@ pub struct StatusJson<'a> {
     overview: OverviewJson<'a>,
     build: String,
     first_seed: Seed,
+    min_seed_count: Option<u64>,
+    duration_seconds: Option<f64>,
+    remaining_duration_seconds: Option<f64>,
     execution_count: u8,
     checks_convergence_only: bool,
     untested: Vec<UntestedFeature>,
@@ -108,10 +113,14 @@ impl<'a> StatusJson<'a> {
         problems: &'a [EstimatedProblem],
         gate_tally: Option<GateTally>,
     ) -> Self {
+        let duration = status.spec.duration;
         Self {
             overview: (&status.overview).into(),
             build: status.spec.build.to_string(),
             first_seed: status.spec.seeds.first,
+            min_seed_count: duration.map(|it| it.min_seed_count),
+            duration_seconds: duration.map(|it| it.total_millis as f64 / 1e3),
+            remaining_duration_seconds: duration.map(|it| it.remaining_millis as f64 / 1e3),
             execution_count: status.spec.execution_count,
             checks_convergence_only: parse_engine(status)
                 .is_some_and(|engine| engine.checks_convergence_only),
@@ -128,6 +137,21 @@ impl<'a> StatusJson<'a> {
             gate_tally,
         }
     }
+}
+
+/// Returns what follows the seed count of a campaign with a duration, and nothing for another.
+pub fn describe_duration(spec: &CampaignSpec) -> String {
+    let Some(duration) = spec.duration else {
+        return String::new();
+    };
+    if spec.has_open_range() {
+        return format!(
+            " (at least {}; more are added for {})",
+            format_count(duration.min_seed_count),
+            format_seconds(duration.remaining_millis as f64 / 1e3)
+        );
+    }
+    describe_min_seed_count(duration.min_seed_count, duration.total_millis as f64 / 1e3)
 }
 
 /// `gate_tally` is that of [`get_exit_status`].
@@ -154,8 +178,9 @@ pub fn format_status(
             escape_control_characters(name)
         ),
         format!(
-            "  {}: {} passed, {} failed, {}, {} pending{label}",
+            "  {}{}: {} passed, {} failed, {}, {} pending{label}",
             format_quantity(counts.seed_count, "seed"),
+            describe_duration(&status.spec),
             format_count(counts.pass_count),
             format_count(counts.fail_count),
             format_quantity(counts.harness_error_count, "harness error"),

@@ -12,7 +12,8 @@ use syncsim_report::text::{escape_control_characters, format_count, format_quant
 
 use crate::arguments::RunArguments;
 use crate::campaign::{
-    CampaignInput, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT, Watchdog, find_campaign,
+    CampaignInput, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT, Watchdog,
+    describe_duration, find_campaign,
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
@@ -297,7 +298,7 @@ impl<'a> CampaignRun<'a> {
     }
 
     async fn submit_or_resume(&mut self) -> CliResult<(CampaignStatus, Option<GateLocation<'a>>)> {
-        let input = &self.input;
+        let input = &mut self.input;
         let directory = &mut self.directory;
         // Writing a large build takes longer than uploading its changes.
         let saving =
@@ -305,7 +306,11 @@ impl<'a> CampaignRun<'a> {
         let mut status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
             None => {
-                directory.record.is_recomputing = EarlierVerdicts::find(directory).is_some();
+                let earlier_verdicts = EarlierVerdicts::find(directory);
+                directory.record.is_recomputing = earlier_verdicts.is_some();
+                if let Some(verdicts) = earlier_verdicts {
+                    verdicts.restrict_spec(&mut input.spec);
+                }
                 let key = &directory.record.idempotency_key;
                 match self.gate.filter(|gate| gate.find_size_error().is_none()) {
                     Some(gate) => gate.submit_campaign(&self.client, key, input).await?,
@@ -339,11 +344,12 @@ impl<'a> CampaignRun<'a> {
             .as_ref()
             .map(|_| format!(" as campaign {}", status.overview.id));
         print_diagnostic(format_args!(
-            "{verb} {}{}: {} from {}{progress}; output in {}",
+            "{verb} {}{}: {} from {}{}{progress}; output in {}",
             escape_control_characters(&spec.name),
             campaign.unwrap_or_default(),
-            format_quantity(spec.seeds.count, "seed"),
+            format_quantity(counts.seed_count, "seed"),
             spec.seeds.first,
+            describe_duration(&status.spec),
             self.directory.path.display(),
         ));
     }

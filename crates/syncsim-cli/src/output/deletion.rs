@@ -20,8 +20,8 @@ pub fn delete_results(
     saved: &CampaignRecord,
     requested: &CampaignRecord,
 ) -> CliResult<()> {
-    let saved_failure_paths = list_failure_paths(directory, saved.get_seeds());
-    let foreign_path = list_failure_paths(directory, requested.get_seeds())
+    let saved_failure_paths = list_failure_paths(directory, saved.get_possible_seeds());
+    let foreign_path = list_failure_paths(directory, requested.get_possible_seeds())
         .into_iter()
         .find(|path| saved_failure_paths.binary_search(path).is_err());
     if let Some(path) = foreign_path {

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignState, CampaignStatus};
+use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
 
 use super::directory::OutputDirectory;
 use super::integrity::{check_file_digest, load_summary};
@@ -21,8 +21,8 @@ use crate::error::{CliError, CliResult};
 
 /// What is left of a verdict for every seed.
 pub enum EarlierVerdicts {
-    /// `verdicts.jsonl`.
-    Lines,
+    /// `verdicts.jsonl`, with this many lines.
+    Lines(u64),
     /// The numbers of passes, failures and harness errors in the summary.
     Counts([u64; 3]),
 }
@@ -45,15 +45,28 @@ impl EarlierVerdicts {
                     summary.harness_error_count,
                 ]
             });
-        let decided_seeds = read_saved_verdicts(path)
-            .filter(|line| line.verdict != "pending")
-            .map(|line| line.seed);
+        let seeds = record.get_possible_seeds();
+        let line_count = read_saved_verdicts(path).try_fold(0, |count, line| {
+            let is_next = seeds.get_index(line.seed) == Some(count);
+            (is_next && line.verdict != "pending").then_some(count + 1)
+        });
         // An interrupted export leaves new lines beside the old digests, and no summary.
-        let has_lines = (counts.is_none() || is_unaltered(VERDICTS_FILE_NAME))
-            && decided_seeds.eq(record.get_seeds().iter());
-        has_lines
-            .then_some(Self::Lines)
+        line_count
+            .filter(|&count| record.allows_seed_count(count))
+            .filter(|_| counts.is_none() || is_unaltered(VERDICTS_FILE_NAME))
+            .map(Self::Lines)
             .or(counts.map(Self::Counts))
+    }
+
+    /// Makes a campaign with a duration run exactly the seeds that have these verdicts.
+    pub fn restrict_spec(&self, spec: &mut CampaignSpec) {
+        if let Some(duration) = &mut spec.duration {
+            duration.remaining_millis = 0;
+            spec.seeds.count = match self {
+                Self::Lines(line_count) => *line_count,
+                Self::Counts(counts) => counts.iter().sum(),
+            };
+        }
     }
 
     /// Returns an error unless the campaign of `status` is complete and has these verdicts.

@@ -157,7 +157,8 @@ impl<'a> SavedResults<'a> {
     fn read_verdicts(&mut self) -> Result<(), IntegrityError> {
         let path = self.directory.join(VERDICTS_FILE_NAME);
         let file = File::open(&path).map_err(IntegrityError::from_io(&path))?;
-        let mut expected_seeds = self.record.get_seeds().iter();
+        let seeds = self.record.get_possible_seeds().iter();
+        let mut expected_seeds = seeds.take(self.summary.seed_count as usize);
         let mut counts = BTreeMap::<String, u64>::new();
         for (line, line_number) in BufReader::new(file).lines().zip(1_u64..) {
             let verdict = serde_json::from_str::<SavedVerdict>(&line.unwrap_or_default())

@@ -34,7 +34,10 @@ pub struct CampaignRecord {
     pub(super) build: String,
     pub(super) scenario: Digest,
     pub(super) first_seed: Seed,
+    /// With `duration_millis`, the minimum.
     pub(super) seed_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) duration_millis: Option<u64>,
     pub(super) execution_count: u8,
     pub(super) max_shrink_count: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -69,7 +72,8 @@ impl CampaignRecord {
             build: spec.build.to_string(),
             scenario: Digest(syncsim_runner::compute_scenario_digest(scenario)),
             first_seed: spec.seeds.first,
-            seed_count: spec.seeds.count,
+            seed_count: spec.get_min_seeds().count,
+            duration_millis: spec.duration.map(|duration| duration.total_millis),
             execution_count: spec.execution_count,
             max_shrink_count: spec.max_shrink_count,
             shrink_timeout_millis: spec.shrink_timeout_millis,
@@ -105,7 +109,8 @@ impl CampaignRecord {
     pub fn matches_summary(&self, summary: &Summary) -> bool {
         self.build == summary.build
             && self.first_seed == summary.first_seed
-            && self.seed_count == summary.seed_count
+            && self.seed_count == summary.min_seed_count.unwrap_or(summary.seed_count)
+            && self.allows_seed_count(summary.seed_count)
             && self.execution_count == summary.execution_count
     }
 
@@ -113,11 +118,20 @@ impl CampaignRecord {
         self.scenario == other.scenario
     }
 
-    pub fn get_seeds(&self) -> SeedRange {
-        SeedRange {
+    /// Returns every seed that the campaign can have.
+    pub fn get_possible_seeds(&self) -> SeedRange {
+        let seeds = SeedRange {
             first: self.first_seed,
             count: self.seed_count,
+        };
+        match self.duration_millis {
+            Some(_) => seeds.extend_to_limit(),
+            None => seeds,
         }
+    }
+
+    pub fn allows_seed_count(&self, seed_count: u64) -> bool {
+        (self.seed_count..=self.get_possible_seeds().count).contains(&seed_count)
     }
 
     /// Returns the file name of the build in `builds/`.
@@ -135,7 +149,7 @@ impl CampaignRecord {
             ("build", self.build.clone()),
             ("scenario digest", self.scenario.to_string()),
             ("first seed", self.first_seed.to_string()),
-            ("seed count", self.seed_count.to_string()),
+            ("seed count", self.describe_seed_count()),
             ("execution count", self.execution_count.to_string()),
             (
                 "maximum shrink count",
@@ -169,6 +183,13 @@ impl CampaignRecord {
                     .map_or("unlimited".to_owned(), |millis| format!("{millis}ms")),
             ),
         ]
+    }
+
+    fn describe_seed_count(&self) -> String {
+        match self.duration_millis {
+            Some(millis) => format!("at least {} with a duration of {millis}ms", self.seed_count),
+            None => self.seed_count.to_string(),
+        }
     }
 
     pub(super) fn describe_difference(&self, requested: &Self) -> Option<String> {

@@ -116,7 +116,7 @@ impl ResultWriter<'_> {
         let analyzer = ProblemAnalyzer {
             queue: Some(queue),
             limits: input.spec.limits,
-            seed_count: input.spec.seeds.count,
+            seed_count: summary.seed_count,
             directory: &directory.path,
             groups: &groups,
         };

@@ -21,7 +21,11 @@ pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary
         version: SUMMARY_VERSION,
         complete: status.overview.state == CampaignState::Complete,
         revision: status.overview.revision,
-        seed_count: spec.seeds.count,
+        seed_count: counts.seed_count,
+        min_seed_count: spec.duration.map(|duration| duration.min_seed_count),
+        duration_seconds: spec
+            .duration
+            .map(|duration| duration.total_millis as f64 / 1e3),
         pass_count: counts.pass_count,
         fail_count: counts.fail_count,
         harness_error_count: counts.harness_error_count,

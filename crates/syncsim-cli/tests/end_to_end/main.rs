@@ -9,6 +9,7 @@ mod composition;
 #[cfg(target_os = "linux")]
 mod containers;
 mod discard;
+mod duration;
 mod farm;
 mod fault_tolerance;
 mod fixed_build;

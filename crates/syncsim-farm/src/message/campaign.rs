@@ -22,7 +22,9 @@ use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
 /// It exceeds `MAX_SEED_COUNT`, so no campaign has as many seeds.
 const QUEUE_INDEX_COUNT: u64 = 1 << TaskIndex::BITS;
 
-/// What a campaign runs. It is fixed at submission.
+const MAX_DURATION_MILLIS: u64 = 365 * 24 * 3_600_000;
+
+/// What a campaign runs. It is fixed at submission, but for the seed count of one with a `duration`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CampaignSpec {
     /// A label for people. It need not be unique.
@@ -51,6 +53,17 @@ pub struct CampaignSpec {
     /// Among the campaigns of its team, a higher one gets job slots first.
     #[serde(default, with = "since_version_5")]
     pub priority: i32,
+    /// With it, the farm appends seeds to `seeds` until the time has passed.
+    #[serde(default, with = "since_version_5")]
+    pub duration: Option<CampaignDuration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignDuration {
+    pub total_millis: u64,
+    /// It counts down while the farm has a leader. The seed range is final once it is 0.
+    pub remaining_millis: u64,
+    pub min_seed_count: u64,
 }
 
 /// The properties of a host that a build's trace hashes may depend on.
@@ -87,6 +100,7 @@ impl CampaignSpec {
             },
             execution_count: 1,
             max_shrink_count: Some(0),
+            duration: None,
             shrink_timeout_millis: None,
             priority: 0,
             environment: build.environment,
@@ -99,6 +113,21 @@ impl CampaignSpec {
         self.seeds.count == QUEUE_INDEX_COUNT
     }
 
+    /// Returns whether the farm may still append seeds.
+    pub fn has_open_range(&self) -> bool {
+        self.duration
+            .is_some_and(|duration| duration.remaining_millis > 0)
+    }
+
+    /// Returns the seeds that the campaign runs however long they take.
+    pub fn get_min_seeds(&self) -> SeedRange {
+        let min_count = self.duration.map(|duration| duration.min_seed_count);
+        SeedRange {
+            count: min_count.unwrap_or(self.seeds.count),
+            ..self.seeds
+        }
+    }
+
     pub fn validate(&self) -> Result<(), FarmError> {
         let SeedRange { first, count } = self.seeds;
         let document_bytes = self.scenario.as_str().len().max(self.engine.as_str().len());
@@ -109,6 +138,24 @@ impl CampaignSpec {
             format!(
                 "{count} seeds from {first} on extend past the last seed, {}",
                 u64::MAX
+            )
+        } else if !(1..=count).contains(&self.get_min_seeds().count) {
+            format!(
+                "min_seed_count is {}, but must be 1 to the seed count, {count}",
+                self.get_min_seeds().count
+            )
+        } else if let Some(duration) = self.duration
+            && (duration.total_millis > MAX_DURATION_MILLIS
+                || duration.remaining_millis > duration.total_millis)
+        {
+            format!(
+                "the duration has remaining_millis {} of total_millis {}; the limit is {MAX_DURATION_MILLIS}",
+                duration.remaining_millis, duration.total_millis
+            )
+        } else if self.duration.is_some() && self.protocol_version < ProtocolVersion(5) {
+            format!(
+                "protocol_version is {}, but a duration needs 5",
+                self.protocol_version
             )
         } else if !(1..=2).contains(&self.execution_count) {
             format!(
@@ -147,7 +194,7 @@ impl CampaignSpec {
     }
 
     /// Returns whether both campaigns execute and shrink the same seeds in the same way, whatever
-    /// their names, priorities and the versions that wrote them.
+    /// their names, priorities, the versions that wrote them and how much of their duration has passed.
     pub fn has_same_work(&self, other: &Self) -> bool {
         let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
         let has_same_scenario = self.scenario == other.scenario
@@ -163,9 +210,15 @@ impl CampaignSpec {
             scenario: self.scenario.clone(),
             protocol_version: self.protocol_version,
             priority: self.priority,
+            seeds: self.seeds,
+            duration: self.duration,
             ..other.clone()
         };
-        has_same_scenario && restated == *self
+        let get_request = |spec: &Self| {
+            let total_millis = spec.duration.map(|duration| duration.total_millis);
+            (spec.get_min_seeds(), total_millis)
+        };
+        has_same_scenario && restated == *self && get_request(self) == get_request(other)
     }
 
     /// Returns whether the CPU timeout is the default of the version that submitted the campaign.

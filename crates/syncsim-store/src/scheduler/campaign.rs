@@ -30,7 +30,7 @@ use super::untouched_seeds::UntouchedSeeds;
 use super::work_kind::{WorkClass, is_triage};
 
 /// The measured work in a lease, unless a single execution takes longer.
-const LEASE_DURATION: Duration = Duration::from_secs(1);
+pub(super) const LEASE_DURATION: Duration = Duration::from_secs(1);
 /// How much shorter than that a worker's leases may be.
 const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 /// How long after a leader change workers may still be re-announcing their leases.
@@ -63,6 +63,8 @@ pub(super) struct Campaign {
     pub costs: Option<SeedCosts>,
     pub executions: TaskTable,
     pub triage: Triage,
+    /// The end of its duration, until the final seed range is committed.
+    pub deadline: Option<Instant>,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
     is_resumed: bool,
@@ -75,6 +77,11 @@ pub(super) struct Campaign {
 impl Campaign {
     pub fn new(definition: CampaignDefinition, now: Instant) -> Self {
         Self {
+            deadline: definition
+                .spec
+                .duration
+                .filter(|_| definition.spec.has_open_range())
+                .map(|duration| now + Duration::from_millis(duration.remaining_millis)),
             build_key: BuildKey::from(&definition.spec),
             untouched: UntouchedSeeds::new(match definition.spec.is_queue() {
                 true => 0,
@@ -226,7 +233,17 @@ impl Campaign {
         self.timing
             .get_mean()
             .is_some_and(|mean| mean <= LEASE_DURATION)
-            && self.count_unleased_executions() > job_count
+            && (self.deadline.is_some() || self.count_unleased_executions() > job_count)
+    }
+
+    /// Returns whether every seed has had a lease or a record, and none can be appended.
+    pub fn has_started_all_seeds(&self) -> bool {
+        self.untouched.count_indexes() == 0 && self.deadline.is_none()
+    }
+
+    /// Returns the time for which seeds will still be appended.
+    pub fn get_remaining_duration(&self, now: Instant) -> Duration {
+        self.deadline.unwrap_or(now).saturating_duration_since(now)
     }
 
     pub fn decide_seeds(&mut self, seeds: SeedRange) {
@@ -338,11 +355,13 @@ impl Campaign {
         let duration =
             (LEASE_DURATION * duration_percent / 100).div_f64(requester.slowdown.unwrap_or(1.0));
         // Leases get smaller towards the end, so that all workers finish together.
+        // An open range has new seeds only for the slots that the campaign holds.
+        let divisor = match self.deadline {
+            Some(_) => job_count.min(self.lease_count),
+            None => 2 * job_count,
+        };
         let max_count = (self.timing.count_executions_in(duration))
-            .min(
-                self.count_unleased_executions()
-                    .div_ceil(2 * job_count.max(1)),
-            )
+            .min(self.count_unleased_executions().div_ceil(divisor.max(1)))
             .clamp(1, MAX_LEASE_SEED_COUNT);
         if self.is_reannouncing(requester.now) {
             // The earlier leader granted the lowest seeds, which may still be running.

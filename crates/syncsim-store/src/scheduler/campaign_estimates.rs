@@ -70,6 +70,12 @@ impl Campaign {
             .sum();
         let task_count = self.count_unleased_executions() + self.lease_count + later_count;
         multiply_duration(self.estimate_task_duration(now), task_count)
+            .max(self.estimate_duration_work(now))
+    }
+
+    /// Returns the slot time until the end of the campaign's duration, if it keeps its slots.
+    pub fn estimate_duration_work(&self, now: Instant) -> Duration {
+        multiply_duration(self.get_remaining_duration(now), self.lease_count.max(1))
     }
 
     /// Returns the slot time of the executions without a lease, from their plans' sizes if possible.
@@ -77,7 +83,11 @@ impl Campaign {
         let mean = self.estimate_mean_duration(TaskKind::Execute);
         let unleased_count = self.count_unleased_executions();
         let predict = |costs: &SeedCosts| costs.predict_untouched_duration(&self.untouched);
-        let Some(untouched_time) = self.costs.as_ref().and_then(predict) else {
+        // Appended seeds have no plan sizes.
+        let costs = self.costs.as_ref().filter(|costs| {
+            costs.get_sizes().get_tail_indexes().end == self.definition.spec.seeds.count
+        });
+        let Some(untouched_time) = costs.and_then(predict) else {
             return multiply_duration(mean, unleased_count);
         };
         let execution_count = u64::from(self.definition.spec.execution_count);

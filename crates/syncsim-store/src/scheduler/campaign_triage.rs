@@ -24,7 +24,7 @@ impl Campaign {
     /// Returns how many of `job_count` slots may do triage although executions wait. None may once
     /// every seed has started, because the last verdict would then wait for such a task.
     pub fn count_triage_slots(&self, job_count: u64) -> u64 {
-        if self.untouched.count_indexes() == 0 {
+        if self.has_started_all_seeds() {
             return 0;
         }
         (job_count / 2).min(job_count.div_ceil(JOB_COUNT_PER_TRIAGE_SLOT))
@@ -33,7 +33,7 @@ impl Campaign {
     /// Returns how many of `job_count` slots may give thorough judgements precedence over shrinks. A
     /// large fleet ends a night so soon that they must start at once, and a small one cannot spare any.
     pub fn count_thorough_slots(&self, job_count: u64) -> u64 {
-        if self.untouched.count_indexes() == 0 {
+        if self.has_started_all_seeds() {
             return u64::MAX;
         }
         job_count / JOB_COUNT_PER_THOROUGH_SLOT
@@ -111,7 +111,7 @@ impl Campaign {
 
     /// Puts the longest seeds first in the queue of `kind`, once no seed is left to start.
     pub fn order_triage_queue(&mut self, kind: TaskKind) {
-        if self.untouched.count_indexes() == 0
+        if self.has_started_all_seeds()
             && let Some(costs) = &self.costs
             && let Some(table) = self.triage.tables.get_mut(&kind)
         {

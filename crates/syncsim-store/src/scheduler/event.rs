@@ -28,6 +28,8 @@ pub enum SchedulerEvent {
     CampaignRemoved {
         campaign: CampaignId,
     },
+    /// The seeds that it adds are pending, without records.
+    RangeExtended(RangeExtension),
     /// These seeds have a verdict.
     SeedsDecided {
         campaign: CampaignId,
@@ -84,6 +86,15 @@ pub enum SchedulerEvent {
         host: String,
         last_campaign: CampaignId,
     },
+}
+
+/// The seed count and the remaining duration of a campaign, as the log stores them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeExtension {
+    pub campaign: CampaignId,
+    pub seed_count: u64,
+    /// 0 makes the range final.
+    pub remaining_millis: u64,
 }
 
 /// The latest lease of a campaign's lowest pending seed, as the log stores it.

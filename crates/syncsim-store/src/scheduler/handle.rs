@@ -20,7 +20,7 @@ use syncsim_farm::record::RecordBatch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::event::{SavedLease, SchedulerEvent};
+use super::event::{RangeExtension, SavedLease, SchedulerEvent};
 use super::plan_sizes::PlanSizes;
 use super::speculation::SearchAllowance;
 use super::state::Scheduler;
@@ -163,6 +163,15 @@ impl SchedulerHandle {
             attempts
         })
         .await
+    }
+
+    /// Returns the extensions of open seed ranges that the caller must commit.
+    pub async fn list_extensions(
+        &self,
+        has_disk_space: bool,
+    ) -> Result<Vec<RangeExtension>, FarmError> {
+        self.run_call(move |scheduler, now| scheduler.list_extensions(has_disk_space, now))
+            .await
     }
 
     /// While leasing is paused, leases are renewed but none is granted.

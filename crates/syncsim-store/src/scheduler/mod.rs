@@ -15,6 +15,7 @@
 //! | `expiry`, `loss_evidence`, `saved_leases` | What a lost worker means for its tasks |
 //! | `plan_sizes`, `cost_model`, `seed_costs`, `inherited_seeds` | Which seeds are long |
 //! | `memory_model`, `memory_placement`, `large_tasks` | Which workers have the memory for a task |
+//! | `open_range` | How many seeds a campaign with a duration gets |
 //! | `campaign_estimates`, `pace`, `hedging`, `time_left` | When tasks will end |
 
 mod assignment;
@@ -44,6 +45,7 @@ mod loss_evidence;
 mod machine_health;
 mod memory_model;
 mod memory_placement;
+mod open_range;
 mod pace;
 mod plan_sizes;
 mod preemption;

@@ -102,6 +102,11 @@ impl Scheduler {
                 self.add_campaign(campaign, *definition, now);
             }
             SchedulerEvent::CampaignRemoved { campaign } => self.remove_campaign(campaign),
+            SchedulerEvent::RangeExtended(extension) => {
+                self.update_campaign(extension.campaign, |campaign| {
+                    campaign.extend_range(extension)
+                });
+            }
             SchedulerEvent::SeedsDecided { campaign, seeds } => {
                 self.update_campaign(campaign, |campaign| campaign.decide_seeds(seeds));
             }

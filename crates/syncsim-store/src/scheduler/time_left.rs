@@ -54,7 +54,8 @@ impl Scheduler {
     pub(super) fn estimate_total_work(&self, now: Instant) -> Duration {
         let mut total = Duration::ZERO;
         for (_, campaign) in self.campaigns.list_campaigns() {
-            total = total.saturating_add(campaign.estimate_unleased_work());
+            let work = campaign.estimate_unleased_work();
+            total = total.saturating_add(work.max(campaign.estimate_duration_work(now)));
             total = total.saturating_add(campaign.estimate_unleased_triage());
         }
         for worker in self.fleet.workers.values() {
@@ -96,6 +97,7 @@ impl Scheduler {
             slot_count += worker.state.job_count.min(productive_count);
         }
         longest = longest.max(campaign.estimate_longest_triage());
+        longest = longest.max(campaign.get_remaining_duration(now));
         let time = (work / slot_count.max(1)).max(longest);
         (campaign.is_measured() && campaign.lease_count > 0).then_some(time)
     }

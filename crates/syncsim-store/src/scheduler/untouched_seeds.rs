@@ -21,6 +21,15 @@ impl UntouchedSeeds {
         }
     }
 
+    /// No index of `range` may be in the set.
+    pub fn insert(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            debug_assert!(!self.indexes.overlaps(&range));
+            self.index_count += range.end - range.start;
+            self.indexes.insert(range);
+        }
+    }
+
     pub fn count_indexes(&self) -> u64 {
         self.index_count
     }

@@ -31,6 +31,9 @@ pub(super) const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 /// No lease is granted while this many entries are proposed but not applied.
 pub(super) const LEASING_BACKLOG_COUNT: u64 = 8192;
 
+/// The most campaigns that one command extends.
+const MAX_EXTENSION_COUNT: usize = 256;
+
 /// Further proposals wait.
 pub(super) const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
@@ -117,6 +120,7 @@ async fn lead_farm(
         biased;
         () = leadership.run_ticks(node) => {}
         result = leadership.run_housekeeping(node) => result?,
+        result = leadership.run_range_extensions(node) => result?,
         () = leadership.timeline.run_flushes(&node.timeline_files, &node.peers) => {}
     }
     tracing::info!("store node {node_id} is no longer the leader");
@@ -210,6 +214,24 @@ impl Leadership {
                 }));
             }
             sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Appends seeds to the campaigns that run for a duration.
+    async fn run_range_extensions(&self, node: &Node) -> Result<(), StoreError> {
+        let mut reserved_bytes = 0;
+        loop {
+            sleep(TICK_INTERVAL).await;
+            // Appended seeds have no reservation, so they must leave the others' untouched.
+            let has_disk_space = self.available_bytes.load(Ordering::Relaxed)
+                > reserved_bytes + node.config.admission.min_free_disk_bytes;
+            let extensions = self.scheduler.list_extensions(has_disk_space).await;
+            for chunk in extensions.unwrap_or_default().chunks(MAX_EXTENSION_COUNT) {
+                // The next round repeats a failed proposal.
+                let operation = Operation::ExtendRanges(chunk.to_vec());
+                _ = self.propose(node, operation).await;
+                reserved_bytes = node.state.read(Rows::count_reserved_bytes).await?.1;
+            }
         }
     }
 

@@ -46,7 +46,7 @@ pub(super) enum ShrinkOrder {
 impl ShrinkOrder {
     fn for_spec(spec: &CampaignSpec) -> Self {
         match spec.max_shrink_count {
-            Some(count) if (1..spec.seeds.count).contains(&count) => {
+            Some(count @ 1..) if count < spec.seeds.count || spec.has_open_range() => {
                 Self::BySeed(Some(spec.seeds.first))
             }
             _ => Self::ByArrival,
@@ -81,6 +81,9 @@ pub(crate) struct Campaign {
     pub(super) gates: Vec<Gate>,
     #[serde(default, with = "since_version_5")]
     pub(super) shrink_order: ShrinkOrder,
+    /// What is left of its duration. `seeds` grows only while this is positive.
+    #[serde(default, with = "since_version_5")]
+    pub(super) remaining_millis: u64,
 }
 
 impl Campaign {
@@ -114,6 +117,9 @@ impl Campaign {
             protocol_version: Some(spec.protocol_version),
             gates: Vec::new(),
             shrink_order: ShrinkOrder::for_spec(spec),
+            remaining_millis: spec
+                .duration
+                .map_or(0, |duration| duration.remaining_millis),
         }
     }
 
@@ -123,8 +129,12 @@ impl Campaign {
 
     /// Returns whether a seed waits for its verdict or its shrink.
     pub(super) fn has_pending_seed_work(&self) -> bool {
-        let counts = &self.overview.counts;
-        counts.pending_count > 0 || counts.pending_shrink_count > 0 || self.has_shrink_cursor()
+        !self.has_offered_all_shrinks() || self.overview.counts.pending_shrink_count > 0
+    }
+
+    /// Returns whether the seed range is final, and each of its seeds has a verdict.
+    fn is_decided(&self) -> bool {
+        self.overview.counts.pending_count == 0 && self.remaining_millis == 0
     }
 
     pub(super) fn has_shrink_cursor(&self) -> bool {
@@ -133,7 +143,7 @@ impl Campaign {
 
     /// Returns whether every seed has a verdict, and every failure has had its offer of a shrink task.
     pub(super) fn has_offered_all_shrinks(&self) -> bool {
-        self.overview.counts.pending_count == 0 && !self.has_shrink_cursor()
+        self.is_decided() && !self.has_shrink_cursor()
     }
 
     /// Returns its own build and those of its gates.
@@ -198,6 +208,16 @@ impl Rows {
 
     pub(super) fn get_spec(&self, campaign: CampaignId) -> Result<CampaignSpec, StoreError> {
         self.get_required(&key::encode_data(campaign, CampaignData::Spec))
+    }
+
+    /// Returns the specification with the seeds and the remaining duration that the campaign has now.
+    pub(super) fn get_current_spec(&self, campaign: &Campaign) -> Result<CampaignSpec, StoreError> {
+        let mut spec = self.get_spec(campaign.get_id())?;
+        spec.seeds = campaign.seeds;
+        if let Some(duration) = &mut spec.duration {
+            duration.remaining_millis = campaign.remaining_millis;
+        }
+        Ok(spec)
     }
 
     pub(super) fn get_campaign(
@@ -265,10 +285,9 @@ impl Transaction<'_> {
             self.request_returned_shrinks(&mut campaign)?;
         }
         self.update_gate_states(&mut campaign)?;
-        let CampaignOverview { state, counts, .. } = campaign.overview;
-        if !state.has_ended() {
+        if !campaign.overview.state.has_ended() {
             campaign.overview.state = CampaignState::Running;
-            if counts.pending_count == 0 {
+            if campaign.is_decided() {
                 (campaign.decided_at_unix_millis).get_or_insert(self.unix_millis);
             }
             let is_awaited = |gate: &Gate| gate.is_submitted && !gate.state.has_ended();
@@ -309,6 +328,7 @@ impl Transaction<'_> {
     ) -> Result<(), StoreError> {
         let id = campaign.get_id();
         campaign.overview.state = state;
+        campaign.remaining_millis = 0;
         campaign.ended_at_unix_millis = Some(self.unix_millis);
         let active_prefix = key::encode_active_campaigns(&campaign.overview.team);
         let active_key = key::append_number(active_prefix, id.0);

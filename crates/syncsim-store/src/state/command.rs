@@ -16,7 +16,7 @@ use super::transaction::{RequestError, Transaction, separate_errors};
 use crate::error::StoreError;
 use crate::raft::EncodedCommand;
 use crate::raft::Reply;
-use crate::scheduler::SavedLease;
+use crate::scheduler::{RangeExtension, SavedLease};
 
 /// Precedes the version of a command. One of version 1 starts with its variant index instead.
 const VERSION_MARKER: u8 = 0xff;
@@ -85,6 +85,8 @@ pub(crate) enum Operation {
     ContinueGateScan,
     /// Offers shrink tasks to the failures of a bounded number of blocks.
     ContinueShrinkCursor,
+    /// Each extension changes a constant number of rows.
+    ExtendRanges(Vec<RangeExtension>),
 }
 
 impl Operation {
@@ -92,9 +94,10 @@ impl Operation {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::SubmitCampaign(submission) if submission.gate.is_some() => ProtocolVersion(5),
-            Self::AddGate { .. } | Self::ContinueGateScan | Self::ContinueShrinkCursor => {
-                ProtocolVersion(5)
-            }
+            Self::AddGate { .. }
+            | Self::ExtendRanges(_)
+            | Self::ContinueGateScan
+            | Self::ContinueShrinkCursor => ProtocolVersion(5),
             Self::AddBuild { .. }
             | Self::SaveRecords(_)
             | Self::SubmitCampaign(_)
@@ -204,6 +207,11 @@ impl Transaction<'_> {
             } => self.add_later_gate(&team, campaign, *gate, &limits, Repetition::Resumed)?,
             Operation::ContinueGateScan => self.continue_gate_scan()?,
             Operation::ContinueShrinkCursor => self.continue_shrink_cursor()?,
+            Operation::ExtendRanges(extensions) => {
+                for extension in extensions {
+                    self.extend_range(extension)?;
+                }
+            }
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::EnableVersion(version) => self.rows.enable_version(version),
             Operation::StartDiscard {

@@ -11,6 +11,7 @@ pub(crate) mod command;
 mod conclusion;
 mod coverage;
 mod discard;
+mod extension;
 mod gate;
 mod group;
 mod key;

@@ -53,7 +53,7 @@ impl Rows {
         let submitted_at = campaign.overview.submitted_at_unix_millis;
         let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
         let (failure_groups, harness_error_groups) = self.list_groups(id)?;
-        let spec = self.get_spec(id)?;
+        let spec = self.get_current_spec(&campaign)?;
         let gates = self.list_gate_statuses(&campaign)?;
         let block_count = campaign.block_end - get_block_index(campaign.seeds.first);
         let recorded_seed_count = (block_count * key::BLOCK_SEED_COUNT).min(campaign.seeds.count);
@@ -298,7 +298,7 @@ impl Rows {
             definition: Box::new(CampaignDefinition {
                 last_team_campaign: None,
                 team: campaign.overview.team.clone(),
-                spec: self.get_spec(campaign.get_id())?,
+                spec: self.get_current_spec(campaign)?,
                 manifest: build.manifest,
             }),
         })

@@ -36,10 +36,18 @@ impl Transaction<'_> {
             let ShrinkOrder::BySeed(Some(first_seed)) = campaign.shrink_order else {
                 return Ok(());
             };
+            if campaign.seeds.get_index(first_seed).is_none() {
+                // The cursor has overtaken a range that was still growing.
+                if campaign.remaining_millis == 0 {
+                    campaign.shrink_order = ShrinkOrder::BySeed(None);
+                }
+                return Ok(());
+            }
             let block_index = get_block_index(first_seed);
             let block = self.rows.get_block(campaign, block_index)?;
             while let ShrinkOrder::BySeed(Some(seed)) = campaign.shrink_order
                 && get_block_index(seed) == block_index
+                && campaign.seeds.get_index(seed).is_some()
             {
                 let slot = block.get_slot(seed);
                 match slot.verdict {
@@ -54,9 +62,10 @@ impl Transaction<'_> {
                         }
                     }
                 }
-                let is_last =
-                    campaign.remaining_shrink_count == 0 || campaign.seeds.get_last() == Some(seed);
-                campaign.shrink_order = ShrinkOrder::BySeed((!is_last).then(|| Seed(seed.0 + 1)));
+                let is_last = campaign.remaining_shrink_count == 0
+                    || (campaign.seeds.get_last() == Some(seed) && campaign.remaining_millis == 0);
+                let next_seed = seed.0.checked_add(1).filter(|_| !is_last);
+                campaign.shrink_order = ShrinkOrder::BySeed(next_seed.map(Seed));
             }
         }
         if campaign.has_shrink_cursor() {

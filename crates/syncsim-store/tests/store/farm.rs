@@ -203,6 +203,7 @@ pub fn create_spec(build: BuildDigest, first_seed: u64, seed_count: u64) -> Camp
         },
         execution_count: 2,
         max_shrink_count: None,
+        duration: None,
         shrink_timeout_millis: None,
         priority: 0,
         environment: Environment {

@@ -230,6 +230,7 @@ impl Leader {
             },
             execution_count: 2,
             max_shrink_count: None,
+            duration: None,
             shrink_timeout_millis: None,
             priority: 0,
             environment: environment.clone(),

@@ -97,14 +97,25 @@ impl Record {
             sent_count += executions.len() as u64;
         }
         let verdict_count = counts.pass_count + counts.fail_count + counts.harness_error_count;
-        let is_finished = counts.pending_count == 0 && counts.pending_shrink_count == 0;
-        let message = if status.spec != campaign.spec {
+        let is_open = status.spec.has_open_range();
+        let is_finished = counts.pending_count == 0 && counts.pending_shrink_count == 0 && !is_open;
+        let mut submitted_spec = status.spec.clone();
+        if let Some(duration) = &mut submitted_spec.duration {
+            duration.remaining_millis = duration.total_millis;
+            submitted_spec.seeds.count = duration.min_seed_count;
+        }
+        let last_leased_seed = self.last_leased_seeds.get(&id).copied();
+        let message = if submitted_spec != campaign.spec {
             "a confirmed campaign was replaced by another".into()
+        } else if status.spec.seeds.count < campaign.spec.seeds.count {
+            "it has fewer seeds than were submitted".into()
+        } else if !is_open && last_leased_seed > status.spec.seeds.get_last() {
+            format!("its final range lacks the leased seed {last_leased_seed:?}")
         } else if counts.result_count < confirmed_count && !campaign.is_cancel_requested {
             format!("results are lost: {confirmed_count} were confirmed")
         } else if counts.result_count > sent_count && sent_at >= self.first_checked_event {
             format!("results are counted twice: {sent_count} were sent")
-        } else if verdict_count + counts.pending_count != campaign.spec.seeds.count {
+        } else if verdict_count + counts.pending_count != status.spec.seeds.count {
             "the counts do not add up to the seed count".into()
         } else if status.overview.state == CampaignState::Complete && !is_finished {
             "it is complete, but has pending work".into()

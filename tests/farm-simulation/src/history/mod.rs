@@ -42,6 +42,8 @@ struct Record {
     results: BTreeMap<CampaignId, BTreeMap<Seed, BTreeMap<ExecutionId, SentResult>>>,
     campaigns: BTreeMap<CampaignId, ConfirmedCampaign>,
     verdicts: BTreeMap<(CampaignId, Seed), ObservedVerdict>,
+    /// The highest seed that any leader has leased in each campaign.
+    last_leased_seeds: BTreeMap<CampaignId, Seed>,
     /// Its results are not recorded, because none may count in the end.
     faulty_machine: Option<MachineId>,
     /// For each seed, the campaigns in which the faulty machine has sent a record of it.
@@ -170,6 +172,16 @@ impl History {
                         .confirmed_at
                         .get_or_insert(now);
                 }
+            }
+        }
+        if let Ok(Response::Exchange(response)) = &reply.result {
+            for lease in &response.leases {
+                let seed = lease.seeds.get_last().expect("a lease has a seed");
+                let last_seed = record
+                    .last_leased_seeds
+                    .entry(lease.campaign)
+                    .or_insert(seed);
+                *last_seed = seed.max(*last_seed);
             }
         }
         let result = record.check_reply(sent_at, request, &reply.result);

@@ -87,6 +87,7 @@ impl TestFarm {
             },
             execution_count: 2,
             max_shrink_count: None,
+            duration: None,
             shrink_timeout_millis: None,
             priority: 0,
             environment: (&description).into(),

@@ -81,6 +81,7 @@ impl Fixture {
             seeds,
             execution_count: 2,
             max_shrink_count: None,
+            duration: None,
             shrink_timeout_millis: None,
             priority: 0,
             environment: Environment {
