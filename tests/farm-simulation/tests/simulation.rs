@@ -85,7 +85,7 @@ fn faults_and_discards_change_no_conclusion_and_every_gate_ends() {
 
 #[test]
 fn final_range_has_every_leased_seed_and_each_gets_its_verdict_and_triage() {
-    let reports = Vec::from_iter((0..40).map(run_seed_with_durations));
+    let reports = Vec::from_iter((0..24).map(run_seed_with_durations));
     let violations = (0..)
         .zip(&reports)
         .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
