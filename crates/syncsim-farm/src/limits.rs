@@ -17,6 +17,10 @@ pub const MAX_DOCUMENT_BYTES: usize = 4 << 20;
 pub const MAX_CONCLUSION_BYTES: usize = 1 << 20;
 /// The longest campaign name, idempotency key, platform name or address.
 pub const MAX_NAME_BYTES: usize = 256;
+/// The most labels of one campaign.
+pub const MAX_LABEL_COUNT: usize = 16;
+pub const MAX_LABEL_KEY_BYTES: usize = 64;
+pub const MAX_LABEL_VALUE_BYTES: usize = 256;
 /// The most seeds in one lease.
 pub const MAX_LEASE_SEED_COUNT: u64 = 1024;
 /// The most leases that one worker holds.

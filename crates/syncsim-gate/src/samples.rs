@@ -52,23 +52,44 @@ pub(crate) fn create_difference_key(failure: &ShrunkFailure, plan: DifferingPlan
     ))
 }
 
-/// Takes the final conclusions of a campaign. A shrunk plan that differs from the baseline and has run no variants becomes
-/// a regression if all samples of its key are regressions, so that one bug is one problem.
-pub fn apply_samples<'a>(conclusions: impl IntoIterator<Item = &'a mut Conclusion>) {
-    let (samples, others): (Vec<_>, Vec<_>) = conclusions
-        .into_iter()
-        .partition(|conclusion| conclusion.is_thorough);
-    let mut has_only_regressions = BTreeMap::new();
-    for (key, finding) in samples.into_iter().flat_map(list_differences) {
-        *has_only_regressions.entry(key).or_insert(true) &= *finding == Finding::Regression;
+/// For each key, whether all its samples are regressions.
+#[derive(Default)]
+pub struct SampleFindings(BTreeMap<SampleKey, bool>);
+
+impl SampleFindings {
+    /// Ignores a conclusion that is not thorough, and changes none.
+    pub fn add_conclusion(&mut self, conclusion: &mut Conclusion) {
+        if conclusion.is_thorough {
+            for (key, finding) in list_differences(conclusion) {
+                *self.0.entry(key).or_insert(true) &= *finding == Finding::Regression;
+            }
+        }
     }
-    for conclusion in others {
+
+    /// A shrunk plan that differs from the baseline and has run no variants becomes a regression if all samples of its
+    /// key are regressions, so that one bug is one problem.
+    pub fn apply_to(&self, conclusion: &mut Conclusion) {
+        if conclusion.is_thorough {
+            return;
+        }
         for (key, finding) in list_differences(conclusion) {
-            if has_only_regressions.get(&key) == Some(&true) {
+            if self.0.get(&key) == Some(&true) {
                 *finding = Finding::Regression;
             }
         }
         conclusion.masked_failures.sort_by_key(|it| it.finding);
+    }
+}
+
+/// Applies the [`SampleFindings`] of a campaign's final conclusions to them.
+pub fn apply_samples<'a>(conclusions: impl IntoIterator<Item = &'a mut Conclusion>) {
+    let mut conclusions = Vec::from_iter(conclusions);
+    let mut findings = SampleFindings::default();
+    for conclusion in &mut conclusions {
+        findings.add_conclusion(conclusion);
+    }
+    for conclusion in conclusions {
+        findings.apply_to(conclusion);
     }
 }
 

@@ -13,6 +13,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::conclusion::{CheckedEdits, Conclusion, ConclusionClass, Finding};
+use crate::inputs::FileChecks;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GateOutcome {
@@ -59,6 +60,28 @@ pub struct GateTally {
 }
 
 impl GateTally {
+    /// Returns a tally without seeds. `checks` is empty while the `file_count` committed files have no result.
+    pub fn from_files(file_count: usize, checks: &FileChecks) -> Self {
+        let results = || checks.checks.iter().take(file_count).flatten();
+        Self {
+            pending_file_count: (file_count - results().count()) as u64,
+            unfixed_file_count: results().filter(|check| check.fails_with_fix).count() as u64,
+            ..Self::default()
+        }
+    }
+
+    /// Counts those of `fail_count` failing seeds that have no conclusion: `unshrunk_count` never get one, and the
+    /// others are pending.
+    pub fn add_unjudged_seeds(
+        &mut self,
+        fail_count: u64,
+        conclusion_count: u64,
+        unshrunk_count: u64,
+    ) {
+        self.unshrunk_seed_count += unshrunk_count;
+        self.pending_seed_count = fail_count.saturating_sub(conclusion_count + unshrunk_count);
+    }
+
     /// Counts one failing seed, whose `conclusion` is `None` while it is pending.
     pub fn add_seed(&mut self, conclusion: Option<&Conclusion>) {
         let Some(conclusion) = conclusion else {

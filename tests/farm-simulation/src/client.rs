@@ -170,6 +170,7 @@ impl Team {
             duration,
             shrink_timeout_millis: None,
             priority: 0,
+            labels: Default::default(),
             environment: create_environment(),
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion::CURRENT,

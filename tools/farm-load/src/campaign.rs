@@ -39,6 +39,7 @@ pub async fn create_spec(
         duration: None,
         shrink_timeout_millis: None,
         priority: 0,
+        labels: Default::default(),
         environment: Environment {
             platform: "synthetic".into(),
             containment_level: ContainmentLevel::Full,

@@ -7,9 +7,11 @@ use clap::{ArgGroup, Args, Subcommand, value_parser};
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::MAX_SEED_COUNT;
+use syncsim_farm::message::Labels;
 
 use super::value::{parse_duration, parse_engine_option, parse_seed, parse_store_count};
 use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};
+use crate::error::{CliError, CliResult};
 
 pub const RUN_EXAMPLES: &str = "\
 The same command after an interruption resumes the campaign.
@@ -57,11 +59,32 @@ pub struct SpecArguments {
         allow_negative_numbers = true
     )]
     pub priority: i32,
-    /// A label for `campaign list` [default: the names of the engine and the scenario]
+    /// A name for `campaign list` [default: the names of the engine and the scenario]
     #[arg(long)]
     pub name: Option<String>,
     #[command(flatten)]
+    pub labels: LabelArguments,
+    #[command(flatten)]
     pub engine: EngineArguments,
+}
+
+#[derive(Args)]
+pub struct LabelArguments {
+    /// A label of the campaign on a farm, such as branch=main; repeatable
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    pub labels: Vec<(String, String)>,
+}
+
+impl LabelArguments {
+    pub fn to_labels(&self) -> CliResult<Labels> {
+        Labels::from_pairs(self.labels.iter().cloned())
+            .map_err(|error| CliError::InvalidInput(format!("invalid --label: {error}")))
+    }
+}
+
+fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
 }
 
 /// Which failures are acceptable.

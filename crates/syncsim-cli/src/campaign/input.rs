@@ -41,6 +41,7 @@ impl CampaignInput {
                 u64::MAX
             )));
         }
+        let labels = arguments.labels.to_labels()?;
         let scenario = arguments.scenario.load_scenario()?;
         let engine = arguments.engine.start_engine()?;
         engine
@@ -75,6 +76,7 @@ impl CampaignInput {
                 .shrink_timeout
                 .map(|timeout| timeout.as_millis() as u64),
             priority: arguments.priority,
+            labels,
             environment: (&description).into(),
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
             protocol_version: ProtocolVersion::CURRENT,

@@ -11,6 +11,7 @@ use syncsim_farm::message::{
     FileCheckState, GateCounts, GateState, GateStatus, HarnessErrorGroup, SchedulingStatus,
 };
 use syncsim_gate::GateTally;
+use syncsim_history::decide_outcome;
 use syncsim_report::summary::describe_min_seed_count;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
@@ -301,22 +302,6 @@ pub fn find_submitted_gate(status: &CampaignStatus) -> Option<&GateStatus> {
 /// `gate_tally` is that of the submitted gate. It is `None` without one, or if the campaign is not complete.
 pub fn get_exit_status(status: &CampaignStatus, gate_tally: Option<GateTally>) -> ExitStatus {
     decide_outcome(status, gate_tally).into()
-}
-
-fn decide_outcome(status: &CampaignStatus, gate_tally: Option<GateTally>) -> CampaignOutcome {
-    let CampaignOverview { state, counts, .. } = status.overview;
-    let outcome = CampaignOutcome::from_counts(
-        state == CampaignState::Complete,
-        counts.fail_count,
-        counts.harness_error_count,
-    );
-    let outcome = gate_tally.map_or(outcome, |tally| {
-        outcome.apply_gate(tally.decide_outcome(counts.pass_count, counts.seed_count))
-    });
-    match parse_engine(status) {
-        Some(engine) => outcome.require_checked_edit(&engine, &status.coverage, gate_tally),
-        None => outcome,
-    }
 }
 
 /// Returns the time from submission to the end of the campaign, or to now if it has not ended.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use syncsim_core::id::Seed;
 use syncsim_farm::message::GateSpec;
-use syncsim_gate::{Conclusion, Finding, GateTally, KnownFailure, apply_samples};
+use syncsim_gate::{Conclusion, GateTally, KnownFailure, apply_samples};
 use syncsim_report::problem::{KnownFailureFile, KnownFailures};
 use syncsim_report::text::escape_control_characters;
 use syncsim_triage::{FileChecks, GateInputs};
@@ -39,7 +39,7 @@ impl GateResult {
                 files: Vec::new(),
                 baseline: spec.baseline.as_ref().map(|key| key.digest.to_string()),
                 fixed_build: spec.fixed_build.as_ref().map(|key| key.digest.to_string()),
-                tally: GateTally::default(),
+                tally: GateTally::from_files(inputs.saved_failures.len(), &FileChecks::default()),
                 undecided_failures: Vec::new(),
                 masked_harness_errors: Vec::new(),
             },
@@ -64,8 +64,6 @@ impl GateResult {
                 .push(format!("The known failures have no result: {error}")),
             None => {}
         }
-        let KnownFailures { files, tally, .. } = &mut result.known_failures;
-        tally.pending_file_count = (inputs.saved_failures.len() - files.len()) as u64;
         result
     }
 
@@ -75,12 +73,7 @@ impl GateResult {
         for conclusion in self.conclusions.values() {
             tally.add_seed(Some(conclusion));
         }
-        let unshrunk = Conclusion::from(Finding::Unshrunk);
-        for _ in 0..unshrunk_count {
-            tally.add_seed(Some(&unshrunk));
-        }
-        tally.pending_seed_count =
-            fail_count.saturating_sub(self.conclusions.len() as u64 + unshrunk_count);
+        tally.add_unjudged_seeds(fail_count, self.conclusions.len() as u64, unshrunk_count);
         tally
     }
 
@@ -93,13 +86,13 @@ impl GateResult {
 
     fn add_file_checks(&mut self, inputs: &GateInputs, checks: FileChecks) {
         let KnownFailures { files, tally, .. } = &mut self.known_failures;
+        *tally = GateTally::from_files(inputs.saved_failures.len(), &checks);
         for (saved, check) in std::iter::zip(&inputs.saved_failures, checks.checks) {
             let name = saved.name.clone();
             match check {
                 Ok(check) => {
                     let known_failure = check.known_failure.map(|known| (files.len(), known));
                     self.failing_files.extend(known_failure);
-                    tally.unfixed_file_count += u64::from(check.fails_with_fix);
                     files.push(KnownFailureFile {
                         name,
                         status: check.status,

@@ -5,6 +5,7 @@
 mod build;
 mod campaign;
 mod gate;
+mod history;
 mod provenance;
 mod task;
 mod timeline;

@@ -9,7 +9,7 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
-use super::{BuildKey, FarmError, GateSpec, GateStatus, TaskIndex};
+use super::{BuildKey, FarmError, GateSpec, GateStatus, Labels, TaskIndex};
 use crate::document::Document;
 use crate::encoding::{
     ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
@@ -27,7 +27,7 @@ const MAX_DURATION_MILLIS: u64 = 365 * 24 * 3_600_000;
 /// What a campaign runs. It is fixed at submission, but for the seed count of one with a `duration`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CampaignSpec {
-    /// A label for people. It need not be unique.
+    /// For people. It need not be unique.
     pub name: String,
     pub build: BuildDigest,
     /// The submitter's `EngineDescription` of the build, for reports.
@@ -56,6 +56,8 @@ pub struct CampaignSpec {
     /// With it, the farm appends seeds to `seeds` until the time has passed.
     #[serde(default, with = "since_version_5")]
     pub duration: Option<CampaignDuration>,
+    #[serde(default, with = "since_version_5")]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ impl CampaignSpec {
             duration: None,
             shrink_timeout_millis: None,
             priority: 0,
+            labels: Default::default(),
             environment: build.environment,
             limits: ExecutionLimits::default(),
             protocol_version: ProtocolVersion(3),
@@ -129,6 +132,7 @@ impl CampaignSpec {
     }
 
     pub fn validate(&self) -> Result<(), FarmError> {
+        self.labels.validate()?;
         let SeedRange { first, count } = self.seeds;
         let document_bytes = self.scenario.as_str().len().max(self.engine.as_str().len());
         let names = [&self.name, &self.environment.platform];
@@ -194,7 +198,7 @@ impl CampaignSpec {
     }
 
     /// Returns whether both campaigns execute and shrink the same seeds in the same way, whatever
-    /// their names, priorities, the versions that wrote them and how much of their duration has passed.
+    /// their names, priorities, labels, the versions that wrote them and how much of their duration has passed.
     pub fn has_same_work(&self, other: &Self) -> bool {
         let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
         let has_same_scenario = self.scenario == other.scenario
@@ -212,6 +216,7 @@ impl CampaignSpec {
             priority: self.priority,
             seeds: self.seeds,
             duration: self.duration,
+            labels: self.labels.clone(),
             ..other.clone()
         };
         let get_request = |spec: &Self| {
@@ -290,6 +295,8 @@ pub struct CampaignOverview {
     pub revision: u64,
     pub counts: CampaignCounts,
     pub submitted_at_unix_millis: u64,
+    #[serde(default, with = "since_version_5")]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ mod exchange;
 mod export;
 mod farm;
 mod gate;
+mod labels;
 mod provenance;
+mod summary;
 mod task;
 mod timeline;
 
@@ -26,9 +28,12 @@ pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
 pub use self::gate::*;
+pub use self::labels::*;
 pub use self::provenance::*;
+pub use self::summary::*;
 pub use self::task::*;
 pub use self::timeline::*;
+use crate::document::Document;
 use crate::encoding::{ProtocolVersion, since_version_5};
 use crate::id::{CampaignId, ClusterId, Digest, GateIndex, LogId, StoreId, WorkerId};
 use crate::identity::Identity;
@@ -157,6 +162,24 @@ pub enum Request {
         gate: GateIndex,
         first: Seed,
     },
+    /// Lists one page of the team's campaigns that have some labels, the newest first. Answer: `History`.
+    ListHistory(HistoryQuery),
+    /// Answer: `Summary`.
+    GetSummary { campaign: CampaignId },
+    /// Reads the example of a problem of the campaign's summary. Answer: `ProblemExample`.
+    GetProblemExample {
+        campaign: CampaignId,
+        problem: ProblemId,
+    },
+    /// Makes the campaign's build the team's baseline, if its summary still has `source` and an exit status that
+    /// allows it. Answer: `Done`.
+    AcceptCampaign {
+        campaign: CampaignId,
+        source: Digest,
+        is_forced: bool,
+    },
+    /// Answer: `Acceptance`, which is `None` until the team has accepted a campaign.
+    GetAcceptance,
 }
 
 impl Request {
@@ -175,6 +198,11 @@ impl Request {
             | Self::ListWorkers { .. }
             | Self::AddGate { .. }
             | Self::GetGate { .. }
+            | Self::ListHistory(_)
+            | Self::GetSummary { .. }
+            | Self::GetProblemExample { .. }
+            | Self::AcceptCampaign { .. }
+            | Self::GetAcceptance
             | Self::GetGateData { .. }
             | Self::ListJudgements { .. } => ProtocolVersion(5),
             Self::ExchangeTasks(request) if request.owner.is_some() => ProtocolVersion(5),
@@ -257,6 +285,11 @@ impl Request {
             | Self::ListWorkers { .. }
             | Self::AddGate { .. }
             | Self::GetGate { .. }
+            | Self::ListHistory(_)
+            | Self::GetSummary { .. }
+            | Self::GetProblemExample { .. }
+            | Self::AcceptCampaign { .. }
+            | Self::GetAcceptance
             | Self::ListJudgements { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
@@ -289,6 +322,10 @@ pub enum Response {
     Workers(WorkerPage),
     GateData(Payload),
     Judgements(Page<JudgementEntry>),
+    History(HistoryPage),
+    Summary(Box<HistoryEntry>),
+    ProblemExample(Document),
+    Acceptance(Option<Acceptance>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -324,4 +361,10 @@ pub enum FarmError {
     /// The team's task queues are full. The client retries when other tasks have ended.
     #[error("the farm is busy: {0}")]
     Busy(String),
+}
+
+impl From<LabelError> for FarmError {
+    fn from(error: LabelError) -> Self {
+        Self::InvalidRequest(error.to_string())
+    }
 }

@@ -104,6 +104,7 @@ async fn lead_farm(
         confirmed_builds: Mutex::default(),
         queue_machines: Mutex::default(),
         build_retention: Default::default(),
+        summary_due: Default::default(),
         end: SetOnce::new(),
     });
     leadership.measure_disk(node).await?;
@@ -121,6 +122,7 @@ async fn lead_farm(
         () = leadership.run_ticks(node) => {}
         result = leadership.run_housekeeping(node) => result?,
         result = leadership.run_range_extensions(node) => result?,
+        result = leadership.run_summarization(node) => result?,
         () = leadership.timeline.run_flushes(&node.timeline_files, &node.peers) => {}
     }
     tracing::info!("store node {node_id} is no longer the leader");

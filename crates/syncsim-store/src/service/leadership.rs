@@ -48,6 +48,8 @@ pub(crate) struct Leadership {
     /// The machines that are known to be saved as working for a team's task queues.
     pub(super) queue_machines: Mutex<BTreeSet<(TeamName, MachineId)>>,
     pub(super) build_retention: BuildRetention,
+    /// Notified when a campaign or a gate has ended.
+    pub(super) summary_due: Notify,
     pub(super) end: SetOnce<()>,
 }
 
@@ -63,6 +65,7 @@ impl Observer for Leadership {
                 SchedulerEvent::CampaignRemoved { campaign }
                 | SchedulerEvent::GateRemoved { campaign, .. } => {
                     self.campaign_waiters.lock().unwrap().remove(campaign);
+                    self.summary_due.notify_one();
                 }
                 // A state does not say which machines it rests on, and can be computed again.
                 SchedulerEvent::MachineDiscarded { .. } => {

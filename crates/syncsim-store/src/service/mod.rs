@@ -5,6 +5,7 @@ mod build_retention;
 mod campaign;
 mod discard;
 mod gate;
+mod history;
 pub(crate) mod leader_duties;
 pub(crate) mod leadership;
 pub(crate) mod plan_size_cache;
@@ -14,6 +15,7 @@ mod scrape;
 mod shrink_states;
 mod speculation_budget;
 mod status;
+mod summarization;
 mod task;
 mod task_queues;
 mod timeline;
@@ -187,6 +189,17 @@ impl RequestContext<'_> {
                 wait_millis,
             } => self.wait_for_campaign(campaign, wait_millis).await,
             Request::ListCampaigns { first } => self.list_campaigns(first).await,
+            Request::ListHistory(query) => self.list_history(query).await,
+            Request::GetSummary { campaign } => self.get_summary(campaign).await,
+            Request::GetProblemExample { campaign, problem } => {
+                self.get_problem_example(campaign, problem).await
+            }
+            Request::AcceptCampaign {
+                campaign,
+                source,
+                is_forced,
+            } => self.accept_campaign(campaign, source, is_forced).await,
+            Request::GetAcceptance => self.get_acceptance().await,
             Request::CancelCampaign { campaign } => self.cancel_campaign(campaign).await,
             Request::DeleteCampaign { campaign } => self.delete_campaign(campaign).await,
             Request::ListVerdicts {

@@ -157,7 +157,8 @@ impl Transaction<'_> {
         if let Some(gate) = gate {
             self.insert_gate(&mut campaign, gate, true)?;
         }
-        self.rows.put(key::encode_campaign(id), &campaign);
+        self.rows.add_history_rows(&campaign);
+        self.rows.put_campaign(&campaign)?;
         Ok(id)
     }
 }

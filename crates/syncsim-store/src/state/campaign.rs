@@ -102,6 +102,7 @@ impl Campaign {
                     ..CampaignCounts::default()
                 },
                 submitted_at_unix_millis: unix_millis,
+                labels: spec.labels.clone(),
             },
             idempotency_key: submission.idempotency_key.clone(),
             build: spec.build,
@@ -295,9 +296,7 @@ impl Transaction<'_> {
                 return self.end_campaign(campaign, CampaignState::Complete);
             }
         }
-        self.rows
-            .put(key::encode_campaign(campaign.get_id()), &campaign);
-        Ok(())
+        self.rows.put_campaign(&campaign)
     }
 
     /// Makes a complete campaign run again, with every seed decided. It was admitted once, so no
@@ -341,7 +340,7 @@ impl Transaction<'_> {
             self.rows
                 .remove(key::encode_data(id, CampaignData::SavedLease));
         }
-        self.rows.put(key::encode_campaign(id), &campaign);
+        self.rows.put_campaign(&campaign)?;
         if !campaign.has_running_gate() {
             self.events
                 .push(SchedulerEvent::CampaignRemoved { campaign: id });
@@ -360,7 +359,7 @@ impl Transaction<'_> {
         if !campaign.overview.state.has_ended() {
             self.end_campaign(campaign, CampaignState::Canceled)?;
         } else if had_running_gate {
-            self.rows.put(key::encode_campaign(id), &campaign);
+            self.rows.put_campaign(&campaign)?;
         }
         Ok(())
     }
@@ -378,6 +377,13 @@ impl Transaction<'_> {
             let message = format!("campaign {id} has not ended; cancel it before deleting it");
             return Err(FarmError::InvalidRequest(message).into());
         }
+        if self.rows.find_accepted_campaign(team)? == Some(id) {
+            let message = format!(
+                "campaign {id} has the team's accepted baseline; accept another one before deleting it"
+            );
+            return Err(FarmError::InvalidRequest(message).into());
+        }
+        self.rows.remove_history_rows(&campaign);
         self.delete_gates(&mut campaign)?;
         self.change_reference_count(team, campaign.build, -1)?;
         let rows = &mut *self.rows;

@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 use syncsim_farm::config::AdmissionConfig;
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion, since_version_4};
-use syncsim_farm::id::{CampaignId, MachineId};
+use syncsim_farm::id::{CampaignId, Digest, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
 use syncsim_farm::message::{ConclusionEntry, GateSubmission};
 use syncsim_farm::record::RecordBatch;
+use syncsim_history::SummaryRecord;
 use syncsim_runner::BuildDigest;
 
 use super::gate::lifecycle::Repetition;
@@ -87,6 +88,19 @@ pub(crate) enum Operation {
     ContinueShrinkCursor,
     /// Each extension changes a constant number of rows.
     ExtendRanges(Vec<RangeExtension>),
+    /// Has no effect if the campaign has changed since the leader read it.
+    SaveSummary {
+        campaign: CampaignId,
+        record: Box<SummaryRecord>,
+    },
+    /// Indexes a bounded number of the campaigns from before version 5, and requests their summaries.
+    ContinueHistoryScan,
+    AcceptCampaign {
+        team: TeamName,
+        campaign: CampaignId,
+        source: Digest,
+        is_forced: bool,
+    },
 }
 
 impl Operation {
@@ -96,6 +110,9 @@ impl Operation {
             Self::SubmitCampaign(submission) if submission.gate.is_some() => ProtocolVersion(5),
             Self::AddGate { .. }
             | Self::ExtendRanges(_)
+            | Self::SaveSummary { .. }
+            | Self::ContinueHistoryScan
+            | Self::AcceptCampaign { .. }
             | Self::ContinueGateScan
             | Self::ContinueShrinkCursor => ProtocolVersion(5),
             Self::AddBuild { .. }
@@ -213,7 +230,25 @@ impl Transaction<'_> {
                 }
             }
             Operation::CollectGarbage => self.collect_garbage()?,
-            Operation::EnableVersion(version) => self.rows.enable_version(version),
+            Operation::SaveSummary { campaign, record } => {
+                self.rows.save_summary(campaign, *record)?
+            }
+            Operation::ContinueHistoryScan => self.rows.continue_history_scan()?,
+            Operation::AcceptCampaign {
+                team,
+                campaign,
+                source,
+                is_forced,
+            } => self
+                .rows
+                .accept_campaign(&team, campaign, source, is_forced)?,
+            Operation::EnableVersion(version) => {
+                let kept_history = self.rows.keeps_history();
+                self.rows.enable_version(version);
+                if !kept_history && self.rows.keeps_history() {
+                    self.rows.start_history_scan()?;
+                }
+            }
             Operation::StartDiscard {
                 idempotency_key,
                 mut machines,

@@ -6,7 +6,7 @@
 use syncsim_farm::message::CampaignState;
 
 use super::campaign::Campaign;
-use super::key::{self, get_block_index};
+use super::key::get_block_index;
 use super::transaction::Transaction;
 use crate::error::StoreError;
 use crate::scheduler::{RangeExtension, SchedulerEvent};
@@ -35,7 +35,7 @@ impl Transaction<'_> {
                 remaining_millis: campaign.remaining_millis,
             }));
         if campaign.overview.state == CampaignState::Queued {
-            self.rows.put(key::encode_campaign(id), &campaign);
+            self.rows.put_campaign(&campaign)?;
             return Ok(());
         }
         self.save_campaign(campaign)

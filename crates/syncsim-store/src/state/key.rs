@@ -42,6 +42,17 @@ pub const LAGGING_SHRINK_CURSORS: &[u8] = &[34];
 pub const TERM_STARTS: &[u8] = &[40];
 /// The index of the last blank entry, and the log ID of the last command before it.
 pub const LAST_BLANK_ENTRY: &[u8] = &[41];
+/// For each team and label, its campaigns.
+pub const LABELED_CAMPAIGNS: &[u8] = &[48];
+/// The campaigns that the leader must summarize.
+pub const PENDING_SUMMARIES: &[u8] = &[49];
+/// The first campaign from before version 5 that is not indexed yet.
+pub const HISTORY_SCAN_CURSOR: &[u8] = &[50];
+/// For each team and failure signature, its problem.
+pub const SIGNATURES: &[u8] = &[51];
+/// For each team and symptom, one failure of each problem.
+pub const REPRESENTATIVES: &[u8] = &[52];
+const ACCEPTANCES: &[u8] = &[53];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]
@@ -83,6 +94,9 @@ pub enum CampaignData {
     Samples = 37,
     /// For each machine, the judgements in which it took part.
     MachineJudgements = 38,
+    Summary = 48,
+    /// For each problem of the summary.
+    ProblemExamples = 49,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -110,6 +124,18 @@ pub fn encode_machine(kind: &[u8], machine: MachineId) -> Vec<u8> {
 
 fn encode_team(kind: &[u8], team: &TeamName) -> Vec<u8> {
     [kind, team.as_str().as_bytes(), b"/"].concat()
+}
+
+pub fn encode_team_digest(kind: &[u8], team: &TeamName, digest: &Digest) -> Vec<u8> {
+    [&encode_team(kind, team), shorten_digest(digest)].concat()
+}
+
+pub fn encode_acceptance(team: &TeamName) -> Vec<u8> {
+    encode_team(ACCEPTANCES, team)
+}
+
+pub fn encode_pending_summary(campaign: CampaignId) -> Vec<u8> {
+    append_number(PENDING_SUMMARIES.to_vec(), campaign.0)
 }
 
 pub fn encode_host_discard(host: &str) -> Vec<u8> {

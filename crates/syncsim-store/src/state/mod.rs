@@ -14,6 +14,7 @@ mod discard;
 mod extension;
 mod gate;
 mod group;
+mod history;
 mod key;
 mod provenance;
 mod query;
@@ -25,6 +26,7 @@ mod shrink_order;
 mod slot;
 pub(crate) mod staging;
 pub(crate) mod submission;
+mod summary;
 mod terms;
 #[cfg(test)]
 mod tests;

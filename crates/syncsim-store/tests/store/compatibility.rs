@@ -10,6 +10,7 @@ use syncsim_store::NodeIdentity;
 
 use crate::discard::{MISMATCH, PASS, save_result};
 use crate::farm::{TestFarm, create_client, create_pass};
+use crate::history::wait_for_summary;
 use crate::verdicts::list_verdicts;
 
 fn decompress_file(path: &Path) -> Vec<u8> {
@@ -59,6 +60,18 @@ async fn check_fixture(version: u8, response_count: usize, last_campaign: Campai
     farm.start_node(1);
     assert_responses(&farm, &responses).await;
     assert!(farm.submit_campaign("new", 0, 1).await > last_campaign);
+
+    let campaigns = farm.client.list_campaigns().await.unwrap();
+    let history = farm
+        .client
+        .list_history(&Default::default(), 100, true)
+        .await;
+    assert_eq!(history.unwrap().len(), campaigns.len());
+    for overview in campaigns.iter().filter(|it| it.state.has_ended()) {
+        let summary = wait_for_summary(&farm.client, overview.id).await;
+        assert_eq!(summary.counts, overview.counts);
+        assert_eq!(summary.problems.is_empty(), overview.counts.fail_count == 0);
+    }
 
     // The directory now has rows and log entries of both versions.
     farm.stop_node(1).await;

@@ -206,6 +206,7 @@ pub fn create_spec(build: BuildDigest, first_seed: u64, seed_count: u64) -> Camp
         duration: None,
         shrink_timeout_millis: None,
         priority: 0,
+        labels: Default::default(),
         environment: Environment {
             platform: "platform".into(),
             containment_level: ContainmentLevel::Full,

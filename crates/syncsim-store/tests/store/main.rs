@@ -13,6 +13,7 @@ mod exchange;
 mod farm;
 mod faults;
 mod gates;
+mod history;
 mod metrics;
 mod restore;
 mod speculation;

@@ -233,6 +233,7 @@ impl Leader {
             duration: None,
             shrink_timeout_millis: None,
             priority: 0,
+            labels: Default::default(),
             environment: environment.clone(),
             limits: ExecutionLimits {
                 cpu_timeout_millis: 1000,

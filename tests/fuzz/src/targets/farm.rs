@@ -403,6 +403,7 @@ fn create_spec() -> CampaignSpec {
         duration: None,
 shrink_timeout_millis: None,
         priority: 0,
+        labels: Default::default(),
         environment: Environment::from(&description),
         limits: Default::default(),
         protocol_version: ProtocolVersion::CURRENT,

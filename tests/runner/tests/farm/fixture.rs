@@ -90,6 +90,7 @@ impl TestFarm {
             duration: None,
             shrink_timeout_millis: None,
             priority: 0,
+            labels: Default::default(),
             environment: (&description).into(),
             limits: Default::default(),
             protocol_version: ProtocolVersion::CURRENT,

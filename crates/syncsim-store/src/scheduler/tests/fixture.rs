@@ -84,6 +84,7 @@ impl Fixture {
             duration: None,
             shrink_timeout_millis: None,
             priority: 0,
+            labels: Default::default(),
             environment: Environment {
                 platform: "test".to_owned(),
                 containment_level: ContainmentLevel::Full,

@@ -100,7 +100,7 @@ impl Transaction<'_> {
                 self.rows.remove(marker_key);
             } else if id <= last_campaign && self.rows.may_rest_on_outputs(&campaign, machine)? {
                 campaign.overview.revision += 1;
-                self.rows.put(key::encode_campaign(id), &campaign);
+                self.rows.put_campaign(&campaign)?;
             }
         }
         Ok(next_key)

@@ -51,7 +51,7 @@ impl Transaction<'_> {
             return Err(FarmError::Refused(message).into());
         }
         if campaign.overview.state == CampaignState::Queued {
-            self.rows.put(key::encode_campaign(id), &campaign);
+            self.rows.put_campaign(&campaign)?;
             return Ok(());
         }
         Ok(self.save_campaign(campaign)?)

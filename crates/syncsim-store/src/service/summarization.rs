@@ -1,0 +1,192 @@
+//! The leader's background task that summarizes each campaign that has ended.
+//!
+//! It reads one page at a time and parses it without the lock of the rows, so entries are applied meanwhile.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::message::{CampaignStatus, JudgementEntry, Page};
+use syncsim_history::{Summarizer, SummaryRecord};
+use tokio::time::timeout;
+
+use super::leadership::Leadership;
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::state::campaign::Campaign;
+use crate::state::command::Operation;
+use crate::state::rows::Rows;
+use crate::state::transaction::separate_errors;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const FAILURE_PAGE_COUNT: u32 = 1024;
+
+/// Why a campaign got no ordinary summary.
+enum Interruption {
+    /// The campaign was revised or deleted. If it needs a summary, it is pending again.
+    Changed,
+    /// The documents of a client or worker have made the summarizer panic.
+    Panicked,
+    Store(StoreError),
+}
+
+impl From<StoreError> for Interruption {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// Reads one version of one campaign.
+struct CampaignReader<'a> {
+    node: &'a Node,
+    id: CampaignId,
+    source: Digest,
+}
+
+/// Returns an empty page for a campaign without a gate.
+fn list_judgements(
+    rows: &Rows,
+    campaign: &Campaign,
+    first: Seed,
+) -> Result<Page<JudgementEntry>, StoreError> {
+    let Some(gate) = campaign.find_summarized_gate() else {
+        return Ok(Page {
+            revision: campaign.overview.revision,
+            entries: Vec::new(),
+            next: None,
+        });
+    };
+    let page = separate_errors(rows.list_judgements(campaign, gate, first))?;
+    Ok(page.expect("the campaign has its summarized gate"))
+}
+
+impl CampaignReader<'_> {
+    async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Rows, Campaign) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, Interruption> {
+        let Self { id, source, .. } = *self;
+        let read = move |rows: &Rows| {
+            let campaign = rows.find_summarized_campaign(id, source)?;
+            campaign.map(|campaign| query(rows, campaign)).transpose()
+        };
+        let (_, value) = self.node.state.read(read).await?;
+        value.ok_or(Interruption::Changed)
+    }
+
+    /// A panic must not stop the node, because every later leader would read the same campaign.
+    async fn compute<T: Send + 'static>(
+        &self,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Interruption> {
+        let run = move |_: &_| Ok(catch_unwind(AssertUnwindSafe(function)).ok());
+        self.node.disk.run(run).await?.ok_or(Interruption::Panicked)
+    }
+
+    async fn summarize_campaign(
+        &self,
+        status: CampaignStatus,
+    ) -> Result<SummaryRecord, Interruption> {
+        let gate = self.read(|rows, campaign| rows.find_summarized_gate_data(&campaign));
+        let gate = gate.await?;
+        let summarizer = self.compute(move || Summarizer::new(gate.as_ref())).await?;
+        let summarizer = self.add_samples(summarizer).await?;
+        let summarizer = self.add_failures(summarizer).await?;
+        let add_query = move || (summarizer.create_registry_query(), summarizer);
+        let (query, summarizer) = self.compute(add_query).await?;
+        let registry = self.read(move |rows, it| rows.read_registry(&it.overview.team, &query));
+        let registry = registry.await?;
+        let source = self.source;
+        self.compute(move || summarizer.finish(&status, source, &registry))
+            .await
+    }
+
+    async fn add_samples(&self, mut summarizer: Summarizer) -> Result<Summarizer, Interruption> {
+        let mut next = Some(Seed(0));
+        while let Some(first) = next {
+            let page = self.read(move |rows, campaign| list_judgements(rows, &campaign, first));
+            let page = page.await?;
+            next = page.next;
+            let add_page = move || {
+                summarizer.add_samples(&page.entries);
+                summarizer
+            };
+            summarizer = self.compute(add_page).await?;
+        }
+        Ok(summarizer)
+    }
+
+    async fn add_failures(&self, mut summarizer: Summarizer) -> Result<Summarizer, Interruption> {
+        let mut next = Some(Seed(0));
+        while let Some(first) = next {
+            let list_pages = move |rows: &Rows, campaign| {
+                let failures = rows.list_failures(&campaign, first, FAILURE_PAGE_COUNT)?;
+                Ok((failures, list_judgements(rows, &campaign, first)?))
+            };
+            let (mut failures, judgements) = self.read(list_pages).await?;
+            // Only the seeds that both pages cover are complete.
+            next = failures.next.into_iter().chain(judgements.next).min();
+            let entries = &mut failures.entries;
+            entries.retain(|entry| next.is_none_or(|end| entry.seed < end));
+            let add_pages = move || {
+                summarizer.add_failures(&failures.entries, &judgements.entries);
+                summarizer
+            };
+            summarizer = self.compute(add_pages).await?;
+        }
+        Ok(summarizer)
+    }
+
+    async fn create_record(&self) -> Result<SummaryRecord, Interruption> {
+        let status = self.read(Rows::get_campaign_status).await?;
+        match self.summarize_campaign(status.clone()).await {
+            Err(Interruption::Panicked) => {
+                tracing::warn!("the failures of campaign {} cannot be summarized", self.id);
+                let source = self.source;
+                self.compute(move || SummaryRecord::from_counts(&status, source))
+                    .await
+            }
+            result => result,
+        }
+    }
+}
+
+impl Leadership {
+    /// Campaigns are summarized one at a time, because each may add to its team's registry.
+    pub(super) async fn run_summarization(&self, node: &Node) -> Result<(), StoreError> {
+        loop {
+            // A revision of a campaign that stays complete has no event.
+            _ = timeout(POLL_INTERVAL, self.summary_due.notified()).await;
+            while node.state.read(Rows::has_history_scan).await?.1
+                && self
+                    .propose(node, Operation::ContinueHistoryScan)
+                    .await
+                    .is_ok()
+            {}
+            while let (_, Some(campaign)) =
+                node.state.read(Rows::find_unsummarized_campaign).await?
+                && self.save_summary(node, &campaign).await?
+            {}
+        }
+    }
+
+    /// Returns false if the campaign has changed or the proposal has failed.
+    async fn save_summary(&self, node: &Node, campaign: &Campaign) -> Result<bool, StoreError> {
+        let reader = CampaignReader {
+            node,
+            id: campaign.get_id(),
+            source: campaign.compute_summary_source(),
+        };
+        let record = match reader.create_record().await {
+            Ok(record) => record,
+            Err(Interruption::Changed | Interruption::Panicked) => return Ok(false),
+            Err(Interruption::Store(error)) => return Err(error),
+        };
+        let operation = Operation::SaveSummary {
+            campaign: reader.id,
+            record: Box::new(record),
+        };
+        Ok(self.propose(node, operation).await.is_ok())
+    }
+}
