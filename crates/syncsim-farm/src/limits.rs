@@ -37,8 +37,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 pub const MAX_PAYLOAD_CONTENT_BYTES: usize = 128 << 20;
 /// The largest compressed input or output of a speculative queue's task.
 pub const MAX_SPECULATIVE_PAYLOAD_BYTES: usize = 128 << 10;
-/// The most job slots that one speculative queue gets. One search cannot derive candidates for more.
-pub const MAX_SPECULATIVE_JOB_COUNT: usize = 32;
+/// The most job slots that one speculative queue gets.
+pub const MAX_SPECULATIVE_JOB_COUNT: usize = 64;
 /// The least memory that a worker may be configured with.
 pub const MIN_WORKER_MEMORY_BYTES: u64 = 64 << 20;
 /// The most gates of one campaign.

@@ -12,7 +12,9 @@ use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
-use syncsim_shrink::{EngineHost, Recording, hash_plan};
+use syncsim_shrink::{
+    EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries, hash_plan,
+};
 
 use crate::conclusion::CheckedEdits;
 use crate::execution::{BuildRole, GateError, PlanExecutor};
@@ -274,6 +276,23 @@ impl PlanExecutor for CrashRecorder<'_> {
 
     fn cancel_prefetched_plans(&mut self, build: BuildRole) {
         self.executor.cancel_prefetched_plans(build);
+    }
+
+    fn execute_sample(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
+        self.executor.execute_sample(plan)
+    }
+
+    fn poll_subsearch(
+        &mut self,
+        plan: &Plan,
+        subsearch: &Subsearch,
+        successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        self.executor.poll_subsearch(plan, subsearch, successors)
+    }
+
+    fn cancel_subsearches(&mut self) {
+        self.executor.cancel_subsearches();
     }
 
     fn count_predictions(&mut self, next_plan: &Plan) -> usize {

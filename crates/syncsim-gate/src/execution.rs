@@ -9,7 +9,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
-use syncsim_shrink::{EngineHost, Recording};
+use syncsim_shrink::{EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries};
 
 use crate::conclusion::CheckedEdits;
 
@@ -111,6 +111,23 @@ pub trait PlanExecutor {
 
     /// Prefetches that plan and `predictions`, in place of all other plans.
     fn replace_predictions(&mut self, _predictions: &[Plan]) {}
+
+    /// Executes `plan` on the current build, and keeps nothing of its result.
+    fn execute_sample(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
+        self.execute_plan(BuildRole::Current, plan, None)
+    }
+
+    /// See [`syncsim_shrink::CandidateExecutor::poll_subsearch`]. The samples are those of [`Self::execute_sample`].
+    fn poll_subsearch(
+        &mut self,
+        _plan: &Plan,
+        _subsearch: &Subsearch,
+        _successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        None
+    }
+
+    fn cancel_subsearches(&mut self) {}
 }
 
 /// Returns true if `result` is a pass, or if it is vacuous because `plan` has no edit.

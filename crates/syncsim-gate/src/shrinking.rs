@@ -8,7 +8,8 @@ use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
 use syncsim_runner::failure::{CallSite, CrashMessage, ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::{
-    CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, ShrinkState, resume_shrink,
+    CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, ShrinkState, Subsearch,
+    SubsearchResult, SubsearchSeries, resume_shrink,
 };
 
 use crate::execution::{
@@ -35,9 +36,55 @@ struct Candidates<'a> {
     build: BuildRole,
     absent_on_baseline: Option<&'a Violation>,
     /// Returns false for a failure that a candidate must not have.
-    is_allowed: &'a dyn Fn(&Violation) -> bool,
+    is_allowed: Option<&'a dyn Fn(&Violation) -> bool>,
     /// In events. Later candidates have no result, which ends the search.
     remaining_work: u64,
+    /// The subsearch that the shrinker needs now, with `remaining_work` at its start.
+    subsearch: Option<(Subsearch, u64)>,
+}
+
+impl Candidates<'_> {
+    /// Returns true if the current build's results alone decide, so that another core can run a subsearch.
+    fn is_ordinary_shrink(&self) -> bool {
+        self.build == BuildRole::Current
+            && self.absent_on_baseline.is_none()
+            && self.is_allowed.is_none()
+    }
+
+    /// Runs `execute_plan` within the budget, and turns a failure that a candidate must not have into a pass.
+    fn execute_and_filter(
+        &mut self,
+        plan: &Plan,
+        execute_plan: impl FnOnce(&mut dyn PlanExecutor) -> Result<Option<ExecutionResult>, GateError>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        if self.remaining_work == 0 {
+            return Ok(None);
+        }
+        let mut result = execute_plan(self.executor)?;
+        self.remaining_work = self
+            .remaining_work
+            .saturating_sub(self.executor.compute_work(plan, result.as_ref()));
+        if let Some(result) = &mut result
+            && let Some(is_allowed) = self.is_allowed
+            && find_violation(Some(result)).is_some_and(|it| !is_allowed(it))
+        {
+            result.outcome = Outcome::Pass;
+        }
+        if let (Some(violation), Some(result)) = (self.absent_on_baseline, &mut result)
+            && compare_result(Some(result), violation) == Comparison::SameFailure
+        {
+            let baseline_result = self
+                .executor
+                .execute_plan(BuildRole::Baseline, plan, None)?;
+            if compare_result(baseline_result.as_ref(), violation) != Comparison::NoFailure {
+                // The shrinker rejects the candidate, and still counts its events.
+                result.outcome = Outcome::Pass;
+            }
+        }
+        // A hang has no events, and the shrinker has its own cost for an execution without a result.
+        Ok(result
+            .filter(|result| result.event_count > 0 || find_harness_error(Some(result)).is_none()))
+    }
 }
 
 impl CandidateExecutor for Candidates<'_> {
@@ -58,32 +105,43 @@ impl CandidateExecutor for Candidates<'_> {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
-        if self.remaining_work == 0 {
-            return Ok(None);
+        let build = self.build;
+        self.execute_and_filter(plan, |executor| {
+            executor.execute_plan(build, plan, recording)
+        })
+    }
+
+    fn execute_sample(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
+        if self.is_ordinary_shrink() {
+            self.execute_and_filter(plan, |executor| executor.execute_sample(plan))
+        } else {
+            self.execute_candidate(plan, None)
         }
-        let mut result = self.executor.execute_plan(self.build, plan, recording)?;
-        self.remaining_work = self
-            .remaining_work
-            .saturating_sub(self.executor.compute_work(plan, result.as_ref()));
-        if let Some(result) = &mut result
-            && find_violation(Some(result)).is_some_and(|it| !(self.is_allowed)(it))
-        {
-            result.outcome = Outcome::Pass;
+    }
+
+    fn poll_subsearch(
+        &mut self,
+        plan: &Plan,
+        subsearch: &Subsearch,
+        successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        if !self.is_ordinary_shrink() || self.remaining_work == 0 {
+            return None;
         }
-        if let (Some(violation), Some(result)) = (self.absent_on_baseline, &mut result)
-            && compare_result(Some(result), violation) == Comparison::SameFailure
-        {
-            let baseline_result = self
-                .executor
-                .execute_plan(BuildRole::Baseline, plan, None)?;
-            if compare_result(baseline_result.as_ref(), violation) != Comparison::NoFailure {
-                // The shrinker rejects the candidate, and still counts its events.
-                result.outcome = Outcome::Pass;
-            }
-        }
-        // A hang has no events, and the shrinker has its own cost for an execution without a result.
-        Ok(result
-            .filter(|result| result.event_count > 0 || find_harness_error(Some(result)).is_none()))
+        self.subsearch.take_if(|(other, _)| other != subsearch);
+        let &mut (_, budget) = self
+            .subsearch
+            .get_or_insert_with(|| (subsearch.clone(), self.remaining_work));
+        let result =
+            self.executor
+                .poll_subsearch(plan, subsearch, &successors.limit_work(budget))?;
+        // If the budget ends within the subsearch, only this core knows after which sample.
+        self.remaining_work = budget.checked_sub(result.get_work())?;
+        Some(result)
+    }
+
+    fn cancel_subsearches(&mut self) {
+        self.executor.cancel_subsearches();
     }
 
     fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
@@ -116,8 +174,9 @@ pub(crate) fn shrink_failure(
             executor,
             build,
             absent_on_baseline: None,
-            is_allowed: &|_| true,
+            is_allowed: None,
             remaining_work: budget,
+            subsearch: None,
         },
         plan,
         ShrinkState::from_original_result(plan, result),
@@ -136,8 +195,9 @@ pub(crate) fn shrink_difference(
         executor,
         build: BuildRole::Current,
         absent_on_baseline: Some(violation),
-        is_allowed: &|_| true,
+        is_allowed: None,
         remaining_work: budget,
+        subsearch: None,
     };
     run_shrinker(&mut candidates, plan, ShrinkState::default())
 }
@@ -161,8 +221,9 @@ pub(crate) fn shrink_crash(
         executor,
         build: BuildRole::Current,
         absent_on_baseline: None,
-        is_allowed,
+        is_allowed: Some(is_allowed),
         remaining_work: u64::MAX,
+        subsearch: None,
     };
     let mut failure = run_shrinker(&mut candidates, plan, ShrinkState::default())?;
     failure.violation.details.push(CALL_SITE_NOTE.to_owned());

@@ -7,6 +7,7 @@ use syncsim_core::stage::Stage;
 
 use crate::recording::Recording;
 use crate::state::ShrinkState;
+use crate::subsearch::{Subsearch, SubsearchResult, SubsearchSeries};
 
 /// Executes candidate plans for the shrinker.
 pub trait CandidateExecutor {
@@ -42,6 +43,26 @@ pub trait CandidateExecutor {
     /// Announces the candidates that may follow the next one, the most probable first, in place of
     /// those of the previous call. `execute_candidate` must return the same with and without it.
     fn prefetch_candidates(&mut self, _plans: Vec<Plan>) {}
+
+    /// Executes a sample of a subsearch, which another core may run instead. So it must have no
+    /// effect that [`Self::poll_subsearch`] lacks.
+    fn execute_sample(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, Self::Error> {
+        self.execute_candidate(plan, None)
+    }
+
+    /// Returns the result of `subsearch` of `plan` if another core has it, without waiting. Otherwise
+    /// it may start `successors` on idle cores. The search calls it before each sample that it executes itself.
+    fn poll_subsearch(
+        &mut self,
+        _plan: &Plan,
+        _subsearch: &Subsearch,
+        _successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        None
+    }
+
+    /// Announces that no subsearch that has started is needed any more.
+    fn cancel_subsearches(&mut self) {}
 
     /// Called before each execution of a candidate, with the state from which a search continues,
     /// and with the smallest failing plan so far.

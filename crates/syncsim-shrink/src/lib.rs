@@ -2,16 +2,18 @@
 
 mod candidate;
 mod driver;
+mod execution;
 mod executor;
 mod options;
 mod passes;
 mod prediction;
 mod recording;
 mod reduction;
-mod sample_cache;
 mod search;
 mod sizes;
 mod state;
+mod subsearch;
+mod subsearch_runner;
 mod verification;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,7 @@ pub use self::executor::CandidateExecutor;
 pub use self::options::{EngineHost, ShrinkDepth, ShrinkOptions};
 pub use self::recording::{ExecutedEdit, Recording};
 pub use self::state::{OriginalFailure, ShrinkState, hash_plan};
+pub use self::subsearch::{Subsearch, SubsearchResult, SubsearchSeries};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShrinkOutcome {

@@ -1,5 +1,6 @@
 //! What a caller chooses about a search. The outcome is a function of it.
 
+use serde::{Deserialize, Serialize};
 use syncsim_runner::ContainmentLevel;
 
 /// How far a search goes.
@@ -12,7 +13,7 @@ pub enum ShrinkDepth {
 }
 
 /// What each execution starts, which decides its fixed cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EngineHost {
     /// A fork or a wasm instance, which takes about a millisecond.
     #[default]

@@ -8,10 +8,11 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use syncsim_core::plan::Plan;
 
+use crate::execution::Execution;
 use crate::options::EngineHost;
 use crate::passes::run_passes;
 use crate::search::{Attempt, Origin, Request, Search, Stopped};
-use crate::state::{Execution, ShrinkState};
+use crate::state::ShrinkState;
 
 const PROBABILITY_ONE: u64 = 1 << 30;
 /// The probability of an acceptance is estimated from this many latest candidates, or from all
@@ -118,7 +119,7 @@ fn estimate_acceptance(attempts: &[Attempt]) -> u64 {
 /// early, because a window or a sample is much smaller.
 fn estimate_event_count(state: &ShrinkState, request: &Request<'_>) -> u64 {
     let indexes = (1..request.index).rev().take(ESTIMATE_LENGTH);
-    let counts = indexes.filter_map(|index| state.get_execution(index).event_count);
+    let counts = indexes.filter_map(|index| state.executions.get_execution(index).event_count);
     let mean = counts
         .clone()
         .sum::<u64>()
@@ -149,7 +150,7 @@ fn list_rejected_candidates(
     let mut is_finished = false;
     let mut assume_result = |next: Request<'_>| {
         let Some(position) = next.index.checked_sub(request.index) else {
-            return Ok(state.get_execution(next.index).clone());
+            return Ok(state.executions.get_execution(next.index).clone());
         };
         // The candidates that follow a recording depend on its content.
         is_finished |= plans.len() == length || next.recording.is_some();

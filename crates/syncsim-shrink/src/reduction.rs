@@ -30,7 +30,7 @@ impl ChunkCounts {
     }
 }
 
-impl Search<'_, '_> {
+impl Search<'_> {
     /// Tries to remove each chunk of `elements`, from the end, in rounds that halve the chunks.
     pub fn remove_elements<T: Copy + Ord>(
         &mut self,

@@ -7,16 +7,17 @@ use syncsim_core::stage::Stage;
 use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::RetryScope;
-use syncsim_shrink::Recording;
+use syncsim_shrink::{Recording, Subsearch, SubsearchResult, SubsearchSeries};
 
 use crate::queue::{PendingTask, RetryOutcome, TaskQueue};
+use crate::subsearches::StartedSubsearches;
 use crate::task::TaskOperation;
 
 /// A shrink is predicted only while its candidates take this long on average. A prediction and the
 /// start of further runners cost more than faster ones (journal/parallel-shrinking.md).
 const MIN_PREDICTION_CPU_MICROS: u64 = 10_000;
-/// A search that has used this much has repaid the start of further runners, and probably samples,
-/// where a prediction only builds each plan once more. So it is predicted for faster candidates too.
+/// A search that has used this much has repaid the start of further runners, so it is predicted for faster
+/// candidates too, and its subsearches use other cores.
 const LONG_SEARCH_CPU_MICROS: u64 = 400_000;
 const MIN_LONG_SEARCH_PREDICTION_CPU_MICROS: u64 = 1_500;
 /// Further candidates are too improbable to gain anything.
@@ -29,6 +30,7 @@ pub struct CandidateRunner {
     pub limits: ExecutionLimits,
     last_stage: Option<Stage>,
     prefetched_tasks: Vec<PendingTask>,
+    subsearches: StartedSubsearches,
     /// The candidate whose successors a shrink is predicting.
     next_plan: Option<Plan>,
     /// The size of the latest prediction.
@@ -45,6 +47,7 @@ impl CandidateRunner {
             limits,
             last_stage: None,
             prefetched_tasks: Vec::new(),
+            subsearches: StartedSubsearches::default(),
             next_plan: None,
             prediction_count: 0,
             mean_cpu_micros: 0,
@@ -112,6 +115,28 @@ impl CandidateRunner {
         let next_plan = next_plan.filter(|_| self.queue.lend_executor().is_none());
         self.prefetch_plans(next_plan.iter().chain(predictions));
         self.prediction_count = predictions.len();
+    }
+
+    /// See [`syncsim_shrink::CandidateExecutor::poll_subsearch`]. It cancels the prefetched plans.
+    pub fn poll_subsearch(
+        &mut self,
+        plan: &Plan,
+        subsearch: &Subsearch,
+        successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        debug_assert_eq!(self.last_stage, subsearch.get_last_stage());
+        let result = self.subsearches.take_result(subsearch);
+        // After a result, the calling thread may be free to run the next subsearch itself.
+        if result.is_none() && self.total_cpu_micros >= LONG_SEARCH_CPU_MICROS {
+            self.cancel_plans();
+            self.subsearches
+                .start_successors(&self.queue, (plan, self.limits), successors);
+        }
+        result
+    }
+
+    pub fn cancel_subsearches(&mut self) {
+        self.subsearches = StartedSubsearches::default();
     }
 
     /// Returns `None` if the build does not support `plan`. Only a completed attempt fills

@@ -9,10 +9,11 @@ use syncsim_core::stage::Stage;
 use syncsim_executor::{
     Build, CandidateSettings, CoverageMap, Executor, ExecutorError, PlanSource, locate_divergence,
 };
+use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{
     Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits, ExecutionReport,
 };
-use syncsim_shrink::Recording;
+use syncsim_shrink::{Recording, Subsearch, SubsearchResult};
 
 use crate::shrink::hang::shrink_hang;
 use crate::spread::batch::Candidate;
@@ -35,7 +36,31 @@ pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
         PlanTask::RunCandidates(batch) => batch
             .execute_candidates(executor, report_candidate)
             .map(TaskOutput::Candidates),
+        PlanTask::RunSubsearch(batch, subsearch) => {
+            let run_samples = |executor: &mut Executor, candidate: Candidate<'_>| {
+                run_subsearch(executor, candidate, subsearch)
+            };
+            let mut results = batch.execute_candidates(executor, run_samples)?;
+            Ok(TaskOutput::Subsearch(results.pop()))
+        }
     }
+}
+
+/// The samples have the limits and the last stage of `best`, whose plan is that of the subsearch.
+fn run_subsearch(
+    executor: &mut Executor,
+    best: Candidate<'_>,
+    subsearch: &Subsearch,
+) -> Result<Option<SubsearchResult>, ExecutorError> {
+    let contract = executor.get_description().contract.clone();
+    subsearch.run_samples(best.plan, contract.clone(), |plan| {
+        // A campaign's shrink and the gate count a sample that cannot start differently.
+        if check_plan_contract(plan, &contract).is_err() {
+            return Ok(None);
+        }
+        let report = report_candidate(executor, Candidate { plan, ..best })?;
+        Ok(report.map(|it| it.result).filter(|it| it.event_count > 0))
+    })
 }
 
 fn report_candidate(

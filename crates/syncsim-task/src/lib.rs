@@ -7,7 +7,7 @@
 //! | Backend | Runs a task |
 //! | --- | --- |
 //! | [`InlineBackend`] | On the calling thread if it is awaited at once, and otherwise on spare cores |
-//! | That of a [`LeasedSearch`] | Likewise, and a prefetched candidate also on an idle worker |
+//! | That of a [`LeasedSearch`] | Likewise, and a prefetched candidate or subsearch also on an idle worker |
 //! | [`LocalPool`] | On a thread of this process |
 //! | A farm, through a [`Dispatcher`] | On a worker |
 //!
@@ -21,12 +21,15 @@ mod execution;
 mod queue;
 mod shrink;
 mod spread;
+mod subsearches;
 mod task;
 mod trace;
 
 pub use self::backend::farm::{DispatchWarning, Fallback};
 pub use self::backend::inline::{InlineBackend, SharedExecutor};
-pub use self::backend::interface::{JobCounts, OutputReceiver, QueueBackend, RoundOutput};
+pub use self::backend::interface::{
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, SubsearchReceiver,
+};
 pub use self::backend::local::LocalPool;
 pub use self::candidates::CandidateRunner;
 pub use self::dispatcher::{DispatchOptions, Dispatcher, OwnedQueue, map_concurrently};

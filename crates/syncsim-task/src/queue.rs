@@ -14,11 +14,11 @@ use syncsim_runner::{
     Attempt, AttemptFailureCause, ContainmentLevel, Divergence, EngineDescription, ExecutionLimits,
     FailedAttempt, HashSeedSensitivity,
 };
-use syncsim_shrink::Recording;
+use syncsim_shrink::{Recording, Subsearch};
 
 use crate::backend::inline::InlineBackend;
 use crate::backend::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
 };
 use crate::event::{EventSink, TaskEnd, TaskEvent, TaskPurpose};
 use crate::execution::{load_coverage_map, run_task};
@@ -346,6 +346,17 @@ impl TaskQueue {
 
     pub(crate) fn flush_tasks(&self, candidate_duration: Duration) {
         self.shared.backend.flush_rounds(candidate_duration);
+    }
+
+    pub(crate) fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        self.shared
+            .backend
+            .start_subsearches(plan, limits, subsearches)
     }
 
     pub fn count_tasks(&self) -> TaskCounts {

@@ -11,7 +11,7 @@ use syncsim_runner::{
     Attempt, AttemptFailureCause, Divergence, EngineDescription, ExecutionLimits, ExecutionReport,
     FailedAttempt, HashSeedSensitivity,
 };
-use syncsim_shrink::{Recording, ShrinkOutcome};
+use syncsim_shrink::{Recording, ShrinkOutcome, Subsearch, SubsearchResult};
 
 use crate::spread::batch::{Candidate, CandidateBatch};
 
@@ -27,6 +27,8 @@ pub enum PlanTask {
     },
     /// Output: `Candidates`.
     RunCandidates(CandidateBatch),
+    /// The subsearch is of the batch's only plan. Output: `Subsearch`.
+    RunSubsearch(CandidateBatch, Box<Subsearch>),
 }
 
 impl PlanTask {
@@ -63,7 +65,9 @@ impl PlanTask {
 
     pub(crate) fn get_limits(&self) -> ExecutionLimits {
         match self {
-            Self::DescribeEngine | Self::RunCandidates(_) => ExecutionLimits::default(),
+            Self::DescribeEngine | Self::RunCandidates(_) | Self::RunSubsearch(..) => {
+                ExecutionLimits::default()
+            }
             Self::RunPlan { limits, .. } => *limits,
         }
     }
@@ -73,6 +77,26 @@ impl PlanTask {
             *limits = new_limits;
         }
     }
+}
+
+/// Returns the task of each of `subsearches` of `plan`. It calls `create_batch` at most once.
+pub(crate) fn create_subsearch_tasks(
+    plan: &Plan,
+    limits: ExecutionLimits,
+    subsearches: impl Iterator<Item = Subsearch>,
+    mut create_batch: impl FnMut(&[Candidate<'_>]) -> CandidateBatch,
+) -> impl Iterator<Item = (Subsearch, PlanTask)> {
+    let mut batch = None;
+    subsearches.map(move |subsearch| {
+        let candidate = Candidate {
+            plan,
+            limits,
+            last_stage: subsearch.get_last_stage(),
+        };
+        let batch = batch.get_or_insert_with(|| create_batch(&[candidate]));
+        let task = PlanTask::RunSubsearch(batch.clone(), Box::new(subsearch.clone()));
+        (subsearch, task)
+    })
 }
 
 /// An owned [`PlanSource`].
@@ -146,11 +170,20 @@ pub enum TaskOutput {
     },
     Divergence(Option<Box<Divergence>>),
     Shrink(Result<ShrinkOutcome, FailedAttempt>),
+    /// `None` if it has no result on this machine.
+    Subsearch(Option<SubsearchResult>),
 }
 
 pub type TaskResult = Result<TaskOutput, ExecutorError>;
 
 impl TaskOutput {
+    pub(crate) fn into_subsearch_result(self) -> Option<SubsearchResult> {
+        match self {
+            Self::Subsearch(result) => result,
+            _ => None,
+        }
+    }
+
     pub(crate) fn find_attempt(&self) -> Option<&Attempt> {
         match self {
             Self::Attempt(attempt) | Self::Candidate(attempt, _) | Self::Coverage(attempt, _) => {

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use syncsim_core::contract::Contract;
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
-use syncsim_core::result::ExecutionResult;
+use syncsim_core::result::{ExecutionResult, Oracle};
 use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
@@ -14,7 +14,7 @@ use syncsim_gate::{BuildRole, CheckedEdits, GateBuild, GateError, GateInputs, Pl
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
-use syncsim_shrink::{EngineHost, Recording};
+use syncsim_shrink::{EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries};
 use syncsim_task::{CandidateRunner, JobCounts, RetryOutcome, TaskPurpose, TaskQueue};
 
 /// One queue for each build of a [`GateInputs`].
@@ -213,6 +213,25 @@ impl PlanExecutor for QueueExecutor {
 
     fn cancel_prefetched_plans(&mut self, role: BuildRole) {
         self.get_runner(role).0.cancel_plans();
+    }
+
+    fn poll_subsearch(
+        &mut self,
+        plan: &Plan,
+        subsearch: &Subsearch,
+        successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        // Another core would compare the kinds of crashes without rewriting their paths.
+        if subsearch.get_oracle() == Some(Oracle::EngineError) {
+            return None;
+        }
+        self.current
+            .runner
+            .poll_subsearch(plan, subsearch, successors)
+    }
+
+    fn cancel_subsearches(&mut self) {
+        self.current.runner.cancel_subsearches();
     }
 
     fn count_predictions(&mut self, next_plan: &Plan) -> usize {

@@ -121,7 +121,7 @@ fn worker_without_a_usable_cache_directory_runs_builds_from_a_temporary_one() {
 fn shrink_with_helpers_gives_the_plan_of_a_single_worker() {
     let workspace = Workspace::new();
     let _guard = start_store(&workspace);
-    // This search has hundreds of rejected candidates in a row, which other workers can execute early.
+    // This search needs samples, and has many rejected candidates in a row. Other workers can execute both.
     let shrink_seed = || {
         let run = "run --farm farm --scenario release --first-seed 9040945 --seed-count 1 \
                    --engine-option bug=backend_ack_before_write --timeout 10m --overwrite \

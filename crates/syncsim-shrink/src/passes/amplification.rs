@@ -33,7 +33,7 @@ const LONG_SYNC_LATENCIES: [VirtualDuration; 5] = [
     VirtualDuration::from_millis(300),
 ];
 
-pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn amplify_steps(search: &mut Search<'_>) -> SearchResult {
     lengthen_syncs(search)?;
     restart_backend(search)?;
     enlarge_edits(search)?;
@@ -41,7 +41,7 @@ pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 fn try_amplification(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     amplify_plan: impl FnOnce(&mut Plan),
 ) -> SearchResult<bool> {
     search.try_exploration(|search| {
@@ -69,7 +69,7 @@ fn try_amplification(
 }
 
 /// Widens the window of a race with a sync, so that the failure survives more changes of timing.
-fn lengthen_syncs(search: &mut Search<'_, '_>) -> SearchResult {
+fn lengthen_syncs(search: &mut Search<'_>) -> SearchResult {
     for id in search.list_step_ids(|step| matches!(step.action, Action::SyncLatency(_))) {
         for latency in LONG_SYNC_LATENCIES.map(Distribution::Constant) {
             if search.try_step_change(id, |step| {
@@ -83,7 +83,7 @@ fn lengthen_syncs(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 /// Empties the backend's caches whenever a client returns from a long fault.
-fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
+fn restart_backend(search: &mut Search<'_>) -> SearchResult {
     if !is_fault_allowed(search.contract, FaultKind::BackendCrash) {
         return Ok(());
     }
@@ -127,7 +127,7 @@ pub(super) fn create_backend_restart() -> Action {
     })
 }
 
-fn enable_fault_points(search: &mut Search<'_, '_>) -> SearchResult {
+fn enable_fault_points(search: &mut Search<'_>) -> SearchResult {
     for name in search.contract.fault_points.clone() {
         let id = search.allocate_step_id();
         try_amplification(search, |plan| {
@@ -159,7 +159,7 @@ pub(super) fn enable_fault_point(
     );
 }
 
-fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {
+fn enlarge_edits(search: &mut Search<'_>) -> SearchResult {
     let ids = search.list_step_ids(is_edit);
     let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
     let enlarge_selection = |plan: &mut Plan, selection: &[StepId], size_bytes: u32| {

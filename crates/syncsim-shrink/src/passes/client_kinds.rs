@@ -10,7 +10,7 @@ use crate::search::{Search, SearchResult};
 
 /// Gives the clients of each kind another kind of the plan, or else one that is declared earlier.
 /// Failures with one cause thus end with the same kinds.
-pub(super) fn merge_client_kinds(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn merge_client_kinds(search: &mut Search<'_>) -> SearchResult {
     for removed in list_used_kinds(search).into_iter().rev() {
         let mut recipients = list_used_kinds(search);
         recipients.retain(|&index| index != removed);
@@ -31,7 +31,7 @@ pub(super) fn merge_client_kinds(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// For a plan with one kind, selects the earliest kind with which it fails. If it fails with every
 /// kind that can execute it, and that is more than one, the plan then names none.
-pub(super) fn generalize_client_kind(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn generalize_client_kind(search: &mut Search<'_>) -> SearchResult {
     let [original] = list_used_kinds(search)[..] else {
         return Ok(());
     };
@@ -64,14 +64,14 @@ pub(super) fn generalize_client_kind(search: &mut Search<'_, '_>) -> SearchResul
 }
 
 /// Returns the indexes of the kinds that the best plan names, ascending.
-fn list_used_kinds(search: &Search<'_, '_>) -> Vec<usize> {
+fn list_used_kinds(search: &Search<'_>) -> Vec<usize> {
     let names = search.get_plan().list_kind_names().into_iter();
     let indexes = names.filter_map(|name| search.contract.find_client_kind(name));
     Vec::from_iter(BTreeSet::from_iter(indexes))
 }
 
 fn try_replacement(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     removed: usize,
     recipient: Option<usize>,
 ) -> SearchResult<bool> {

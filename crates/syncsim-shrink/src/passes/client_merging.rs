@@ -13,7 +13,7 @@ use crate::search::{Search, SearchResult};
 /// With at most this many clients, every ordered pair is tried.
 const MAX_PAIRWISE_CLIENT_COUNT: usize = 5;
 
-pub(super) fn merge_clients(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn merge_clients(search: &mut Search<'_>) -> SearchResult {
     let mut others = list_other_clients(search);
     if others.len() > 1 {
         let recipient = others.remove(0);

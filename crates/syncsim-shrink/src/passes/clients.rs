@@ -13,10 +13,7 @@ use crate::search::{Search, SearchResult};
 /// With at most this many clients, those that the violation names are tried too.
 const MAX_EXHAUSTIVE_CLIENT_COUNT: usize = 8;
 
-pub(super) fn remove_clients(
-    search: &mut Search<'_, '_>,
-    chunk_counts: ChunkCounts,
-) -> SearchResult {
+pub(super) fn remove_clients(search: &mut Search<'_>, chunk_counts: ChunkCounts) -> SearchResult {
     let remove_from_plan = |plan: &mut _, removed: &BTreeSet<ClientId>| {
         retain_clients(plan, |client| !removed.contains(&client.id));
     };
@@ -31,7 +28,7 @@ pub(super) fn remove_clients(
 
 /// Returns the clients that the violation does not name. The authors of the fewest edits come last,
 /// where removal begins.
-pub(super) fn list_other_clients(search: &Search<'_, '_>) -> Vec<ClientId> {
+pub(super) fn list_other_clients(search: &Search<'_>) -> Vec<ClientId> {
     let plan = search.get_plan();
     let witness_clients = list_witness_clients(search);
     let mut edit_counts = BTreeMap::<ClientId, u32>::new();

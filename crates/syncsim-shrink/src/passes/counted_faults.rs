@@ -26,7 +26,7 @@ fn set_skip_count(step: &mut Step, skip_count: u32) {
 }
 
 /// Removes an edit and lowers the counts that include it by one, so that each fault keeps its target.
-pub(super) fn remove_counted_edits(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn remove_counted_edits(search: &mut Search<'_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }
@@ -53,7 +53,7 @@ pub(super) fn remove_counted_edits(search: &mut Search<'_, '_>) -> SearchResult 
 }
 
 /// Moves a fault to a later step, with a lower count.
-pub(super) fn postpone_counted_faults(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn postpone_counted_faults(search: &mut Search<'_>) -> SearchResult {
     for id in search.list_step_ids(|step| get_skip_count(step) > 0) {
         let Some(step) = search.get_plan().find_step(id) else {
             continue;

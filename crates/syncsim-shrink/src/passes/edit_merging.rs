@@ -18,7 +18,7 @@ const OVERHEAD_BYTES: [u32; 3] = [32, 96, 384];
 const MIN_STEP_SHARE_DIVISOR: usize = 8;
 const CHUNK_COUNTS: ChunkCounts = ChunkCounts::new(1, 8);
 
-pub(super) fn merge_edits(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn merge_edits(search: &mut Search<'_>) -> SearchResult {
     if !search.contract.edit_kinds.contains(&EditKind::InsertText) {
         return Ok(());
     }

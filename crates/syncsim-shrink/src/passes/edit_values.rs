@@ -11,7 +11,7 @@ use crate::search::{Search, SearchResult};
 /// Only this many of the oldest items are tried as the target of an edit.
 const MAX_TARGET_COUNT: usize = 3;
 
-pub(super) fn simplify_edits(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn simplify_edits(search: &mut Search<'_>) -> SearchResult {
     for id in search.list_step_ids(is_edit) {
         resolve_target(search, id)?;
     }
@@ -75,7 +75,7 @@ fn list_earlier_items(plan: &Plan, id: StepId, edit: &EditIntent) -> Vec<ItemId>
 
 /// An edit whose target is gone falls back to another item or creates one. This states the fallback.
 /// It also tries the simplest kind and the oldest target, which makes other creations removable.
-fn resolve_target(search: &mut Search<'_, '_>, id: StepId) -> SearchResult {
+fn resolve_target(search: &mut Search<'_>, id: StepId) -> SearchResult {
     let edit = search
         .get_plan()
         .find_step(id)

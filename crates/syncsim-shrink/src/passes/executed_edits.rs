@@ -17,7 +17,7 @@ const MAX_ROUND_COUNT: usize = 3;
 /// Only this many edits of a round are tried on their own.
 const MAX_SINGLE_EDIT_COUNT: usize = 16;
 
-pub(super) fn restate_edits(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn restate_edits(search: &mut Search<'_>) -> SearchResult {
     for _ in 0..MAX_ROUND_COUNT {
         let previous_plan = search.get_plan().clone();
         let mut edits = search.list_executed_edits()?;
@@ -39,7 +39,7 @@ pub(super) fn restate_edits(search: &mut Search<'_, '_>) -> SearchResult {
 ///
 /// The item that an edit falls back to depends on all others, so in a large plan almost every
 /// removal would change it. Afterwards the edits of one item can be told from the rest.
-pub(super) fn pin_edit_targets(search: &mut Search<'_, '_>) -> SearchResult<bool> {
+pub(super) fn pin_edit_targets(search: &mut Search<'_>) -> SearchResult<bool> {
     let edits = search.list_executed_edits()?;
     search.try_change(|plan| {
         let edits = BTreeMap::from_iter(edits.iter().map(|edit| (StepId(edit.id.0), edit)));
@@ -71,7 +71,7 @@ fn restate_step(step: &mut Step, edit: &ExecutedEdit) {
 
 /// The failure may need the read with which the author looked for the planned target. A `read` step
 /// then replaces the edit, or precedes it.
-fn restate_single_edit(search: &mut Search<'_, '_>, edit: &ExecutedEdit) -> SearchResult<bool> {
+fn restate_single_edit(search: &mut Search<'_>, edit: &ExecutedEdit) -> SearchResult<bool> {
     let steps = &search.get_plan().steps;
     let find_author = |(index, step): (usize, &Step)| {
         let intent = step.action.get_edit().filter(|_| step.id.0 == edit.id.0)?;

@@ -33,7 +33,7 @@ fn is_random_latency(step: &Step) -> bool {
         )
 }
 
-pub(super) fn create_fault_step(search: &mut Search<'_, '_>, fired: &FiredFault) -> Step {
+pub(super) fn create_fault_step(search: &mut Search<'_>, fired: &FiredFault) -> Step {
     Step {
         id: search.allocate_step_id(),
         at: fired.time.min(search.get_plan().barrier),
@@ -47,7 +47,7 @@ pub(super) fn create_fault_step(search: &mut Search<'_, '_>, fired: &FiredFault)
     }
 }
 
-pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn make_faults_explicit(search: &mut Search<'_>) -> SearchResult {
     let plan = search.get_plan().clone();
     if !plan.steps.iter().any(is_random_condition) {
         return Ok(());
@@ -71,7 +71,7 @@ pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult 
         return Ok(());
     }
     let replace =
-        |search: &mut Search<'_, '_>| replace_conditions(search, &fired_faults, has_random_latency);
+        |search: &mut Search<'_>| replace_conditions(search, &fired_faults, has_random_latency);
     if !search.try_exploration_below(MAX_ACCEPTABLE_STEP_COUNT + 1, replace)? {
         search.rejected_fault_count = Some(fault_count);
     }
@@ -79,7 +79,7 @@ pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult 
 }
 
 fn replace_conditions(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     fired_faults: &[FiredFault],
     has_random_latency: bool,
 ) -> SearchResult {

@@ -7,7 +7,7 @@ use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
 pub(super) fn remove_fault_kinds(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     chunk_counts: ChunkCounts,
 ) -> SearchResult {
     let faults = search.get_plan().steps.iter().filter(|step| !is_edit(step));

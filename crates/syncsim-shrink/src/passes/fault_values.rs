@@ -3,7 +3,7 @@
 use crate::candidate::is_edit;
 use crate::search::{Search, SearchResult};
 
-pub(super) fn simplify_faults(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn simplify_faults(search: &mut Search<'_>) -> SearchResult {
     for id in search.list_step_ids(|step| !is_edit(step)) {
         // Each accepted variant is simpler, and may itself have simpler variants.
         'variants: while let Some(step) = search.get_plan().find_step(id) {

@@ -7,7 +7,7 @@ use syncsim_core::trace::FiredFault;
 use crate::candidate::is_keyed_fault;
 use crate::search::{Search, SearchResult};
 
-pub(super) fn select_messages_by_position(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn select_messages_by_position(search: &mut Search<'_>) -> SearchResult {
     let ids = search.list_step_ids(is_keyed_fault);
     if ids.is_empty() {
         return Ok(());

@@ -37,6 +37,7 @@ use std::rc::Rc;
 use syncsim_runner::failure::ShrinkStatus;
 
 use self::executed_edits::restate_edits;
+pub(crate) use self::sampling::try_samples;
 use super::candidate::is_edit;
 use super::options::ShrinkOptions;
 use super::reduction::ChunkCounts;
@@ -54,7 +55,7 @@ const MIN_WINDOWED_STEP_COUNT: usize = 500;
 const COARSE_BUDGET_PERCENT: u64 = 30;
 const FINE_BUDGET_PERCENT: u64 = 50;
 
-pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> ShrinkStatus {
+pub(super) fn run_passes(search: &mut Search<'_>, options: ShrinkOptions) -> ShrinkStatus {
     if search.run_with_budget(100, |search| reduce_plan(search, options)) {
         return ShrinkStatus::Complete;
     }
@@ -63,7 +64,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
     ShrinkStatus::Partial
 }
 
-fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+fn reduce_plan(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult {
     let whole_plan = search.get_best();
     if whole_plan.plan.steps.len() >= MIN_WINDOWED_STEP_COUNT {
         windows::find_failing_window(search)?;
@@ -104,7 +105,7 @@ fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchRes
 /// A window may fail in a way that needs many steps although the whole plan needs few. Returns true
 /// if a reduction of `whole_plan` is the new best plan.
 fn reduce_whole_plan(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     whole_plan: Rc<FailingPlan>,
     options: ShrinkOptions,
 ) -> SearchResult<bool> {
@@ -122,7 +123,7 @@ fn reduce_whole_plan(
 }
 
 /// Tries the slices and windows of a large plan again, with the targets that its edits really have.
-fn slice_pinned_plan(search: &mut Search<'_, '_>) -> SearchResult {
+fn slice_pinned_plan(search: &mut Search<'_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT
         && executed_edits::pin_edit_targets(search)?
     {
@@ -134,10 +135,10 @@ fn slice_pinned_plan(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// A plan that keeps many steps probably needs their volume. Removing them one by one would only
 /// find the threshold, so something stronger takes their place first.
-fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
+fn reduce_large_plan(search: &mut Search<'_>) -> SearchResult {
     reduce_coarsely(search, ChunkCounts::new(1, 2))?;
     if search.get_plan().steps.len() >= MIN_WINDOWED_STEP_COUNT
-        && windows::find_stressed_window(search)?
+        && sampling::try_small_samples(search)?
     {
         reduce_coarsely(search, ChunkCounts::new(1, 2))?;
     }
@@ -165,12 +166,12 @@ fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 /// Replaces many weak steps with a few strong ones.
-fn replace_volume(search: &mut Search<'_, '_>) -> SearchResult {
+fn replace_volume(search: &mut Search<'_>) -> SearchResult {
     edit_merging::merge_edits(search)?;
     amplification::amplify_steps(search)
 }
 
-fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+fn reduce_to_local_minimum(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult {
     remove_finely(search)?;
     // The cost of simplifying a plan grows faster than its steps.
     if search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT {
@@ -197,7 +198,7 @@ fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) 
 }
 
 /// Repeats while a simplification makes a step removable. A thorough search repeats while anything changes.
-fn simplify_and_remove_steps(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+fn simplify_and_remove_steps(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult {
     loop {
         let previous_plan = search.get_plan().clone();
         simplify_steps(search)?;
@@ -211,7 +212,7 @@ fn simplify_and_remove_steps(search: &mut Search<'_, '_>, options: ShrinkOptions
 }
 
 /// Makes at most a few times `chunk_counts.max` attempts along each dimension of the plan.
-fn reduce_coarsely(search: &mut Search<'_, '_>, chunk_counts: ChunkCounts) -> SearchResult {
+fn reduce_coarsely(search: &mut Search<'_>, chunk_counts: ChunkCounts) -> SearchResult {
     truncation::truncate_end(search)?;
     notebooks::remove_notebooks(search, chunk_counts)?;
     clients::remove_clients(search, chunk_counts)?;
@@ -222,13 +223,13 @@ fn reduce_coarsely(search: &mut Search<'_, '_>, chunk_counts: ChunkCounts) -> Se
     steps::remove_step_chunks(search, chunk_counts)
 }
 
-fn remove_finely(search: &mut Search<'_, '_>) -> SearchResult {
+fn remove_finely(search: &mut Search<'_>) -> SearchResult {
     explicit_faults::make_faults_explicit(search)?;
     client_merging::merge_clients(search)?;
     reduce_coarsely(search, ChunkCounts::FINE)
 }
 
-fn simplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
+fn simplify_steps(search: &mut Search<'_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }

@@ -6,10 +6,7 @@ use crate::candidate::retain_notebooks;
 use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
 
-pub(super) fn remove_notebooks(
-    search: &mut Search<'_, '_>,
-    chunk_counts: ChunkCounts,
-) -> SearchResult {
+pub(super) fn remove_notebooks(search: &mut Search<'_>, chunk_counts: ChunkCounts) -> SearchResult {
     let clients = search.get_plan().clients.iter();
     let mut notebooks: BTreeSet<_> = clients
         .flat_map(|client| client.notebooks.iter().copied())

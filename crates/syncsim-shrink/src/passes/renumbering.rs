@@ -10,7 +10,7 @@ use syncsim_core::plan::Plan;
 use super::edit_values::change_edit;
 use crate::search::{Search, SearchResult};
 
-pub(super) fn renumber_ids(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn renumber_ids(search: &mut Search<'_>) -> SearchResult {
     for renumber in [renumber_clients, renumber_notebooks, renumber_steps] {
         search.try_plan(|search| {
             let mut plan = search.get_plan().clone();

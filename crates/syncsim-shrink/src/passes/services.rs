@@ -2,7 +2,7 @@
 
 use crate::search::{Search, SearchResult};
 
-pub(super) fn remove_optional_services(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn remove_optional_services(search: &mut Search<'_>) -> SearchResult {
     let services = search.contract.services.iter();
     let optional_names: Vec<_> = services
         .filter(|service| service.is_optional)

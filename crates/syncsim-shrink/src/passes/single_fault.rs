@@ -24,7 +24,7 @@ fn is_network_fault(step: &Step) -> bool {
     matches!(step.action, Action::Network(_) | Action::MessageFault(_))
 }
 
-pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn replace_with_single_fault(search: &mut Search<'_>) -> SearchResult {
     let mut base_plan = search.get_plan().clone();
     base_plan.steps.retain(|step| !is_network_fault(step));
     let fault_count = search.get_plan().steps.len() - base_plan.steps.len();
@@ -35,10 +35,7 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
 }
 
 /// Tries `base_plan`, which has no network fault, with each fault at each of its last messages.
-pub(super) fn try_single_faults(
-    search: &mut Search<'_, '_>,
-    base_plan: Plan,
-) -> SearchResult<bool> {
+pub(super) fn try_single_faults(search: &mut Search<'_>, base_plan: Plan) -> SearchResult<bool> {
     let mut observed_plan = base_plan.clone();
     // A latency condition makes the simulator report every message.
     let condition = NetworkCondition::Latency(Distribution::Constant(

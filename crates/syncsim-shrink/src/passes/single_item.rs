@@ -11,7 +11,7 @@ use super::single_fault::try_single_faults;
 use crate::candidate::{map_gaps, map_times};
 use crate::search::{Search, SearchResult};
 
-pub(super) fn reduce_to_single_item(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn reduce_to_single_item(search: &mut Search<'_>) -> SearchResult {
     // An edit whose target is gone falls back to another item, so the stated target is not enough.
     for includes_same_kind in [false, true] {
         let Some(plan) = slice_to_item(search, includes_same_kind) else {
@@ -34,7 +34,7 @@ pub(super) fn reduce_to_single_item(search: &mut Search<'_, '_>) -> SearchResult
 }
 
 /// Returns the plan of the item's creation, the witness edit and the item's updates, a second apart.
-fn slice_to_item(search: &Search<'_, '_>, includes_same_kind: bool) -> Option<Plan> {
+fn slice_to_item(search: &Search<'_>, includes_same_kind: bool) -> Option<Plan> {
     let item = search.get_witness().item?;
     let witness = search.get_witness_step()?;
     let witness_edit = witness.action.get_edit()?;

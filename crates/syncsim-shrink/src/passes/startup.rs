@@ -16,7 +16,7 @@ use crate::sizes::MAX_READABLE_STEP_COUNT;
 /// After the start of the nodes, and before a prompt sync or connection attempt completes.
 const CRASH_TIME: VirtualDuration = VirtualDuration::from_millis(1);
 
-pub(super) fn replace_faults_with_startup(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn replace_faults_with_startup(search: &mut Search<'_>) -> SearchResult {
     let faults = search.list_step_ids(|step| !is_edit(step));
     // An edit that could not become a creation is part of the cause, and at time 0 the plan could
     // fail for a simpler one.

@@ -7,7 +7,7 @@ use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
 /// Only steps at most this far apart in the plan are paired.
 const MAX_PAIR_DISTANCE: usize = 12;
 
-pub(super) fn remove_step_pairs(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn remove_step_pairs(search: &mut Search<'_>) -> SearchResult {
     let ids = search.list_step_ids(|_| true);
     // On a larger plan, sampling removes more steps for the same number of executions.
     if ids.len() > MAX_ACCEPTABLE_STEP_COUNT {

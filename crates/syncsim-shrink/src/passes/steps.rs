@@ -11,7 +11,7 @@ use crate::search::{Search, SearchResult};
 /// Removes faults and edits separately, because a fault that matters is rarely adjacent to all the
 /// edits that matter.
 pub(super) fn remove_step_chunks(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     chunk_counts: ChunkCounts,
 ) -> SearchResult {
     remove_edit_chunks(search, chunk_counts)?;
@@ -20,7 +20,7 @@ pub(super) fn remove_step_chunks(
 }
 
 pub(super) fn remove_edit_chunks(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     chunk_counts: ChunkCounts,
 ) -> SearchResult {
     let witness = search.get_witness_step().map(|step| step.id);
@@ -30,7 +30,7 @@ pub(super) fn remove_edit_chunks(
 
 /// Removes all edits of an item together, its creation included.
 pub(super) fn remove_edits_by_target(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     chunk_counts: ChunkCounts,
 ) -> SearchResult {
     let get_item = |step: &Step| {

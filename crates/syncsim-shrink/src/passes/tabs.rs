@@ -8,7 +8,7 @@ use syncsim_core::plan::{Action, Plan, Topology};
 
 use crate::search::{Search, SearchResult};
 
-pub(super) fn remove_tabs(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn remove_tabs(search: &mut Search<'_>) -> SearchResult {
     let Some(topology) = &search.get_plan().topology else {
         return Ok(());
     };

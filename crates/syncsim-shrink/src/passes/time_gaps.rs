@@ -8,7 +8,7 @@ use crate::search::{Search, SearchResult};
 const SECOND: VirtualDuration = VirtualDuration::from_secs(1);
 
 /// Caps all gaps at once: at a few round trips, above the transport timeout, or at an hour.
-pub(super) fn cap_gaps(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn cap_gaps(search: &mut Search<'_>) -> SearchResult {
     let timeout = search.contract.transport_timeout;
     for cap in [SECOND, timeout + timeout, VirtualDuration::from_secs(3_600)] {
         if search.try_change(|plan| map_gaps(plan, |_, gap| gap.min(cap)))? {
@@ -20,7 +20,7 @@ pub(super) fn cap_gaps(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// Makes each gap one second if it can, which separates the steps in a trace, or else the shortest
 /// round duration that works.
-pub(super) fn round_gaps(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn round_gaps(search: &mut Search<'_>) -> SearchResult {
     let round_up = |gap| if gap < SECOND { SECOND } else { gap };
     search.try_change(|plan| map_gaps(plan, |_, gap| round_up(gap)))?;
     let times = list_times(search.get_plan());

@@ -12,7 +12,7 @@ const MARGINS: [VirtualDuration; 2] = [
 ];
 
 /// Tries to end the plan right after the witness edit, and then after longer and longer prefixes.
-pub(super) fn truncate_end(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn truncate_end(search: &mut Search<'_>) -> SearchResult {
     let witness_time = search.get_witness_step().map(|step| step.at);
     let steps = &search.get_plan().steps;
     let start = steps.partition_point(|step| step.at <= witness_time.unwrap_or_default());

@@ -12,7 +12,7 @@ use crate::search::{Search, SearchResult};
 /// Only this many last edits are made simultaneous.
 const MAX_SIMULTANEOUS_EDIT_COUNT: usize = 4;
 
-pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn weaken_faults(search: &mut Search<'_>) -> SearchResult {
     let faults: Vec<_> = search
         .get_plan()
         .steps
@@ -42,7 +42,7 @@ pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 /// Removes a fault and the time between some edits, which are then concurrent without it.
-fn replace_with_simultaneity(search: &mut Search<'_, '_>, id: StepId) -> SearchResult<bool> {
+fn replace_with_simultaneity(search: &mut Search<'_>, id: StepId) -> SearchResult<bool> {
     let edits = search
         .get_plan()
         .steps

@@ -11,7 +11,7 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::choices::Choices;
-use super::sampling::{NearMisses, add_amplifications, add_stress, is_permanent};
+use super::sampling::{NearMisses, add_amplifications, is_permanent};
 use crate::candidate::{is_edit, map_gaps, retain_clients, retain_notebooks, truncate_plan};
 use crate::search::{Search, SearchResult};
 use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
@@ -25,6 +25,7 @@ const MAX_RANDOM_WINDOW_COUNT: usize = 1_000;
 /// So many random windows are plain parts of the plan. Only later ones are amplified, because an
 /// added step could trigger another bug with the same symptom.
 const PLAIN_WINDOW_COUNT: usize = 16;
+const INITIAL_NEAR_MISS_COUNT: usize = 4;
 /// A violation may name every client.
 const MAX_WITNESS_CLIENT_COUNT: usize = 3;
 /// The time that is left after the last step, for what that step causes.
@@ -48,7 +49,7 @@ struct Shape {
     kind_key: Option<RandomKey>,
 }
 
-pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn find_failing_window(search: &mut Search<'_>) -> SearchResult {
     let plan_step_count = search.get_plan().steps.len();
     let max_step_count = plan_step_count / 2;
     if max_step_count < MAX_ACCEPTABLE_STEP_COUNT {
@@ -56,7 +57,6 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
     }
     let budget = BUDGET_FACTOR * search.compute_best_work();
     let min_remaining_work = search.get_remaining_work().saturating_sub(budget);
-    let center = find_center(search);
     let above_timeout = search.contract.transport_timeout + search.contract.transport_timeout;
     let narrowest = Shape {
         step_count: 0,
@@ -65,7 +65,7 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
         has_other_items: false,
         prefers_item_authors: true,
         max_gap: above_timeout,
-        center: center.unwrap_or(search.get_plan().barrier),
+        center: find_center(search).unwrap_or(search.get_plan().barrier),
         noise: None,
         kind_key: None,
     };
@@ -83,16 +83,16 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
             }
         }
     }
-    let mut near_misses = NearMisses::default();
+    let mut near_misses = NearMisses::new(INITIAL_NEAR_MISS_COUNT);
     for index in 0..MAX_RANDOM_WINDOW_COUNT {
         if search.get_remaining_work() <= min_remaining_work {
             break;
         }
         let key = search.generate_random_key();
         let may_change_steps = index >= PLAIN_WINDOW_COUNT;
-        let create_plan = |search: &Search<'_, '_>| {
+        let create_plan = |search: &Search<'_>| {
             let choices = &mut Choices::new(key);
-            let mut window = create_random_window(search, center, key, choices)?;
+            let mut window = create_random_window(search, key, choices)?;
             if may_change_steps && choices.draw_bool(75) {
                 add_amplifications(search, &mut window, choices);
             }
@@ -107,34 +107,9 @@ pub(super) fn find_failing_window(search: &mut Search<'_, '_>) -> SearchResult {
     Ok(())
 }
 
-/// Tries random windows with all the stress of a sample, which would have hundreds of steps and most
-/// of the clients. Returns true if one is the new best plan.
-///
-/// Stress can trigger another bug with the same symptom, so this follows the first removals
-/// (journal/cheaper-shrinks.md).
-pub(super) fn find_stressed_window(search: &mut Search<'_, '_>) -> SearchResult<bool> {
-    let step_count = search.get_plan().steps.len();
-    let center = find_center(search);
-    let mut near_misses = NearMisses::default();
-    for _ in 0..MAX_RANDOM_WINDOW_COUNT {
-        let key = search.generate_random_key();
-        let create_plan = |search: &Search<'_, '_>| {
-            let choices = &mut Choices::new(key);
-            let mut window = create_random_window(search, center, key, choices)?;
-            add_stress(search, &mut window, choices);
-            (window.steps.len() < step_count).then_some(window)
-        };
-        if search.try_plan(create_plan)? || near_misses.try_near_miss(search, create_plan)? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// `center` is the result of [`find_center`], and `choices` derives from `key`.
-fn create_random_window(
-    search: &Search<'_, '_>,
-    center: Option<VirtualTime>,
+/// `choices` derives from `key`.
+pub(super) fn create_random_window(
+    search: &Search<'_>,
     key: RandomKey,
     choices: &mut Choices,
 ) -> Option<Plan> {
@@ -145,7 +120,7 @@ fn create_random_window(
     let observation_time = search
         .get_observation_time()
         .filter(|_| key.derive_named("center").draw_below(4) < 3);
-    let center = observation_time.or(center);
+    let center = observation_time.or_else(|| find_center(search));
     let shape = Shape {
         step_count: (steps.len() / 2).min(choices.draw_element(&RANDOM_STEP_COUNTS)),
         edit_thirds: choices.draw_element(&[1, 2]),
@@ -161,7 +136,7 @@ fn create_random_window(
 }
 
 /// Returns the time near which the cause probably is, unless nothing indicates one.
-fn find_center(search: &Search<'_, '_>) -> Option<VirtualTime> {
+fn find_center(search: &Search<'_>) -> Option<VirtualTime> {
     let steps = &search.get_plan().steps;
     let find_last_item_edit = || steps.iter().rfind(|step| is_of_witness_item(search, step));
     if let Some(step) = search.get_witness_step().or_else(find_last_item_edit) {
@@ -177,7 +152,7 @@ fn find_center(search: &Search<'_, '_>) -> Option<VirtualTime> {
     later_edits.next().map(|_| last_edit.at)
 }
 
-fn is_of_witness_item(search: &Search<'_, '_>, step: &Step) -> bool {
+fn is_of_witness_item(search: &Search<'_>, step: &Step) -> bool {
     let edit = step.action.get_edit();
     edit.zip(search.get_witness().item)
         .is_some_and(|(edit, item)| step.id.0 == item.0 || edit.target == Some(item))
@@ -218,7 +193,7 @@ impl Shape {
     }
 }
 
-fn create_window(search: &Search<'_, '_>, shape: Shape) -> Option<Plan> {
+fn create_window(search: &Search<'_>, shape: Shape) -> Option<Plan> {
     let plan = search.get_plan();
     let witness_edit = search
         .get_witness_step()
@@ -274,7 +249,7 @@ fn is_in_notebook(step: &Step, notebook: Option<NotebookId>) -> bool {
 
 /// Returns the witness's clients and the authors of the edits that are closest to the center.
 fn select_clients(
-    search: &Search<'_, '_>,
+    search: &Search<'_>,
     shape: Shape,
     notebook: Option<NotebookId>,
 ) -> BTreeSet<ClientId> {
@@ -307,11 +282,7 @@ fn select_clients(
 }
 
 /// Puts the witness edit and the creation of its item first, and then the closest edits.
-fn rank_edits<'p>(
-    search: &Search<'_, '_>,
-    shape: Shape,
-    mut edits: Vec<&'p Step>,
-) -> Vec<&'p Step> {
+fn rank_edits<'p>(search: &Search<'_>, shape: Shape, mut edits: Vec<&'p Step>) -> Vec<&'p Step> {
     let witness = search.get_witness();
     let required_ids = [
         witness.edit.map(|edit| edit.0),

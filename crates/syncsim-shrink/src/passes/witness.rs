@@ -10,7 +10,7 @@ use syncsim_core::plan::Plan;
 use crate::candidate::{retain_clients, retain_notebooks};
 use crate::search::{Search, SearchResult};
 
-pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn slice_to_witness(search: &mut Search<'_>) -> SearchResult {
     let notebook = search.get_witness().notebook;
     let item = search.get_witness().item;
     let clients = list_witness_clients(search);
@@ -33,7 +33,7 @@ pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 /// Returns the clients that the violation names, and the author of its edit.
-pub(super) fn list_witness_clients(search: &Search<'_, '_>) -> BTreeSet<ClientId> {
+pub(super) fn list_witness_clients(search: &Search<'_>) -> BTreeSet<ClientId> {
     let authors = search
         .get_witness_step()
         .into_iter()

@@ -5,6 +5,7 @@ mod cost;
 mod costly_passes;
 mod prediction;
 mod resumption;
+mod subsearches;
 
 use std::collections::BTreeSet;
 

@@ -4,14 +4,10 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
-use syncsim_core::result::Oracle;
 use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, shrink_plan};
 
 use crate::costly_passes::create_edit_sequence;
-use crate::{
-    Judgment, count_edits, create_plan, create_result, expect_shrunk, fail_if, has_steps,
-    run_shrinker,
-};
+use crate::{Judgment, count_edits, create_plan, expect_shrunk, fail_if, run_shrinker};
 
 struct PrefetchingExecutor<F> {
     judge_plan: F,
@@ -81,33 +77,6 @@ proptest! {
         prop_assert!(executor.miss_count * 2 < executor.candidate_count, "{} of {}", executor.miss_count, executor.candidate_count);
         prop_assert_eq!(shrunk, expected);
     }
-}
-
-#[test]
-fn samples_are_predicted_although_their_events_differ_and_they_fail_in_another_way() {
-    let plan = create_edit_sequence(60, 1);
-    let ids = Vec::from_iter(1..=60);
-    let judge_plan = |plan: &Plan| {
-        let kind = if has_steps(plan, &ids) {
-            "kind"
-        } else {
-            "other kind"
-        };
-        let mut result = create_result(Some((Oracle::Model, kind)));
-        result.event_count = 10_000 + plan.barrier.0 % 9_973;
-        Ok(Some(result))
-    };
-    let mut executor = PrefetchingExecutor::new(128, judge_plan);
-    let shrunk = expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
-    // The outcome has the sum of all candidates' events, so it shows any other sample.
-    assert_eq!(shrunk, expect_shrunk(run_shrinker(&plan, judge_plan)));
-    let count = executor.candidate_count;
-    assert!(count > 1_500, "{count}");
-    assert!(
-        executor.miss_count * 5 < count,
-        "{} of {count}",
-        executor.miss_count
-    );
 }
 
 #[test]

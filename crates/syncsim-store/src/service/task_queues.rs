@@ -38,7 +38,7 @@ const SPECULATIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// In the whole farm. More searches would each get too few job slots to gain from them.
 const MAX_OPEN_SPECULATIVE_QUEUE_COUNT: usize = 256;
 /// Like `MAX_TEAM_BYTES`, for one speculative queue.
-const MAX_SPECULATIVE_QUEUE_BYTES: usize = 1 << 20;
+const MAX_SPECULATIVE_QUEUE_BYTES: usize = 2 << 20;
 
 type TaskOutput = Result<(Payload, MachineId), String>;
 
@@ -208,9 +208,14 @@ impl TaskQueues {
         if id.is_speculative_queue() {
             let budget = &mut self.speculation_budget;
             // Its owner executes each task that gets no output, so a refusal needs no error.
-            if queue.size_bytes >= MAX_SPECULATIVE_QUEUE_BYTES
-                || budget.get_remaining_fraction(Instant::now()) == 0.0
-            {
+            if queue.size_bytes >= MAX_SPECULATIVE_QUEUE_BYTES {
+                return Ok(());
+            }
+            // A task that ends at once may be submitted again, and leaves its share of the slots to others.
+            if budget.get_remaining_fraction(Instant::now()) == 0.0 {
+                for (index, _) in new_tasks {
+                    queue.refuse_task(index);
+                }
                 return Ok(());
             }
             for (_, input) in &new_tasks {
@@ -346,6 +351,21 @@ impl Queue {
         Some(SchedulerEvent::SeedsDecided { campaign, seeds })
     }
 
+    fn refuse_task(&mut self, index: TaskIndex) {
+        if !self.pending_tasks.contains_key(&index) && !self.outputs.contains_key(&index) {
+            self.add_output(
+                index,
+                Err("the budget of speculative tasks is exhausted".to_owned()),
+            );
+        }
+    }
+
+    fn add_output(&mut self, index: TaskIndex, output: TaskOutput) {
+        self.size_bytes += count_output_bytes(&output);
+        self.outputs.insert(index, output);
+        self.has_output.notify_waiters();
+    }
+
     /// The first output of a task is kept.
     fn finish_task(
         &mut self,
@@ -355,9 +375,7 @@ impl Queue {
     ) -> Option<SchedulerEvent> {
         self.pending_tasks.get(&index)?;
         let event = self.remove_task(id, index);
-        self.size_bytes += count_output_bytes(&output);
-        self.outputs.insert(index, output);
-        self.has_output.notify_waiters();
+        self.add_output(index, output);
         event
     }
 

@@ -2,21 +2,27 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, OnceLock};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use syncsim_core::plan::Plan;
 use syncsim_executor::{Build, ExecutorError};
 use syncsim_farm::client::{ClientError, FarmClient, QueueClient, QueueError};
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
+use syncsim_farm::limits::MAX_SPECULATIVE_JOB_COUNT;
 use syncsim_farm::message::{BuildKey, Environment, Payload};
 use syncsim_runner::ContainmentLevel;
+use syncsim_runner::ExecutionLimits;
+use syncsim_shrink::Subsearch;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
 };
-use crate::task::{PlanTask, TaskResult};
+use crate::spread::batch::CandidateBatch;
+use crate::task::{PlanTask, TaskOutput, TaskResult, create_subsearch_tasks};
 
 /// A new leader has heard from every worker within this time.
 const MISSING_WORKERS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -257,6 +263,41 @@ impl QueueBackend for FarmBackend {
             Some(fallback) => fallback.start_round(task),
             None => queue.start_on_farm(task),
         }
+    }
+
+    fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        if let Some(fallback) = self.0.find_fallback() {
+            return fallback.start_subsearches(plan, limits, subsearches);
+        }
+        // The search's own samples need a job slot too. Each task has the whole plan, so a large fleet gets only a few.
+        let slot_count =
+            MAX_SPECULATIVE_JOB_COUNT.saturating_sub(self.0.queue.count_pending_tasks());
+        let idle_count = self
+            .count_jobs()
+            .idle_count
+            .saturating_sub(1)
+            .min(slot_count);
+        let start_task = |(subsearch, task)| -> Option<StartedSubsearch> {
+            let mut output = self.0.queue.add_task(Payload::encode(&task).ok()?);
+            let poll_result = move || match output.try_receive_output() {
+                Some(output) => Poll::Ready(
+                    decode_output(output.map(|it| it.0))
+                        .ok()
+                        .and_then(TaskOutput::into_subsearch_result),
+                ),
+                None => Poll::Pending,
+            };
+            Some((subsearch, Box::new(poll_result)))
+        };
+        let tasks = create_subsearch_tasks(plan, limits, subsearches.take(idle_count), |it| {
+            CandidateBatch::new(None, it)
+        });
+        tasks.map_while(start_task).collect()
     }
 
     fn count_jobs(&self) -> JobCounts {

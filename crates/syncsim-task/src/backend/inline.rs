@@ -3,11 +3,13 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use syncsim_core::plan::Plan;
 use syncsim_executor::{AbortHandle, Build, Executor};
-use syncsim_runner::ContainmentLevel;
+use syncsim_runner::{ContainmentLevel, ExecutionLimits};
+use syncsim_shrink::Subsearch;
 
-use super::interface::{JobCounts, OutputReceiver, QueueBackend};
-use super::local::{LocalPool, Ticket};
+use super::interface::{JobCounts, OutputReceiver, QueueBackend, StartedSubsearch};
+use super::local::{LocalPool, Ticket, start_on_pool};
 use crate::execution::run_task;
 use crate::task::PlanTask;
 
@@ -103,6 +105,18 @@ impl Drop for InlineBackend {
 impl QueueBackend for InlineBackend {
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
         self.create_receiver(self.submit_task(task.clone()), task)
+    }
+
+    fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        let idle_count = self.pool.count_jobs().idle_count;
+        start_on_pool(plan, limits, subsearches.take(idle_count), |task| {
+            self.submit_task(task)
+        })
     }
 
     fn count_jobs(&self) -> JobCounts {

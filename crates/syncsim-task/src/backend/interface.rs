@@ -1,9 +1,13 @@
 //! What a queue needs from the machines behind it.
 
 use std::sync::{Arc, MutexGuard};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use syncsim_core::plan::Plan;
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_runner::ExecutionLimits;
+use syncsim_shrink::{Subsearch, SubsearchResult};
 
 use crate::task::{PlanTask, TaskResult};
 
@@ -30,6 +34,12 @@ impl From<TaskResult> for RoundOutput {
 /// cancels the task.
 pub type OutputReceiver = Box<dyn FnOnce(Option<Instant>) -> RoundOutput + Send + Sync>;
 
+/// Calling it does not block. It is ready with `None` if the subsearch has no result on that core.
+/// Dropping it cancels the subsearch.
+pub type SubsearchReceiver = Box<dyn FnMut() -> Poll<Option<SubsearchResult>> + Send + Sync>;
+
+pub type StartedSubsearch = (Subsearch, SubsearchReceiver);
+
 pub fn create_deadline_error() -> ExecutorError {
     ExecutorError::Host("the timeout has ended before the execution".to_owned())
 }
@@ -50,6 +60,16 @@ pub trait QueueBackend: Send + Sync {
     /// Ends a series of rounds that have started together, so that the backend can combine them.
     /// `candidate_duration` is what one has lately taken, or zero.
     fn flush_rounds(&self, _candidate_duration: Duration) {}
+
+    /// Starts one of `subsearches` of `plan` on each job slot that is idle now, besides the calling thread.
+    fn start_subsearches(
+        &self,
+        _plan: &Plan,
+        _limits: ExecutionLimits,
+        _subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        Vec::new()
+    }
 
     fn count_jobs(&self) -> JobCounts;
 

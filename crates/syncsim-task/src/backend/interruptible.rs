@@ -3,7 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::interface::{JobCounts, OutputReceiver, QueueBackend, create_deadline_error};
+use syncsim_core::plan::Plan;
+use syncsim_runner::ExecutionLimits;
+use syncsim_shrink::Subsearch;
+
+use super::interface::{
+    JobCounts, OutputReceiver, QueueBackend, StartedSubsearch, create_deadline_error,
+};
 use crate::task::PlanTask;
 
 pub(crate) struct InterruptibleBackend {
@@ -19,6 +25,15 @@ impl QueueBackend for InterruptibleBackend {
         }
         let receiver = self.backend.start_round(task);
         Box::new(move |deadline| receiver(deadline.into_iter().chain(find_end_time()).min()))
+    }
+
+    fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        self.backend.start_subsearches(plan, limits, subsearches)
     }
 
     fn count_jobs(&self) -> JobCounts {

@@ -2,17 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use syncsim_core::plan::Plan;
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, unpin_thread};
-use syncsim_runner::{BuildDigest, ContainmentLevel};
+use syncsim_runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
+use syncsim_shrink::Subsearch;
 
 use super::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
 };
 use crate::execution::run_task;
-use crate::task::{PlanTask, TaskResult};
+use crate::spread::batch::CandidateBatch;
+use crate::task::{PlanTask, TaskOutput, TaskResult, create_subsearch_tasks};
 
 /// A canceled task that is younger runs to its end, which is cheaper than starting a new runner.
 const MIN_ABORT_AGE: Duration = Duration::from_secs(5);
@@ -129,6 +133,37 @@ impl Ticket {
     }
 }
 
+/// Gives each of `subsearches` of `plan` to `submit_task`.
+pub(crate) fn start_on_pool(
+    plan: &Plan,
+    limits: ExecutionLimits,
+    subsearches: impl Iterator<Item = Subsearch>,
+    submit_task: impl Fn(Arc<PlanTask>) -> Ticket,
+) -> Vec<StartedSubsearch> {
+    let start_task = |(subsearch, task)| -> StartedSubsearch {
+        let ticket = submit_task(Arc::new(task));
+        let poll_result = move || {
+            // The closure must own the whole ticket, and not only its field.
+            let ticket = &ticket;
+            let receiver = ticket.receiver.lock().expect("only this call locks it");
+            match receiver.try_recv() {
+                Err(mpsc::TryRecvError::Empty) => Poll::Pending,
+                output => Poll::Ready(
+                    output
+                        .ok()
+                        .and_then(|it| it.result.ok())
+                        .and_then(TaskOutput::into_subsearch_result),
+                ),
+            }
+        };
+        (subsearch, Box::new(poll_result))
+    };
+    let tasks = create_subsearch_tasks(plan, limits, subsearches, |it| {
+        CandidateBatch::new(None, it)
+    });
+    tasks.map(start_task).collect()
+}
+
 fn create_closed_error() -> ExecutorError {
     ExecutorError::Host("the command has ended".to_owned())
 }
@@ -214,6 +249,19 @@ impl QueueBackend for LocalBackend {
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
         let ticket = self.shared.submit_task(&self.build, self.level, task);
         Box::new(move |deadline| ticket.wait_for_output(deadline))
+    }
+
+    fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        // The search's own samples need a job slot too.
+        let idle_count = self.count_jobs().idle_count.saturating_sub(1);
+        start_on_pool(plan, limits, subsearches.take(idle_count), |task| {
+            self.shared.submit_task(&self.build, self.level, task)
+        })
     }
 
     fn count_jobs(&self) -> JobCounts {

@@ -9,7 +9,10 @@ use syncsim_core::stage::Stage;
 use syncsim_executor::PlanSource;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::RetryScope;
-use syncsim_shrink::{CandidateExecutor, Recording, ShrinkDepth, ShrinkOptions, ShrinkState};
+use syncsim_shrink::{
+    CandidateExecutor, Recording, ShrinkDepth, ShrinkOptions, ShrinkState, Subsearch,
+    SubsearchResult, SubsearchSeries,
+};
 
 use super::result::{ShrinkError, ShrinkResult, convert_result};
 use crate::candidates::CandidateRunner;
@@ -118,6 +121,19 @@ impl CandidateExecutor for Candidates<'_> {
 
     fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
         self.runner.replace_predictions(&plans);
+    }
+
+    fn poll_subsearch(
+        &mut self,
+        plan: &Plan,
+        subsearch: &Subsearch,
+        successors: &SubsearchSeries,
+    ) -> Option<SubsearchResult> {
+        self.runner.poll_subsearch(plan, subsearch, successors)
+    }
+
+    fn cancel_subsearches(&mut self) {
+        self.runner.cancel_subsearches();
     }
 
     fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) -> Result<(), ShrinkError> {

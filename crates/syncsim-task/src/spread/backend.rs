@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_executor::Executor;
 use syncsim_farm::message::{BuildKey, Environment};
-use syncsim_runner::Attempt;
+use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_shrink::Subsearch;
 
 use super::batch::{Candidate, CandidateBatch, MAX_BATCH_LENGTH};
 use super::connection::{Connection, SentBatch};
 use super::search::LeasedSearch;
 use super::seed_plans::SeedPlanKey;
 use crate::backend::inline::InlineBackend;
-use crate::backend::interface::{JobCounts, OutputReceiver, QueueBackend, RoundOutput};
+use crate::backend::interface::{
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch,
+};
 use crate::backend::local::Ticket;
 use crate::execution::run_task;
 use crate::queue::TaskQueue;
-use crate::task::{PlanTask, TaskOutput};
+use crate::task::{PlanTask, TaskOutput, create_subsearch_tasks};
 
 /// The executions of a full batch take about this long.
 const BATCH_DURATION: Duration = Duration::from_millis(40);
@@ -28,6 +32,8 @@ const BATCH_GROWTH_DIVISOR: usize = 4;
 const BATCH_LATENCY: Duration = Duration::from_millis(15);
 /// A helper decodes so many steps sooner than it generates the seed's plan.
 const MAX_UNBASED_STEP_COUNT: usize = 256;
+/// One search cannot derive candidates for more helpers.
+const MAX_BATCH_COUNT: usize = 32;
 const REOPENING_DELAY: Duration = Duration::from_secs(1);
 
 struct SpreadingBackend(Arc<SharedState>);
@@ -45,7 +51,8 @@ struct State {
     next_entry_id: u64,
     connection: Option<Connection>,
     opened_at: Option<Instant>,
-    base: Option<(SeedPlanKey, Plan)>,
+    /// That of the search's seed, and that of the latest other seed.
+    bases: [Option<(SeedPlanKey, Plan)>; 2],
     /// The mean CPU time of the latest candidates, or zero before the first.
     candidate_duration: Duration,
 }
@@ -118,12 +125,41 @@ impl QueueBackend for SpreadingBackend {
         self.0.send_batches(&mut state);
     }
 
+    fn start_subsearches(
+        &self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        subsearches: &mut dyn Iterator<Item = Subsearch>,
+    ) -> Vec<StartedSubsearch> {
+        let mut started = self.0.inline.start_subsearches(plan, limits, subsearches);
+        let mut state = self.0.lock_state();
+        self.0.update_connection(&mut state);
+        let job_count = self.0.count_remote_jobs(&state);
+        // It is taken only so that `create_batch` may change the state meanwhile.
+        let Some(connection) = state.connection.take() else {
+            return started;
+        };
+        let subsearches =
+            subsearches.take(job_count.saturating_sub(connection.count_pending_batches()));
+        let tasks = create_subsearch_tasks(plan, limits, subsearches, |it| {
+            self.0.create_batch(&mut state, it)
+        });
+        started.extend(tasks.map_while(|(subsearch, task)| {
+            Some((
+                subsearch,
+                connection.send_subsearch(&task, self.0.search.helpers.clone())?,
+            ))
+        }));
+        state.connection = Some(connection);
+        started
+    }
+
     fn count_jobs(&self) -> JobCounts {
         let mut state = self.0.lock_state();
         self.0.update_connection(&mut state);
         let local_counts = self.0.inline.count_jobs();
         let mut remote_count = 0;
-        for _ in 0..self.0.count_remote_jobs(&state) {
+        for _ in 0..self.0.count_remote_jobs(&state).min(MAX_BATCH_COUNT) {
             remote_count += state.compute_batch_length(remote_count);
         }
         // A search predicts again once half of its candidates are used. The helpers must not run dry before.
@@ -226,7 +262,7 @@ impl SharedState {
             return;
         };
         let pending_count = connection.count_pending_batches();
-        for _ in pending_count..self.count_remote_jobs(state) {
+        for _ in pending_count..self.count_remote_jobs(state).min(MAX_BATCH_COUNT) {
             let is_remote = |entry: &&Entry| matches!(entry.location, Location::Remote(_));
             let length =
                 state.compute_batch_length(state.entries.values().filter(is_remote).count());
@@ -262,14 +298,24 @@ impl SharedState {
         if step_counts.max() <= Some(MAX_UNBASED_STEP_COUNT) {
             return CandidateBatch::new(None, candidates);
         }
-        // The base is this build's plan, which for a baseline may differ from the campaign's.
-        if state.base.is_none()
-            && let Some(mut executor) = self.inline.lend_executor()
-        {
-            let LeasedSearch { scenario, seed, .. } = &self.search;
-            state.base = SeedPlanKey::generate_plan(&mut executor, scenario, *seed).ok();
+        // The gate also shrinks the plans of other seeds, and a sample may have a seed of its own.
+        let mut batch = None;
+        for seed in [self.search.seed, candidates[0].plan.seed] {
+            if !batch.as_ref().is_some_and(CandidateBatch::is_compact) {
+                batch = Some(CandidateBatch::new(self.find_base(state, seed), candidates));
+            }
         }
-        CandidateBatch::new(state.base.as_ref(), candidates)
+        batch.expect("the loop sets it")
+    }
+
+    /// The base is this build's plan, which for a baseline may differ from the campaign's.
+    fn find_base<'s>(&self, state: &'s mut State, seed: Seed) -> Option<&'s (SeedPlanKey, Plan)> {
+        let base = &mut state.bases[usize::from(seed != self.search.seed)];
+        if base.as_ref().is_none_or(|(key, _)| key.seed != seed) {
+            let mut executor = self.inline.lend_executor()?;
+            *base = SeedPlanKey::generate_plan(&mut executor, &self.search.scenario, seed).ok();
+        }
+        base.as_ref()
     }
 
     fn receive_output(&self, id: u64, deadline: Option<Instant>) -> RoundOutput {

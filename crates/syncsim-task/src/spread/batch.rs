@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::plan::{Plan, Step};
 use syncsim_core::stage::Stage;
 use syncsim_executor::{Executor, ExecutorError};
-use syncsim_runner::{ExecutionLimits, ExecutionReport};
+use syncsim_runner::ExecutionLimits;
 
-use super::difference::{DifferenceEncoder, PlanDifference};
+use super::difference::{DifferenceEncoder, PlanDifference, RestatedEdit, restate_edits};
 use super::seed_plans::SeedPlanKey;
 
 /// A helper ignores further candidates.
@@ -25,6 +25,7 @@ pub(crate) struct Candidate<'a> {
 pub struct CandidateBatch {
     /// Without one, `added_steps` has all steps.
     base: Option<SeedPlanKey>,
+    restated_edits: Vec<RestatedEdit>,
     added_steps: Vec<Step>,
     candidates: Vec<(PlanDifference, ExecutionLimits, Option<Stage>)>,
 }
@@ -39,6 +40,7 @@ impl CandidateBatch {
             .collect();
         Self {
             base: base.map(|(key, _)| key.clone()),
+            restated_edits: encoder.list_restated_edits(),
             added_steps: encoder.added_steps,
             candidates,
         }
@@ -51,14 +53,14 @@ impl CandidateBatch {
 
     /// Returns the reports of the first candidates. It ends at one for which `execute_candidate`
     /// has none, so that only the search's own machine decides what a failed attempt means.
-    pub(crate) fn execute_candidates(
+    pub(crate) fn execute_candidates<T>(
         &self,
         executor: &mut Executor,
         mut execute_candidate: impl FnMut(
             &mut Executor,
             Candidate<'_>,
-        ) -> Result<Option<ExecutionReport>, ExecutorError>,
-    ) -> Result<Vec<ExecutionReport>, ExecutorError> {
+        ) -> Result<Option<T>, ExecutorError>,
+    ) -> Result<Vec<T>, ExecutorError> {
         let base = match &self.base {
             Some(key) => match key.load_plan(executor)? {
                 None => return Ok(Vec::new()),
@@ -67,9 +69,12 @@ impl CandidateBatch {
             None => None,
         };
         let base_steps = base.as_ref().map_or(&[][..], |plan| &plan.steps);
+        let Some(base_steps) = restate_edits(base_steps, &self.restated_edits) else {
+            return Ok(Vec::new());
+        };
         let mut reports = Vec::new();
         for (difference, limits, last_stage) in self.candidates.iter().take(MAX_BATCH_LENGTH) {
-            let Some(plan) = difference.decode_plan(base_steps, &self.added_steps) else {
+            let Some(plan) = difference.decode_plan(&base_steps, &self.added_steps) else {
                 break;
             };
             let candidate = Candidate {

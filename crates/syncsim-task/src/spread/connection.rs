@@ -1,6 +1,7 @@
 //! The speculative queue of one search and build, and the batches that it has sent.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use syncsim_farm::client::{AttributedOutput, PendingOutput, QueueClient};
@@ -12,7 +13,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::batch::CandidateBatch;
-use super::search::LeasedSearch;
+use super::search::{HelperMachines, LeasedSearch};
+use crate::backend::interface::SubsearchReceiver;
 use crate::task::{PlanTask, TaskOutput, TaskResult};
 
 /// Without an answer, the leader removes the queue once it has been silent.
@@ -68,15 +70,40 @@ impl Connection {
 
     /// Returns `None` if `batch` is too large for the leader.
     pub fn send_batch(&self, batch: CandidateBatch) -> Option<SentBatch> {
-        if !batch.is_compact() {
-            return None;
-        }
-        let input = Payload::encode(&PlanTask::RunCandidates(batch)).ok()?;
-        (input.count_bytes() <= MAX_SPECULATIVE_PAYLOAD_BYTES).then(|| SentBatch {
+        Some(SentBatch {
             runtime: self.runtime.clone(),
-            output: Some(self.queue.add_task(input)),
+            output: Some(self.send_task(&PlanTask::RunCandidates(batch))?),
             reports: None,
         })
+    }
+
+    /// Returns `None` if `task` is too large for the leader. `helpers` gets the machine of its result.
+    pub fn send_subsearch(
+        &self,
+        task: &PlanTask,
+        helpers: HelperMachines,
+    ) -> Option<SubsearchReceiver> {
+        let mut pending = self.send_task(task)?;
+        Some(Box::new(move || {
+            let Some(output) = pending.try_receive_output() else {
+                return Poll::Pending;
+            };
+            Poll::Ready(decode_output(output).and_then(|(machine, output)| {
+                output
+                    .into_subsearch_result()
+                    .filter(|_| helpers.add_machine(machine))
+            }))
+        }))
+    }
+
+    fn send_task(&self, task: &PlanTask) -> Option<PendingOutput> {
+        if let PlanTask::RunCandidates(batch) | PlanTask::RunSubsearch(batch, _) = task
+            && !batch.is_compact()
+        {
+            return None;
+        }
+        let input = Payload::encode(task).ok()?;
+        (input.count_bytes() <= MAX_SPECULATIVE_PAYLOAD_BYTES).then(|| self.queue.add_task(input))
     }
 }
 
@@ -102,7 +129,9 @@ impl SentBatch {
         }
         if let Some(output) = output {
             self.output = None;
-            self.reports = decode_reports(output);
+            if let Some((machine, TaskOutput::Candidates(reports))) = decode_output(output) {
+                self.reports = Some((machine, reports));
+            }
         }
         self.output.is_none()
     }
@@ -113,10 +142,7 @@ impl SentBatch {
     }
 }
 
-fn decode_reports(output: AttributedOutput) -> Option<(MachineId, Vec<ExecutionReport>)> {
+fn decode_output(output: AttributedOutput) -> Option<(MachineId, TaskOutput)> {
     let (payload, machine) = output.ok()?;
-    match payload.decode::<TaskResult>() {
-        Ok(Ok(TaskOutput::Candidates(reports))) => Some((machine?, reports)),
-        _ => None,
-    }
+    machine.zip(payload.decode::<TaskResult>().ok()?.ok())
 }

@@ -1,13 +1,16 @@
 //! Encodes plans as differences from a base plan, so that no whole plan passes through a leader.
 //!
 //! A candidate mostly keeps runs of its base's steps, and shifts them in time. A step that the base
-//! lacks is written once, because the candidates of one batch share most such steps too.
+//! lacks is written once, because the candidates of one batch share most such steps too. A shrink
+//! changes the kinds and targets of thousands of edits at once, so only those fields of them are written.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::id::StepId;
-use syncsim_core::plan::{Plan, Step};
+use syncsim_core::contract::EditKind;
+use syncsim_core::id::{ItemId, StepId};
+use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::time::VirtualTime;
 
 /// It bounds the memory of a decoded plan, since runs may repeat.
@@ -26,8 +29,37 @@ pub(crate) struct PlanDifference {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StepRun(i64, u32, i64);
 
-pub(crate) struct DifferenceEncoder<'a> {
+/// A change of the base: the edit's index relative to the previous change, its kind unless that stays, and its target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RestatedEdit(usize, Option<EditKind>, Option<ItemId>);
+
+/// Returns `None` if one of `changes` is not of an edit of `base_steps`.
+pub(crate) fn restate_edits<'a>(
     base_steps: &'a [Step],
+    changes: &[RestatedEdit],
+) -> Option<Cow<'a, [Step]>> {
+    let mut steps = Cow::Borrowed(base_steps);
+    let mut index: usize = 0;
+    for RestatedEdit(offset, kind, target) in changes {
+        index = index.checked_add(*offset)?;
+        let Action::Edit(edit) = &mut steps.to_mut().get_mut(index)?.action else {
+            return None;
+        };
+        edit.target = *target;
+        if let Some(kind) = kind {
+            edit.kind = kind.clone();
+        }
+    }
+    Some(steps)
+}
+
+pub(crate) struct DifferenceEncoder<'a> {
+    /// With the restated edits.
+    base_steps: Cow<'a, [Step]>,
+    /// Whether a plan has used each step of the base, which then cannot be restated.
+    is_used: Vec<bool>,
+    /// By index in the base.
+    restated_edits: BTreeMap<usize, (Option<EditKind>, Option<ItemId>)>,
     pub added_steps: Vec<Step>,
     /// The latest index in the table of each step ID.
     indexes: HashMap<StepId, usize>,
@@ -41,7 +73,9 @@ impl<'a> DifferenceEncoder<'a> {
     pub fn new(base_steps: &'a [Step]) -> Self {
         let indexes = base_steps.iter().enumerate();
         Self {
-            base_steps,
+            base_steps: Cow::Borrowed(base_steps),
+            is_used: vec![false; base_steps.len()],
+            restated_edits: BTreeMap::new(),
             added_steps: Vec::new(),
             indexes: indexes.map(|(index, step)| (step.id, index)).collect(),
         }
@@ -74,6 +108,36 @@ impl<'a> DifferenceEncoder<'a> {
         PlanDifference { header, runs }
     }
 
+    pub fn list_restated_edits(&self) -> Vec<RestatedEdit> {
+        let mut previous_index = 0;
+        let create_change = |(&index, (kind, target)): (_, &(Option<EditKind>, _))| {
+            let offset = index - std::mem::replace(&mut previous_index, index);
+            RestatedEdit(offset, kind.clone(), *target)
+        };
+        self.restated_edits.iter().map(create_change).collect()
+    }
+
+    /// Gives the base's edit with the ID of `step` its kind and target, if that makes their actions equal.
+    fn restate_unused_edit(&mut self, step: &Step) {
+        if let Some(&index) = self.indexes.get(&step.id)
+            && let Some(is_used) = self.is_used.get_mut(index)
+            && !std::mem::replace(is_used, true)
+            && let (Action::Edit(edit), Action::Edit(base_edit)) =
+                (&step.action, &self.base_steps[index].action)
+            && edit != base_edit
+            && *edit
+                == (EditIntent {
+                    kind: edit.kind.clone(),
+                    target: edit.target,
+                    ..base_edit.clone()
+                })
+        {
+            let kind = (edit.kind != base_edit.kind).then(|| edit.kind.clone());
+            self.restated_edits.insert(index, (kind, edit.target));
+            self.base_steps.to_mut()[index].action = step.action.clone();
+        }
+    }
+
     /// Returns the index and the time of a step of the table that differs from `step` at most in its time.
     fn find_or_add_step(&mut self, step: &Step) -> (usize, VirtualTime) {
         // A new field of a step must not compile before it is compared here.
@@ -83,8 +147,9 @@ impl<'a> DifferenceEncoder<'a> {
             action,
             process,
         } = step;
+        self.restate_unused_edit(step);
         if let Some(&index) = self.indexes.get(id)
-            && let Some(known) = find_table_step(self.base_steps, &self.added_steps, index)
+            && let Some(known) = find_table_step(&self.base_steps, &self.added_steps, index)
             && (&known.action, &known.process) == (action, process)
         {
             return (index, known.at);
@@ -149,10 +214,40 @@ mod tests {
         for plan in (2..20).map(create_plan).chain([base.clone()]) {
             differences.push((plan.clone(), encoder.encode_plan(&plan)));
         }
+        let base_steps = restate_edits(&base.steps, &encoder.list_restated_edits()).unwrap();
         for (expected, difference) in differences {
-            let plan = difference.decode_plan(&base.steps, &encoder.added_steps);
+            let plan = difference.decode_plan(&base_steps, &encoder.added_steps);
             assert_eq!(plan, Some(expected));
         }
+    }
+
+    #[test]
+    fn changed_kinds_and_targets_add_no_step_and_no_run() {
+        let base = create_plan(1);
+        let mut pinned = base.clone();
+        for step in &mut pinned.steps {
+            if let Action::Edit(edit) = &mut step.action {
+                edit.target = Some(ItemId(step.id.0 / 2));
+                if step.id.0 % 2 == 0 {
+                    edit.kind = EditKind::DeleteText;
+                }
+            }
+        }
+        let mut encoder = DifferenceEncoder::new(&base.steps);
+        let pinned_difference = encoder.encode_plan(&pinned);
+        assert_eq!(
+            (pinned_difference.runs.len(), encoder.added_steps.len()),
+            (1, 0)
+        );
+        // The base's own edits are no longer in the table.
+        let base_difference = encoder.encode_plan(&base);
+        let base_steps = restate_edits(&base.steps, &encoder.list_restated_edits()).unwrap();
+        for (difference, expected) in [(pinned_difference, &pinned), (base_difference, &base)] {
+            let plan = difference.decode_plan(&base_steps, &encoder.added_steps);
+            assert_eq!(plan.as_ref(), Some(expected));
+        }
+        let outside = RestatedEdit(base.steps.len(), None, None);
+        assert!(restate_edits(&base.steps, &[outside]).is_none());
     }
 
     #[test]

@@ -15,9 +15,10 @@ use syncsim_farm::message::{
 };
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::ContainmentLevel::Full;
+use syncsim_shrink::ShrinkDepth;
 use syncsim_task::{
     CandidateRunner, Fleet, HelperMachines, InlineBackend, LeasedSearch, RetryOutcome,
-    SharedExecutor, TaskQueue, run_task,
+    SharedExecutor, TaskOutput, TaskQueue, run_task, shrink_plan,
 };
 use tokio::runtime::Runtime;
 
@@ -33,6 +34,7 @@ struct LeaderState {
     helper: Option<Executor>,
     outputs: BTreeMap<TaskIndex, Payload>,
     input_sizes: Vec<usize>,
+    subsearch_result_count: usize,
     released_count: usize,
     is_closed: bool,
 }
@@ -48,6 +50,8 @@ impl MockLeader {
             state.input_sizes.push(input.count_bytes());
             if let Some(helper) = &mut state.helper {
                 let output = run_task(helper, &input.decode().unwrap());
+                let has_result = matches!(output, Ok(TaskOutput::Subsearch(Some(_))));
+                state.subsearch_result_count += usize::from(has_result);
                 state
                     .outputs
                     .insert(*index, Payload::encode(&output).unwrap());
@@ -114,6 +118,21 @@ struct Fixture {
 
 impl Fixture {
     fn start(helper: Option<Executor>) -> Self {
+        let scenario = "client_count = 3\nedit_count = 2000\nswarm = false\n";
+        Self::start_for_seed(
+            helper,
+            BUG_OPTION,
+            Scenario::parse(scenario).unwrap(),
+            Seed(1),
+        )
+    }
+
+    fn start_for_seed(
+        helper: Option<Executor>,
+        options: &str,
+        scenario: Scenario,
+        seed: Seed,
+    ) -> Self {
         let runtime = Runtime::new().unwrap();
         let leader = Arc::new(MockLeader(Mutex::new(LeaderState {
             helper,
@@ -122,16 +141,15 @@ impl Fixture {
         let client = FarmClient::new(leader.clone(), ClusterId(1), 1);
         let fleet = Arc::new(Fleet::new(client, runtime.handle().clone()));
         fleet.set_has_idle_worker(true);
-        let scenario = "client_count = 3\nedit_count = 2000\nswarm = false\n";
         let search = LeasedSearch {
             fleet,
             owner: QueueOwner::default(),
-            scenario: Arc::new(Scenario::parse(scenario).unwrap()),
-            seed: Seed(1),
+            scenario: Arc::new(scenario),
+            seed,
             helpers: HelperMachines::default(),
             started_at: Instant::now(),
         };
-        let executor = SharedExecutor::from(start_executor(BUG_OPTION, Full));
+        let executor = SharedExecutor::from(start_executor(options, Full));
         let queue = search.create_queue(InlineBackend::new(executor.clone(), 0));
         let source = PlanSource::Seed(&search.scenario, search.seed);
         let plan = queue.resolve_plan(source).unwrap();
@@ -224,4 +242,22 @@ fn search_executes_the_candidates_of_a_helper_that_fails() {
     let outcomes = fixture.execute_candidates(&mut runner);
     assert_eq!(outcomes, fixture.list_expected_outcomes());
     assert_eq!(fixture.helpers.list_machines(), []);
+}
+
+#[test]
+fn helper_derives_the_samples_of_subsearches_and_changes_no_outcome() {
+    // No window or removal keeps this seed's race, so its shrink needs samples.
+    let options = "bug=backend_ack_before_write protocol_change=longer_backoff";
+    let (scenario, seed) = (Scenario::get_preset("release").unwrap(), Seed(9040945));
+    let shrink_seed = |queue: &TaskQueue| {
+        let source = PlanSource::Seed(&scenario, seed);
+        let outcome = shrink_plan(queue, source, Default::default(), ShrinkDepth::Fine);
+        outcome.unwrap().unwrap()
+    };
+    let helper = start_executor(options, Full);
+    let fixture = Fixture::start_for_seed(Some(helper), options, scenario.clone(), seed);
+    let expected = shrink_seed(&start_executor(options, Full).into());
+    assert_eq!(shrink_seed(&fixture.queue), expected);
+    let leader = &fixture.leader;
+    leader.wait_until(|state| state.subsearch_result_count > 0);
 }

@@ -2,80 +2,137 @@
 //!
 //! A failure that rests on a coincidence, such as a race or a count of edits that fills a page, is
 //! lost by almost every removal, and by almost every amplification too. But a sample is cheap, so
-//! thousands can be tried until the coincidence recurs in one.
+//! thousands can be tried until the coincidence recurs in one. They run in [subsearches](crate::subsearch).
 
+mod dense;
 mod near_miss;
 mod selection;
 mod stress;
 
+use syncsim_core::plan::Plan;
+use syncsim_core::random::RandomKey;
+
 pub(super) use self::near_miss::NearMisses;
 pub(super) use self::selection::is_permanent;
-pub(super) use self::stress::{add_amplifications, add_stress};
+pub(super) use self::stress::add_amplifications;
 use super::choices::Choices;
+use super::windows::create_random_window;
 use crate::search::{Search, SearchResult};
+use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
+use crate::subsearch::SampleMix;
 
-/// The samples have up to this many sizes, each half of the previous one. Smaller samples fail too
+/// The subsets have up to this many sizes, each half of the previous one. Smaller ones fail too
 /// rarely for the fixed cost of an execution (journal/shrinker.md).
 const MAX_SIZE_COUNT: usize = 5;
-const MIN_SAMPLE_STEP_COUNT: usize = 12;
+const MIN_SUBSET_STEP_COUNT: usize = 12;
+/// What a dense plan or a window costs is estimated from so many steps of the best plan.
+const SMALL_SAMPLE_STEP_COUNT: usize = 150;
 /// Of the remaining budget. The rest is for reducing the sample.
 const BUDGET_PERCENT: u64 = 75;
-const EARLY_SAMPLE_COUNT: usize = 64;
-/// Ends the search if this many samples in a row were not executed: all have been tried.
+/// An early series may use its base, plus its factor times the best plan's work.
+const SMALL_SAMPLES_BASE_WORK: u64 = 3_000_000;
+const SMALL_SAMPLES_FACTOR: u64 = 8;
+const FEW_SAMPLES_BASE_WORK: u64 = 300_000;
+const FEW_SAMPLES_FACTOR: u64 = 16;
+/// A subsearch ends if this many samples in a row were invalid or had been tried.
 const MAX_SKIPPED_SAMPLE_COUNT: u32 = 100;
+/// A subsearch continues so many near misses, and then one in 64 samples.
+const INITIAL_NEAR_MISS_COUNT: usize = 1;
+
+#[derive(Clone, Copy)]
+enum SampleKind {
+    Dense,
+    Window,
+    /// With about this many steps.
+    Subset(usize),
+}
 
 /// Returns true if a sample with fewer steps is the new best plan.
-pub(super) fn find_smaller_sample(search: &mut Search<'_, '_>) -> bool {
+pub(super) fn find_smaller_sample(search: &mut Search<'_>) -> bool {
     let step_count = search.get_plan().steps.len();
-    search.run_with_budget(BUDGET_PERCENT, |search| try_samples(search, usize::MAX));
+    search.run_with_budget(BUDGET_PERCENT, |search| {
+        search.run_subsearches(SampleMix::All, u64::MAX).map(drop)
+    });
     search.get_plan().steps.len() < step_count
 }
 
-/// Like [`find_smaller_sample`], with at most `EARLY_SAMPLE_COUNT` samples.
-pub(super) fn try_few_samples(search: &mut Search<'_, '_>) -> SearchResult<bool> {
-    let step_count = search.get_plan().steps.len();
-    try_samples(search, EARLY_SAMPLE_COUNT)?;
-    Ok(search.get_plan().steps.len() < step_count)
+/// Like [`find_smaller_sample`], with a fraction of its work.
+pub(super) fn try_few_samples(search: &mut Search<'_>) -> SearchResult<bool> {
+    let max_work = FEW_SAMPLES_BASE_WORK + FEW_SAMPLES_FACTOR * search.compute_best_work();
+    search.run_subsearches(SampleMix::All, max_work)
 }
 
-fn try_samples(search: &mut Search<'_, '_>, max_count: usize) -> SearchResult {
-    let step_count = search.get_plan().steps.len();
-    let sizes = std::iter::successors(Some(step_count * 3 / 4), |size| Some(size / 2));
-    // Every size gets the same work, because it is unknown which one fails most often for its cost.
-    // The work is estimated, or the next sample would depend on a result, and could not be predicted.
-    let mut work_by_size: Vec<(u64, usize)> = (sizes.take(MAX_SIZE_COUNT))
-        .filter(|&size| size >= MIN_SAMPLE_STEP_COUNT)
-        .map(|size| (0, size))
-        .collect();
-    let best_hash = search.hash_best();
-    let mut near_misses = NearMisses::default();
+/// Tries only dense plans and windows, because a subset of a large plan has hundreds of steps and
+/// most of the clients. Returns true if one is the new best plan.
+///
+/// Stress can trigger another bug with the same symptom, so this follows the first removals
+/// (journal/cheaper-shrinks.md).
+pub(super) fn try_small_samples(search: &mut Search<'_>) -> SearchResult<bool> {
+    let max_work = SMALL_SAMPLES_BASE_WORK + SMALL_SAMPLES_FACTOR * search.compute_best_work();
+    search.run_subsearches(SampleMix::Small, max_work)
+}
+
+/// The body of a subsearch. It ends at the first sample that is accepted, or with the budget.
+pub(crate) fn try_samples(search: &mut Search<'_>, mix: SampleMix) -> SearchResult {
+    let kinds = list_weighted_kinds(search, mix);
+    let total_weight = kinds.iter().map(|(_, weight)| weight).sum();
+    let mut near_misses = NearMisses::new(INITIAL_NEAR_MISS_COUNT);
     let mut skipped_count = 0;
-    for _ in 0..max_count {
-        let Some((work, size)) = work_by_size.iter_mut().min() else {
-            break;
-        };
+    while skipped_count < MAX_SKIPPED_SAMPLE_COUNT {
         let key = search.generate_random_key();
-        let create_sample = |search: &Search<'_, '_>| {
-            let mut choices = Choices::new(key);
-            let mut plan = selection::select_steps(search, *size, &mut choices);
-            stress::add_stress(search, &mut plan, &mut choices);
-            (plan.steps.len() < step_count).then_some(plan)
+        let mut offset = key.derive_named("kind").draw_below(total_weight);
+        let is_drawn = |(_, weight): &&(SampleKind, u64)| {
+            let is_drawn = offset < *weight;
+            offset = offset.saturating_sub(*weight);
+            is_drawn
         };
+        let (kind, _) = *kinds.iter().find(is_drawn).expect("offset < total_weight");
+        let create_plan = |search: &Search<'_>| create_sample(search, kind, key);
         let previous_work = search.get_remaining_work();
-        if search.try_sample(best_hash, *size, create_sample)?
-            || near_misses.try_near_miss(search, create_sample)?
-        {
+        if search.try_plan(create_plan)? || near_misses.try_near_miss(search, create_plan)? {
             break;
         }
-        *work += search.estimate_work(*size);
-        skipped_count = if search.get_remaining_work() == previous_work {
-            skipped_count + 1
-        } else {
-            0
-        };
-        if skipped_count == MAX_SKIPPED_SAMPLE_COUNT {
-            break;
-        }
+        let is_skipped = search.get_remaining_work() == previous_work;
+        skipped_count = if is_skipped { skipped_count + 1 } else { 0 };
     }
     Ok(())
+}
+
+/// Returns each kind with a positive weight, such that it gets a fixed share of the work.
+fn list_weighted_kinds(search: &Search<'_>, mix: SampleMix) -> Vec<(SampleKind, u64)> {
+    let step_count = search.get_plan().steps.len();
+    let small_step_count = SMALL_SAMPLE_STEP_COUNT.min(step_count / 2);
+    let mut shares = vec![(SampleKind::Dense, 8, small_step_count)];
+    if step_count / 2 >= MAX_ACCEPTABLE_STEP_COUNT {
+        shares.push((SampleKind::Window, 4, small_step_count));
+    }
+    if mix == SampleMix::All {
+        // Every size gets the same work, because it is unknown which one fails most often for its cost.
+        let sizes = std::iter::successors(Some(step_count * 3 / 4), |size| Some(size / 2));
+        let sizes = sizes
+            .take(MAX_SIZE_COUNT)
+            .filter(|&size| size >= MIN_SUBSET_STEP_COUNT);
+        let share = 10 / sizes.clone().count().max(1) as u64;
+        shares.extend(sizes.map(|size| (SampleKind::Subset(size), share, size)));
+    }
+    let compute_weight =
+        |(kind, share, size): (_, u64, _)| (kind, 1 + (share << 40) / search.estimate_work(size));
+    shares.into_iter().map(compute_weight).collect()
+}
+
+/// Returns `None` unless the sample has fewer steps than the best plan.
+fn create_sample(search: &Search<'_>, kind: SampleKind, key: RandomKey) -> Option<Plan> {
+    let step_count = search.get_plan().steps.len();
+    let choices = &mut Choices::new(key);
+    let mut plan = match kind {
+        SampleKind::Dense => dense::create_dense_plan(search, step_count * 3 / 4, choices)?,
+        SampleKind::Window => create_random_window(search, key, choices)?,
+        SampleKind::Subset(size) => selection::select_steps(search, size, choices),
+    };
+    if matches!(kind, SampleKind::Dense) {
+        stress::add_dense_stress(search, &mut plan, choices);
+    } else {
+        stress::add_stress(search, &mut plan, choices);
+    }
+    (plan.steps.len() < step_count).then_some(plan)
 }

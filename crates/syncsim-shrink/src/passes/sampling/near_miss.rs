@@ -16,29 +16,37 @@ const OTHER_SELECTORS: [u32; 3] = [0, 1, 2];
 /// A seed has each variant of a probe with a probability of at least a quarter.
 const OTHER_SEED_COUNT: u64 = 2;
 
-/// So many near misses of a series are continued, and then one in each `NEAR_MISS_INTERVAL` samples.
-/// Frequent ones are not the rare race but another bug, and no core can execute their changes early.
-const INITIAL_NEAR_MISS_COUNT: usize = 4;
+/// After the initial near misses of a series, one in so many samples is continued. Frequent ones are
+/// not the rare race but another bug.
 const NEAR_MISS_INTERVAL: usize = 64;
 
 /// The near misses of one series of samples.
-#[derive(Default)]
 pub(crate) struct NearMisses {
+    initial_count: usize,
     sample_count: usize,
     continued_count: usize,
 }
 
 impl NearMisses {
+    /// The first `initial_count` near misses are continued whenever they occur.
+    pub fn new(initial_count: usize) -> Self {
+        Self {
+            initial_count,
+            sample_count: 0,
+            continued_count: 0,
+        }
+    }
+
     /// If the latest candidate, which `create_sample` returns, has failed in another way, tries small
     /// changes of it. Returns true if one is the new best plan.
     pub fn try_near_miss(
         &mut self,
-        search: &mut Search<'_, '_>,
-        create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
+        search: &mut Search<'_>,
+        create_sample: impl Fn(&Search<'_>) -> Option<Plan>,
     ) -> SearchResult<bool> {
         self.sample_count += 1;
         let near_miss = search.get_near_miss();
-        let max_count = INITIAL_NEAR_MISS_COUNT + self.sample_count / NEAR_MISS_INTERVAL;
+        let max_count = self.initial_count + self.sample_count / NEAR_MISS_INTERVAL;
         if (near_miss.witness_index.is_none() && !near_miss.has_same_oracle)
             || self.continued_count >= max_count
         {
@@ -56,8 +64,8 @@ impl NearMisses {
 }
 
 fn try_other_seeds(
-    search: &mut Search<'_, '_>,
-    create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
+    search: &mut Search<'_>,
+    create_sample: impl Fn(&Search<'_>) -> Option<Plan>,
 ) -> SearchResult<bool> {
     for index in 0..OTHER_SEED_COUNT {
         // A new key would change every later sample, and so all that were predicted.
@@ -82,9 +90,9 @@ fn try_other_seeds(
 
 /// Replaces the sample's witness edit, which is at `witness_index`, by that of the best plan.
 fn try_witness_edits(
-    search: &mut Search<'_, '_>,
+    search: &mut Search<'_>,
     witness_index: Option<usize>,
-    create_sample: impl Fn(&Search<'_, '_>) -> Option<Plan>,
+    create_sample: impl Fn(&Search<'_>) -> Option<Plan>,
 ) -> SearchResult<bool> {
     let witness = search
         .get_witness_step()
@@ -93,7 +101,7 @@ fn try_witness_edits(
         return Ok(false);
     };
     for selector in [witness.selector].into_iter().chain(OTHER_SELECTORS) {
-        let create_plan = |search: &Search<'_, '_>| {
+        let create_plan = |search: &Search<'_>| {
             let mut plan = create_sample(search)?;
             plan.steps.sort_by_key(|step| step.at);
             change_edit(&mut plan.steps[index], |edit| {

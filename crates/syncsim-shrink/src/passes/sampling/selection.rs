@@ -23,11 +23,7 @@ const CLASS_WEIGHTS: [&[usize]; 4] = [
 ];
 
 /// Returns a copy of the best plan with about `step_count` steps, which include the witness edit.
-pub(super) fn select_steps(
-    search: &Search<'_, '_>,
-    step_count: usize,
-    choices: &mut Choices,
-) -> Plan {
+pub(super) fn select_steps(search: &Search<'_>, step_count: usize, choices: &mut Choices) -> Plan {
     let mut plan = search.get_plan().clone();
     select_clients(search, &mut plan, choices);
     let witness = search.get_witness_step();
@@ -84,7 +80,7 @@ pub(crate) fn is_permanent(step: &Step) -> bool {
 }
 
 /// Keeps the witness clients and some others, which may take over the edits of the rest.
-fn select_clients(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+fn select_clients(search: &Search<'_>, plan: &mut Plan, choices: &mut Choices) {
     let mut others = list_other_clients(search);
     if others.len() < 2 {
         return;
@@ -130,7 +126,7 @@ fn compute_distance(step: &Step, time: VirtualTime) -> u64 {
 }
 
 /// Caps the gaps that the other steps have left, which makes the sample denser and cheaper.
-fn shorten_gaps(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+fn shorten_gaps(search: &Search<'_>, plan: &mut Plan, choices: &mut Choices) {
     let [second, ten_seconds, day] = [1, 10, 86_400].map(VirtualDuration::from_secs);
     let above_timeout = search.contract.transport_timeout + search.contract.transport_timeout;
     let cap = choices.draw_element(&[second, ten_seconds, above_timeout, above_timeout, day]);

@@ -38,10 +38,10 @@ const MAX_RESTART_COUNT: usize = 2;
 /// The copies of faults number at most this multiple of the faults.
 const MAX_COPY_FACTOR: u32 = 4;
 
-type ApplyStress = fn(&mut Sample<'_, '_, '_>);
+type ApplyStress = fn(&mut Sample<'_, '_>);
 
-struct Sample<'s, 'a, 'e> {
-    search: &'s Search<'a, 'e>,
+struct Sample<'s, 'a> {
+    search: &'s Search<'a>,
     plan: &'s mut Plan,
     choices: &'s mut Choices,
     /// When the selected faults start and end.
@@ -49,7 +49,7 @@ struct Sample<'s, 'a, 'e> {
     next_step_id: StepId,
 }
 
-pub(crate) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+pub(super) fn add_stress(search: &Search<'_>, plan: &mut Plan, choices: &mut Choices) {
     // Each kind of stress can also prevent the failure, so none is in every sample.
     let kinds: [(u32, ApplyStress); 7] = [
         (100, enable_fault_points),
@@ -63,8 +63,20 @@ pub(crate) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut
     apply_stresses(search, plan, choices, &kinds);
 }
 
+/// A dense plan has its own copies of edits and faults.
+pub(super) fn add_dense_stress(search: &Search<'_>, plan: &mut Plan, choices: &mut Choices) {
+    let kinds: [(u32, ApplyStress); 5] = [
+        (67, enable_fault_points),
+        (67, lengthen_syncs),
+        (25, add_network_conditions),
+        (50, enlarge_edits),
+        (25, restart_backend),
+    ];
+    apply_stresses(search, plan, choices, &kinds);
+}
+
 /// Adds only what the pass `amplification` would add to the whole plan.
-pub(crate) fn add_amplifications(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+pub(crate) fn add_amplifications(search: &Search<'_>, plan: &mut Plan, choices: &mut Choices) {
     let kinds: [(u32, ApplyStress); 3] = [
         (100, enable_fault_points),
         (50, enlarge_edits),
@@ -75,7 +87,7 @@ pub(crate) fn add_amplifications(search: &Search<'_, '_>, plan: &mut Plan, choic
 
 /// Applies each of `kinds` with its percentage.
 fn apply_stresses(
-    search: &Search<'_, '_>,
+    search: &Search<'_>,
     plan: &mut Plan,
     choices: &mut Choices,
     kinds: &[(u32, ApplyStress)],
@@ -91,12 +103,14 @@ fn apply_stresses(
         ]
     });
     let fault_times = fault_times.map(|time| time.min(plan.barrier)).collect();
+    let unused_ids = plan.steps.iter().map(|step| StepId(step.id.0 + 1));
+    let next_step_id = unused_ids.fold(search.get_next_step_id(), StepId::max);
     let mut sample = Sample {
         search,
         plan,
         choices,
         fault_times,
-        next_step_id: search.get_next_step_id(),
+        next_step_id,
     };
     for &(percent, apply_stress) in kinds {
         if sample.choices.draw_bool(percent) {
@@ -105,7 +119,7 @@ fn apply_stresses(
     }
 }
 
-impl Sample<'_, '_, '_> {
+impl Sample<'_, '_> {
     /// Thousands of samples would exhaust the IDs of the search.
     fn allocate_step_id(&mut self) -> StepId {
         self.next_step_id.0 += 1;
@@ -139,7 +153,7 @@ impl Sample<'_, '_, '_> {
     }
 }
 
-fn enable_fault_points(sample: &mut Sample<'_, '_, '_>) {
+fn enable_fault_points(sample: &mut Sample<'_, '_>) {
     for name in sample.search.contract.fault_points.clone() {
         if sample.choices.draw_bool(33) {
             let probability = Probability::from_percent(sample.choices.draw_element(&[50, 100]));
@@ -150,7 +164,7 @@ fn enable_fault_points(sample: &mut Sample<'_, '_, '_>) {
 }
 
 /// Widens the window of a race with a sync, from the start or from the witness edit on.
-fn lengthen_syncs(sample: &mut Sample<'_, '_, '_>) {
+fn lengthen_syncs(sample: &mut Sample<'_, '_>) {
     let witness = sample
         .search
         .get_witness_step()
@@ -164,7 +178,7 @@ fn lengthen_syncs(sample: &mut Sample<'_, '_, '_>) {
 }
 
 /// Makes the kinds of message fault that the best plan has random and frequent.
-fn add_network_conditions(sample: &mut Sample<'_, '_, '_>) {
+fn add_network_conditions(sample: &mut Sample<'_, '_>) {
     let steps = sample.search.get_plan().steps.iter();
     let kinds: BTreeSet<_> = steps
         .filter_map(|step| step.action.as_kind().find_message_fault_kind())
@@ -211,7 +225,7 @@ fn enlarge_edits(
         plan,
         choices,
         ..
-    }: &mut Sample<'_, '_, '_>,
+    }: &mut Sample<'_, '_>,
 ) {
     let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
     let witness = search.get_witness_step().map(|step| step.id);
@@ -234,7 +248,7 @@ fn enlarge_edits(
     }
 }
 
-fn repeat_faults(sample: &mut Sample<'_, '_, '_>) {
+fn repeat_faults(sample: &mut Sample<'_, '_>) {
     // A client joins once, and repeated shifts of a clock would add up to more than the seed had.
     let is_repeatable = |step: &&Step| {
         let is_single = matches!(step.action, Action::JoinLate(_) | Action::ShiftClock(_));
@@ -263,7 +277,7 @@ fn repeat_faults(sample: &mut Sample<'_, '_, '_>) {
 }
 
 /// Empties the backend's caches when a client returns, or has lost its data.
-fn restart_backend(sample: &mut Sample<'_, '_, '_>) {
+fn restart_backend(sample: &mut Sample<'_, '_>) {
     if !is_fault_allowed(sample.search.contract, FaultKind::BackendCrash) {
         return;
     }
@@ -282,7 +296,7 @@ fn find_fault_end(step: &Step) -> Option<VirtualTime> {
 }
 
 /// Wherever a race recurs in the sample, an edit of the right kind and author is then near it.
-fn repeat_witness_edit(sample: &mut Sample<'_, '_, '_>) {
+fn repeat_witness_edit(sample: &mut Sample<'_, '_>) {
     let Some(witness) = sample.search.get_witness_step().cloned() else {
         return;
     };

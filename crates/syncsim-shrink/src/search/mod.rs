@@ -1,5 +1,7 @@
 //! The state of one search: the best plan so far, the acceptance rule and the budget.
 
+mod series;
+
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -13,10 +15,11 @@ use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::variants::depends_on_event_limit;
 
 use super::candidate::{has_permitted_edit, respects_client_kinds, sort_edit_ids};
+use super::execution::{Execution, Symptom};
 use super::options::{EngineHost, ShrinkOptions};
 use super::recording::{ExecutedEdit, Recording};
-use super::sample_cache::{Candidate, SampleCache, SampleKey};
-use super::state::{Execution, Symptom, hash_plan, hash_value};
+use super::state::hash_plan;
+use super::subsearch::{Subsearch, SubsearchResult, SubsearchSeries};
 
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
@@ -57,7 +60,36 @@ pub(super) struct Request<'a> {
     pub attempts: &'a [Attempt],
 }
 
-pub(super) type Execute<'a> = dyn FnMut(Request<'_>) -> SearchResult<Execution> + 'a;
+/// The next subsearch that the search needs.
+pub(super) struct SubsearchRequest<'a> {
+    pub best: &'a Rc<FailingPlan>,
+    /// That of the best plan.
+    pub plan_hash: u128,
+    pub subsearch: &'a Subsearch,
+    pub successors: &'a SubsearchSeries,
+}
+
+/// Where a search gets its results.
+pub(super) trait ResultSource {
+    fn find_execution(&mut self, request: Request<'_>) -> SearchResult<Execution>;
+
+    fn find_subsearch_result(&mut self, _: SubsearchRequest<'_>) -> SearchResult<SubsearchResult> {
+        Err(Stopped)
+    }
+
+    /// Announces that the successors of the latest subsearch are not needed.
+    fn end_series(&mut self) {}
+}
+
+/// A prediction and a subsearch need only executions.
+impl<F: FnMut(Request<'_>) -> SearchResult<Execution>> ResultSource for F {
+    fn find_execution(&mut self, request: Request<'_>) -> SearchResult<Execution> {
+        self(request)
+    }
+}
+
+/// A valid candidate with its hash.
+type Candidate = Option<(u128, Plan)>;
 
 #[derive(Clone)]
 pub(super) struct FailingPlan {
@@ -87,7 +119,7 @@ pub(super) struct NearMiss {
     pub has_same_oracle: bool,
 }
 
-/// The effect of one call of [`Search::try_plan`].
+/// The effect of one call of [`Search::try_plan`] or [`Search::run_subsearches`].
 #[derive(Clone)]
 pub(super) struct Attempt {
     /// `None` if there was no new and valid candidate.
@@ -104,15 +136,12 @@ pub(super) struct Origin {
     pub failing_plan: Rc<FailingPlan>,
     pub plan_hash: u128,
     pub options: ShrinkOptions,
-    pub samples: SampleCache,
 }
 
-pub(super) struct Search<'a, 'e> {
-    execute: &'a mut Execute<'e>,
+pub(super) struct Search<'a> {
+    source: &'a mut dyn ResultSource,
     pub contract: &'a Contract,
     host: EngineHost,
-    samples: &'a SampleCache,
-    is_prediction: bool,
     best: Rc<FailingPlan>,
     /// The last plan before a pass added steps, unless the best plan has become as small again.
     smaller_plan: Option<Rc<FailingPlan>>,
@@ -137,9 +166,9 @@ pub(super) struct Search<'a, 'e> {
     execution_count: usize,
 }
 
-impl<'a, 'e> Search<'a, 'e> {
+impl<'a> Search<'a> {
     pub fn new(
-        execute: &'a mut Execute<'e>,
+        source: &'a mut dyn ResultSource,
         origin: &'a Origin,
         known_attempts: &'a [Attempt],
     ) -> Self {
@@ -152,11 +181,9 @@ impl<'a, 'e> Search<'a, 'e> {
             1
         };
         Self {
-            execute,
+            source,
             contract: &origin.contract,
             host: origin.options.host,
-            samples: &origin.samples,
-            is_prediction: !known_attempts.is_empty(),
             best: origin.failing_plan.clone(),
             smaller_plan: None,
             tried_plans: BTreeSet::from([origin.plan_hash]),
@@ -280,44 +307,21 @@ impl<'a, 'e> Search<'a, 'e> {
         &mut self,
         create_plan: impl FnOnce(&Self) -> Option<Plan>,
     ) -> SearchResult<bool> {
-        self.try_candidate(|search| search.prepare_candidate(create_plan(search)?))
-    }
-
-    /// Like [`Search::try_plan`]. The plan must be a function of `step_count`, the latest random key,
-    /// the next step ID, and the best plan with its symptom, whose [`Search::hash_best`] is `best_hash`.
-    pub fn try_sample(
-        &mut self,
-        best_hash: u128,
-        step_count: usize,
-        create_plan: impl FnOnce(&Self) -> Option<Plan>,
-    ) -> SearchResult<bool> {
-        let key = SampleKey {
-            best_hash,
-            random_key: self.random_key,
-            step_count,
-            next_step_id: self.next_step_id,
-        };
-        self.try_candidate(|search| {
-            let derive_sample = || search.prepare_candidate(create_plan(search)?);
-            search
-                .samples
-                .get_sample(key, search.is_prediction, derive_sample)
+        self.apply_attempt(|search| {
+            let candidate = create_plan(search).and_then(|plan| search.prepare_candidate(plan));
+            search.make_attempt(candidate)
         })
     }
 
-    /// A prediction's best plan may equal the search's, and have another witness.
-    pub fn hash_best(&self) -> u128 {
-        hash_value(&(&self.best.plan, &self.best.symptom))
-    }
-
-    fn try_candidate(
+    /// Repeats the next known attempt, or makes a new one. Returns true if it has a new best plan.
+    fn apply_attempt(
         &mut self,
-        derive_candidate: impl FnOnce(&Self) -> Candidate,
+        make_attempt: impl FnOnce(&mut Self) -> Attempt,
     ) -> SearchResult<bool> {
         let attempt = match self.known_attempts.next() {
             Some(attempt) => attempt.clone(),
             None => {
-                let attempt = self.make_attempt(derive_candidate(self));
+                let attempt = make_attempt(self);
                 self.attempts.push(attempt.clone());
                 attempt
             }
@@ -489,7 +493,7 @@ impl<'a, 'e> Search<'a, 'e> {
         if !depends_on_event_limit(&self.best.symptom.kind) {
             plan.event_limit = original_limit.min(self.event_limit);
         }
-        let execution = (self.execute)(Request {
+        let execution = self.source.find_execution(Request {
             index: self.execution_count,
             plan_hash: plan_hash ^ u128::from(plan.event_limit),
             plan,
@@ -500,13 +504,18 @@ impl<'a, 'e> Search<'a, 'e> {
         })?;
         plan.event_limit = original_limit;
         self.execution_count += 1;
-        // An execution without a result has used a whole timeout.
-        let work = (execution.event_count)
-            .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |count| {
+        let work = execution
+            .event_count
+            .map_or(self.compute_timeout_work(), |count| {
                 self.host.compute_work(plan, count)
             });
         self.remaining_work = self.remaining_work.saturating_sub(work);
         Ok(execution)
+    }
+
+    /// Returns the cost of an execution without a result, which has used a whole timeout.
+    fn compute_timeout_work(&self) -> u64 {
+        self.remaining_work / 4 + BASE_WORK_BUDGET / 16
     }
 
     pub fn into_best(self) -> FailingPlan {
