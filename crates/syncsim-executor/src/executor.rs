@@ -13,7 +13,7 @@ use syncsim_runner::{
     Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
 };
 
-use crate::code_sharing::{CodeSharing, SharingCounts, SharingPolicy};
+use crate::code_sharing::{SharingAttempt, SharingPolicy};
 use crate::confinement::explain_start_error;
 use crate::extraction::Extraction;
 use crate::native::NativeRunner;
@@ -30,6 +30,7 @@ pub struct Executor {
     /// The CPU time that other runners have spent on its behalf.
     added_cpu_micros: u64,
     sharing: SharingPolicy,
+    forces_shared_code: bool,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
     locates_hang: bool,
@@ -104,7 +105,8 @@ impl Executor {
             build: build.clone(),
             session,
             added_cpu_micros: 0,
-            sharing: SharingPolicy::new(build)?,
+            sharing: SharingPolicy::new(build),
+            forces_shared_code: false,
             mechanisms: report.mechanisms,
             shows_output: false,
             locates_hang: true,
@@ -147,13 +149,10 @@ impl Executor {
         self.locates_hang = is_located;
     }
 
-    /// Overrides the value of the environment variable.
-    pub fn set_code_sharing(&mut self, code_sharing: CodeSharing) {
-        self.sharing.mode = code_sharing;
-    }
-
-    pub fn get_sharing_counts(&self) -> SharingCounts {
-        self.sharing.counts
+    /// For tests and benchmarks of the JavaScript host: whether `execute` and `trace` share code, without
+    /// a fallback.
+    pub fn force_shared_code(&mut self, is_forced: bool) {
+        self.forces_shared_code = is_forced;
     }
 
     pub fn get_abort_handle(&self) -> AbortHandle {
@@ -173,17 +172,33 @@ impl Executor {
         source: PlanSource<'_>,
         limits: ExecutionLimits,
     ) -> Result<Attempt, ExecutorError> {
-        let settings = TaskSettings {
-            shows_output: self.shows_output,
-            locates_hang: self.locates_hang,
-            shares_code: self.sharing.mode == CodeSharing::Unchecked,
-            ..create_settings(limits)
-        };
-        let attempt = self
-            .sharing
-            .execute_with_fallback(&mut self.session, source, settings)?;
+        let settings = self.create_task_settings(limits);
+        let attempt = self.session.execute_to_end(source, settings, |_| {})?;
         Extraction::check_content(&self.build, &attempt)?;
         Ok(attempt)
+    }
+
+    /// Like [`Self::execute`], but the nodes share code unless the build or the execution prevents that.
+    pub fn execute_with_shared_code(
+        &mut self,
+        source: PlanSource<'_>,
+        limits: ExecutionLimits,
+    ) -> Result<SharingAttempt, ExecutorError> {
+        let settings = self.create_task_settings(limits);
+        let output = self
+            .sharing
+            .execute_with_fallback(&mut self.session, source, settings)?;
+        Extraction::check_content(&self.build, &output.attempt)?;
+        Ok(output)
+    }
+
+    fn create_task_settings(&self, limits: ExecutionLimits) -> TaskSettings {
+        TaskSettings {
+            shows_output: self.shows_output,
+            locates_hang: self.locates_hang,
+            shares_code: self.forces_shared_code,
+            ..create_settings(limits)
+        }
     }
 
     /// Streams the trace. Returns `None` if `visit_record` ended the execution early.
@@ -195,10 +210,7 @@ impl Executor {
     ) -> Result<Option<Attempt>, ExecutorError> {
         let settings = TaskSettings {
             streams_trace: true,
-            shares_code: self.sharing.mode == CodeSharing::Unchecked,
-            shows_output: self.shows_output,
-            locates_hang: self.locates_hang,
-            ..create_settings(limits)
+            ..self.create_task_settings(limits)
         };
         self.session
             .execute(source, settings, &mut |message| match message {

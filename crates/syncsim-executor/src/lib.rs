@@ -35,7 +35,7 @@ pub use self::build::{
 };
 pub use self::candidate::CandidateSettings;
 pub use self::checkout_paths::add_checkout_paths;
-pub use self::code_sharing::{CodeSharing, SharingCounts};
+pub use self::code_sharing::{SharingAttempt, can_share_code, gains_from_shared_code};
 pub use self::composition::{combine_services, combine_versions, find_composition};
 pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};

@@ -41,6 +41,9 @@ pub struct RecordBatch {
     pub file_checks: Vec<FileCheckRecord>,
     #[serde(default, with = "since_version_5")]
     pub judgements: Vec<JudgementRecord>,
+    /// Whether all `results` are from executions whose nodes shared code. Otherwise none is.
+    #[serde(default, with = "since_version_5")]
+    pub has_shared_code: bool,
 }
 
 impl RecordBatch {
@@ -57,6 +60,7 @@ impl RecordBatch {
             outputs: Vec::new(),
             file_checks: Vec::new(),
             judgements: Vec::new(),
+            has_shared_code: false,
         }
     }
 

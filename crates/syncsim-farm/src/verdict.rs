@@ -8,13 +8,14 @@
 //! | Two counted attempts ended by the handler timeout | `handler_timeout` |
 //! | Two counted attempts in which a child process exceeded the memory limit | `memory_limit` |
 //! | Three counted attempts that reached a limit, or three successive kills or lost workers | `attempts_exhausted` |
+//! | This campaign's results all shared code, and need one from separate contexts | pending |
 //! | Two of this campaign's results are a harness error | that error |
 //! | Two of this campaign's results are a failure | `fail` |
 //! | `execution_count` of this campaign's results are a pass | `pass` |
 //! | Otherwise | pending |
 //!
 //! Attempts are counted only while the seed is pending, so a verdict changes only to
-//! `nondeterminism`, unless the operator discards some of its evidence.
+//! `nondeterminism`, unless the operator discards some of its evidence, or a failed audit refutes it.
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::result::{self, HarnessErrorReason, Oracle, Outcome, OutcomeKind};
@@ -91,6 +92,8 @@ pub struct Evidence<'a> {
     pub memory_limit_count: usize,
     /// Whether a mismatch is known from elsewhere: from shrinking, or from a deleted campaign.
     pub has_known_mismatch: bool,
+    /// Whether `results` all shared code, and are a failure, are audited or follow a failed audit.
+    pub lacks_separate_result: bool,
 }
 
 /// Returns the seed's verdict, or `None` while it is pending.
@@ -112,7 +115,8 @@ pub fn decide_verdict(execution_count: u8, evidence: Evidence<'_>) -> Option<Ver
         return Some(Verdict::ATTEMPTS_EXHAUSTED);
     }
     let outcome = evidence.results.first()?.outcome;
-    (count_missing_results(execution_count, evidence.results) == 0).then_some(outcome)
+    let has_all_results = count_missing_results(execution_count, evidence.results) == 0;
+    (has_all_results && !evidence.lacks_separate_result).then_some(outcome)
 }
 
 /// Returns how many more results a pending seed needs, if they all agree with `results`.

@@ -16,6 +16,7 @@ pub mod line_coverage;
 mod payload_text;
 mod postgres_text;
 pub mod problem;
+pub mod shared_code;
 pub mod stream_text;
 pub mod summary;
 pub mod text;

@@ -16,6 +16,7 @@ use syncsim_timeline::Timeline;
 use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
 use crate::problem::{FailureStatus, GateOutcome, GateTally, KnownFailures, Problem};
+use crate::shared_code::SharedCode;
 use crate::text::{format_count, format_quantity, format_seconds, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
@@ -55,6 +56,8 @@ pub struct Summary {
     /// The seeds whose verdict rests on at least two executions.
     pub verified_count: u64,
     pub shrunk_count: u64,
+    #[serde(default)]
+    pub shared_code: SharedCode,
     /// The time from submission to the last verdict; `None` while seeds are pending.
     pub verdict_seconds: Option<f64>,
     pub total_seconds: f64,

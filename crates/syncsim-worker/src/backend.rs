@@ -8,10 +8,11 @@ use syncsim_core::result::Outcome;
 use syncsim_farm::client::BoxFuture;
 use syncsim_farm::id::{CampaignId, LogId, MachineId, SeedRange};
 use syncsim_farm::message::{
-    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, GateTaskInput, Payload, QueueOwner, Task,
+    BuildKey, BuildOffer, CampaignSpec, CodeSharing, ExchangeRequest, GateTaskInput, Payload,
+    QueueOwner, Task,
 };
 use syncsim_farm::record::{FileCheckRecord, JudgementRecord, ShrinkResult};
-use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport};
 use syncsim_task::HelperMachines;
 use syncsim_timeline::Purpose;
 
@@ -71,6 +72,8 @@ pub struct Job {
     pub task: Task,
     pub seeds: SeedRange,
     pub limits: ExecutionLimits,
+    /// That of the lease.
+    pub allows_shared_code: bool,
     /// The input of the task `Batch`, or the state of an interrupted shrink task.
     pub input: Option<Payload>,
     /// The input of a gate's task.
@@ -98,6 +101,18 @@ impl Job {
     /// A backend should return after this long even if seeds remain, so that finished results are
     /// reported while slow seeds run.
     pub const TARGET_DURATION: Duration = Duration::from_millis(200);
+
+    /// Returns the mode of this job's execution of `seed`. The second execution of an audited seed is
+    /// its audit, which therefore costs no further one.
+    pub fn get_code_sharing(&self, seed: Seed) -> CodeSharing {
+        let is_audit =
+            self.task == Task::Execute { is_first: false } && CodeSharing::is_audited(seed);
+        if self.allows_shared_code && !is_audit {
+            self.spec.code_sharing
+        } else {
+            CodeSharing::Never
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -143,6 +158,8 @@ impl JobOutput {
 pub enum TaskOutcome {
     /// An execution, or a failed attempt of any kind of task.
     Attempt(Attempt),
+    /// An execution whose nodes shared code.
+    SharedExecution(Box<ExecutionReport>),
     Shrink(ShrinkResult),
     /// The output of a queue's task.
     Output(Payload),
@@ -152,9 +169,18 @@ pub enum TaskOutcome {
 }
 
 impl TaskOutcome {
+    pub(crate) fn get_report(&self) -> Option<&ExecutionReport> {
+        match self {
+            Self::Attempt(Attempt::Completed(report)) | Self::SharedExecution(report) => {
+                Some(report)
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_pass(&self) -> bool {
-        matches!(self, Self::Attempt(Attempt::Completed(report))
-            if report.result.outcome == Outcome::Pass)
+        self.get_report()
+            .is_some_and(|report| report.result.outcome == Outcome::Pass)
     }
 
     pub(crate) fn is_killed(&self) -> bool {

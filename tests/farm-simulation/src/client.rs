@@ -15,6 +15,7 @@ use syncsim_farm::message::{
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
 
+use crate::code_sharing::draw_sharing;
 use crate::gate;
 use crate::process::Process;
 use crate::worker::create_environment;
@@ -33,6 +34,7 @@ pub struct Team {
     pub uses_gates: bool,
     /// Whether most campaigns run for a duration.
     pub uses_durations: bool,
+    pub shares_code: bool,
     submission_count: u64,
 }
 
@@ -50,6 +52,7 @@ impl Team {
             deleted_campaigns: Vec::new(),
             uses_gates: false,
             uses_durations: false,
+            shares_code: false,
             submission_count: 0,
         }
     }
@@ -93,7 +96,10 @@ impl Team {
         self.submission_count += 1;
         let name = format!("{}-{}", self.name, self.submission_count);
         let blobs = self.draw_build();
-        let spec = self.draw_spec(&name, self.client.upload_blobs(&blobs).await?);
+        let mut spec = self.draw_spec(&name, self.client.upload_blobs(&blobs).await?);
+        if self.shares_code {
+            draw_sharing(&self.world.random, &mut spec);
+        }
         let status = if self.uses_gates && self.world.random.draw_bool(75) {
             let (gate, mut builds) = self.draw_gate();
             builds.push(blobs);
@@ -169,6 +175,7 @@ impl Team {
             max_shrink_count: random.choose(&[None, None, Some(2)]),
             duration,
             shrink_timeout_millis: None,
+            code_sharing: Default::default(),
             priority: 0,
             labels: Default::default(),
             environment: create_environment(),

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::client::Team;
 use crate::cluster::Machine;
+use crate::code_sharing;
 use crate::gate::check_gate;
 use crate::world::World;
 
@@ -32,6 +33,8 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
     for &campaign in &team.campaigns {
         let export = team.client.export_campaign(campaign).await?;
         check_export(campaign, &export)?;
+        code_sharing::check_export(&export)
+            .map_err(|message| format!("campaign {campaign}: {message}"))?;
         for gate in &export.status.gates {
             let gate_export = team.client.export_gate(campaign, gate.index).await?;
             check_gate(&world.history, &export, &gate_export).map_err(|message| {
@@ -47,6 +50,14 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         let spec = &export.status.spec;
         let appended_count = spec.seeds.count - spec.get_min_seeds().count;
         world.history.add_to_count("appended_seed", appended_count);
+        let sharing = export.status.code_sharing;
+        for (name, count) in [
+            ("shared_pass", sharing.shared_pass_count),
+            ("audited_seed", sharing.audited_count),
+            ("failed_audit", sharing.mismatch_seed.is_some().into()),
+        ] {
+            world.history.add_to_count(name, count);
+        }
         let build = export.status.spec.build;
         let blobs = team.client.download_blobs(build).await?;
         for (machine, blob) in machines

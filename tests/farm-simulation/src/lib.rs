@@ -5,6 +5,7 @@
 
 mod client;
 mod cluster;
+mod code_sharing;
 mod cores;
 mod discard;
 mod disk;
@@ -165,8 +166,14 @@ pub fn run_seed_with_durations(seed: u64) -> RunReport {
     run_and_report(seed, None, Workload::Durations)
 }
 
+/// Like [`run_seed`], with campaigns that share code, and an engine whose results that changes.
+pub fn run_seed_with_code_sharing(seed: u64) -> RunReport {
+    run_and_report(seed, None, Workload::CodeSharing)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Workload {
+    CodeSharing,
     Campaigns,
     FaultyMachine,
     TaskQueues,
@@ -281,6 +288,7 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
     for team in &mut teams {
         team.uses_gates = matches!(workload, Workload::Gates { .. } | Workload::Durations);
         team.uses_durations = workload == Workload::Durations;
+        team.shares_code = workload == Workload::CodeSharing;
     }
     let duration = world.random.draw_millis(5000..=25_000);
     let end = Instant::now() + duration;

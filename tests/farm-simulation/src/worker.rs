@@ -12,7 +12,7 @@ use syncsim_farm::client::FarmClient;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::MachineId;
 use syncsim_farm::identity::Identity;
-use syncsim_farm::message::{BuildKey, BuildOffer, Environment, Task};
+use syncsim_farm::message::{BuildKey, BuildOffer, CodeSharing, Environment, Task};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{
@@ -23,6 +23,7 @@ use syncsim_worker::{
 };
 use tokio::time::Instant;
 
+use crate::code_sharing::apply_leak;
 use crate::cores::Cores;
 use crate::engine::{Behavior, compute_trace_hash};
 use crate::gate;
@@ -155,6 +156,22 @@ impl SimulatedBackend {
         }
     }
 
+    /// Like an executor, it falls back to separate contexts unless the seed passes or fails.
+    fn execute_on_path(&self, job: &Job, seed: Seed) -> TaskOutcome {
+        let scenario = &job.spec.scenario;
+        match self.execute_seed(scenario, seed) {
+            Attempt::Completed(mut report)
+                if job.get_code_sharing(seed) != CodeSharing::Never
+                    && !matches!(report.result.outcome, Outcome::HarnessError(_)) =>
+            {
+                let result = &mut report.result;
+                apply_leak(scenario, seed, &mut result.outcome, &mut result.trace_hash);
+                TaskOutcome::SharedExecution(report)
+            }
+            attempt => TaskOutcome::Attempt(attempt),
+        }
+    }
+
     fn execute_seed(&self, scenario: &Document, seed: Seed) -> Attempt {
         let behavior = Behavior::for_seed(scenario, seed);
         let Some(outcome) = behavior.get_outcome() else {
@@ -255,9 +272,7 @@ impl Backend for SimulatedBackend {
                     {
                         self.draw_wrong_outcome(&job)
                     }
-                    Task::Execute { .. } => {
-                        TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
-                    }
+                    Task::Execute { .. } => self.execute_on_path(&job, seed),
                     _ if self.is_faulty
                         && job.gate_input.is_some()
                         && self.random.draw_bool(15) =>

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use syncsim_farm_simulation::{
     Defect, FleetCampaign, LeaderFault, Race, RunReport, count_expired_leases, measure_failover,
-    measure_verdict_time, run_race, run_seed, run_seed_with_durations,
+    measure_verdict_time, run_race, run_seed, run_seed_with_code_sharing, run_seed_with_durations,
     run_seed_with_faulty_machine, run_seed_with_gates, run_seed_with_task_queues, run_seeds,
 };
 
@@ -93,6 +93,22 @@ fn final_range_has_every_leased_seed_and_each_gets_its_verdict_and_triage() {
     let has_grown = |report: &&RunReport| report.event_counts.get("appended_seed") > Some(&0);
     assert!(reports.iter().filter(has_grown).count() > reports.len() / 4);
     assert_eq!(run_seed_with_durations(0), reports[0]);
+}
+
+#[test]
+fn failed_audit_leaves_only_verdicts_of_separate_contexts() {
+    let reports = Vec::from_iter((0..60).map(run_seed_with_code_sharing));
+    let violations = (0..)
+        .zip(&reports)
+        .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+    assert_eq!(Vec::from_iter(violations), []);
+    for event in ["shared_pass", "audited_seed", "failed_audit"] {
+        let has_event = |report: &RunReport| report.event_counts.get(event) > Some(&0);
+        assert!(
+            reports.iter().any(has_event),
+            "no seed had the event {event}"
+        );
+    }
 }
 
 #[test]

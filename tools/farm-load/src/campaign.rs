@@ -38,6 +38,7 @@ pub async fn create_spec(
         max_shrink_count: None,
         duration: None,
         shrink_timeout_millis: None,
+        code_sharing: Default::default(),
         priority: 0,
         labels: Default::default(),
         environment: Environment {

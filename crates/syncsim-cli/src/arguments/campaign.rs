@@ -4,10 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, Subcommand, value_parser};
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::MAX_SEED_COUNT;
-use syncsim_farm::message::Labels;
+use syncsim_farm::message::{CodeSharing, Labels};
 
 use super::value::{parse_duration, parse_engine_option, parse_seed, parse_store_count};
 use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};
@@ -45,6 +47,9 @@ pub struct SpecArguments {
     /// How often a passing seed is executed; a failing one is always executed twice
     #[arg(long, value_name = "1|2", default_value_t = 2, value_parser = value_parser!(u8).range(1..=2))]
     pub execution_count: u8,
+    /// Which seeds of a JavaScript engine share optimized code between their nodes
+    #[arg(long, value_name = "never|by_plan|always", value_parser = parse_code_sharing)]
+    pub code_sharing: Option<CodeSharing>,
     /// Shrink at most this many failures [default: all]
     #[arg(long, value_name = "COUNT")]
     pub max_shrink_count: Option<u64>,
@@ -85,6 +90,10 @@ impl LabelArguments {
 fn parse_label(text: &str) -> Result<(String, String), &'static str> {
     let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))
+}
+
+fn parse_code_sharing(text: &str) -> Result<CodeSharing, serde::de::value::Error> {
+    CodeSharing::deserialize(text.into_deserializer())
 }
 
 /// Which failures are acceptable.

@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use syncsim_executor::{Build, CoverageMap, PlanSource, store_blob};
+use syncsim_executor::{Build, CoverageMap, PlanSource, can_share_code, store_blob};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::SeedRange;
 use syncsim_farm::limits::MAX_DOCUMENT_BYTES;
-use syncsim_farm::message::{CampaignDuration, CampaignSpec, CampaignStatus};
+use syncsim_farm::message::{CampaignDuration, CampaignSpec, CampaignStatus, CodeSharing};
 use syncsim_generator::scenario::Scenario;
 use syncsim_problems::CoverageSampler;
 use syncsim_report::text::truncate_text;
@@ -71,6 +71,11 @@ impl CampaignInput {
                 min_seed_count: seeds.count,
             }),
             execution_count: arguments.execution_count,
+            code_sharing: if can_share_code(&build) {
+                arguments.code_sharing.unwrap_or(CodeSharing::RECOMMENDED)
+            } else {
+                CodeSharing::Never
+            },
             max_shrink_count: arguments.max_shrink_count,
             shrink_timeout_millis: arguments
                 .shrink_timeout

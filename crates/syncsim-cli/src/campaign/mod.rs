@@ -21,4 +21,5 @@ pub use self::signal::{InterruptiblePhase, SignalListener, Watchdog};
 pub use self::status::{
     OverviewJson, StatusJson, describe_duration, find_submitted_gate, format_status,
     format_submission_time, get_elapsed_seconds, get_exit_status, get_state_name,
+    summarize_shared_code,
 };

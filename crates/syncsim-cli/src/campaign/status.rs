@@ -12,6 +12,7 @@ use syncsim_farm::message::{
 };
 use syncsim_gate::GateTally;
 use syncsim_history::decide_outcome;
+use syncsim_report::shared_code::SharedCode;
 use syncsim_report::summary::describe_min_seed_count;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
@@ -195,6 +196,8 @@ pub fn format_status(
             format_seconds(get_elapsed_seconds(status)),
         ),
     ];
+    let shared_code = summarize_shared_code(status).describe();
+    lines.extend(shared_code.map(|text| format!("  Shared code: {text}")));
     lines.extend(status.gates.iter().map(format_gate));
     if gate_tally.is_some() {
         lines.push(format!("  Result: {}", outcome.get_label()));
@@ -220,6 +223,14 @@ pub fn format_status(
         lines.push(format!("  {}", escape_control_characters(&line)));
     }
     lines.join("\n")
+}
+
+pub fn summarize_shared_code(status: &CampaignStatus) -> SharedCode {
+    SharedCode {
+        pass_count: status.code_sharing.shared_pass_count,
+        audited_count: status.code_sharing.audited_count,
+        mismatch_seed: status.code_sharing.mismatch_seed,
+    }
 }
 
 fn format_gate(gate: &GateStatus) -> String {

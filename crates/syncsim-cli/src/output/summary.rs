@@ -5,6 +5,7 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 use syncsim_report::untested::list_untested_features;
 
+use crate::campaign::summarize_shared_code;
 use crate::campaign::{CampaignInput, format_submission_time, get_elapsed_seconds};
 
 /// Returns a summary with the counts of `status`, and without problems, groups or line coverage.
@@ -32,6 +33,7 @@ pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary
         pending_count: counts.pending_count,
         verified_count: counts.verified_count,
         shrunk_count: counts.shrunk_count,
+        shared_code: summarize_shared_code(status),
         verdict_seconds: status.verdict_seconds,
         total_seconds: get_elapsed_seconds(status),
         execution_cpu_seconds: status.execution_cpu_seconds,

@@ -81,6 +81,12 @@ fn list_notes(summary: &Summary) -> Vec<String> {
     )];
     notes.extend(
         summary
+            .shared_code
+            .describe()
+            .map(|text| format!("Shared code: {text}")),
+    );
+    notes.extend(
+        summary
             .is_vacuous()
             .then(|| NOTHING_CHECKED_MESSAGE.to_owned()),
     );

@@ -45,6 +45,7 @@ mod typescript_node_version;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;
+mod typescript_shared_campaigns;
 mod typescript_stored_state;
 mod typescript_tabs;
 #[path = "../end_to_end/workspace.rs"]

@@ -1,11 +1,13 @@
 //! Nodes that share their functions and classes behave as in separate contexts, or fall back to those.
 
+use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome};
-use syncsim_executor::{CodeSharing, Executor};
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
-use crate::project::{Project, assert_contains, create_minimal_scenario, execute_seed};
+use crate::project::{Project, assert_contains, execute_seed};
 use crate::typescript::{read_log, read_scenario_log};
 use crate::typescript_isolation::{SIGNALS, assert_private_signals, create_signal_scenario};
 
@@ -13,15 +15,15 @@ use crate::typescript_isolation::{SIGNALS, assert_private_signals, create_signal
 const CRASH_SCENARIO: &str = "client_count = 4\nedit_count = 40\nduration = '5m'\nswarm = false
     crashes = { client_crash_count = 4, backend_crash_count = 1 }";
 
-fn start_signal(signal: &str, code_sharing: CodeSharing) -> Executor {
+fn start_signal(signal: &str, shares_code: bool) -> Executor {
     let mut executor = SIGNALS.start_executor(&[("signal", signal)]).unwrap();
-    executor.set_code_sharing(code_sharing);
+    executor.force_shared_code(shares_code);
     executor
 }
 
-fn execute_signal(signal: &str, code_sharing: CodeSharing) -> ExecutionResult {
+fn execute_signal(signal: &str, shares_code: bool) -> ExecutionResult {
     execute_seed(
-        &mut start_signal(signal, code_sharing),
+        &mut start_signal(signal, shares_code),
         &create_signal_scenario(),
         1,
     )
@@ -39,8 +41,8 @@ fn assert_harness_error(outcome: &Outcome, reason: HarnessErrorReason, expected_
 fn assert_equal_passes(directory: &'static str, scenario: &Scenario) {
     let project = Project::new(directory, BuildTarget::Native);
     let mut executor = project.start_executor(&[]).unwrap();
-    let [expected, result] = [CodeSharing::Never, CodeSharing::Unchecked].map(|code_sharing| {
-        executor.set_code_sharing(code_sharing);
+    let [expected, result] = [false, true].map(|shares_code| {
+        executor.force_shared_code(shares_code);
         execute_seed(&mut executor, scenario, 0)
     });
     assert_eq!(expected.outcome, Outcome::Pass, "{directory}");
@@ -50,10 +52,10 @@ fn assert_equal_passes(directory: &'static str, scenario: &Scenario) {
 #[test]
 fn write_of_a_node_reaches_no_node_that_shares_its_code() {
     for time in ["start", "later"] {
-        assert_private_signals(CodeSharing::Unchecked, "reversible", time, 60);
+        assert_private_signals(true, "reversible", time, 60);
     }
-    assert_private_signals(CodeSharing::Unchecked, "reachable_objects", "later", 3000);
-    assert_private_signals(CodeSharing::Unchecked, "random_writes", "later", 400);
+    assert_private_signals(true, "reachable_objects", "later", 3000);
+    assert_private_signals(true, "random_writes", "later", 400);
 }
 
 #[test]
@@ -64,18 +66,23 @@ fn execution_that_cannot_stay_isolated_falls_back() {
         ("legacy_match", "a match of an earlier handler"),
         ("stack_overflow", "the stack has been deep"),
     ] {
-        let outcome = execute_signal(signal, CodeSharing::Unchecked).outcome;
+        let outcome = execute_signal(signal, true).outcome;
         assert_harness_error(&outcome, HarnessErrorReason::Unsupported, cause);
-        let expected = execute_signal(signal, CodeSharing::Never);
-        assert_eq!(execute_signal(signal, CodeSharing::Always), expected);
+        let expected = execute_signal(signal, false);
+        let source = PlanSource::Seed(&create_signal_scenario(), Seed(1));
+        let output = start_signal(signal, false)
+            .execute_with_shared_code(source, ExecutionLimits::default());
+        let output = output.unwrap();
+        assert!(!output.has_shared_code, "{signal}");
+        assert!(matches!(output.attempt, Attempt::Completed(report) if report.result == expected));
     }
 }
 
 #[test]
 fn stacks_function_texts_and_globals_are_those_of_separate_contexts() {
-    let [expected, log] = [CodeSharing::Never, CodeSharing::Unchecked].map(|code_sharing| {
+    let [expected, log] = [false, true].map(|shares_code| {
         read_scenario_log(
-            &mut start_signal("reflection", code_sharing),
+            &mut start_signal("reflection", shares_code),
             &create_signal_scenario(),
         )
     });
@@ -90,7 +97,7 @@ fn platform_behaves_as_in_separate_contexts() {
         let mut executor = project.start_executor(&[]).unwrap();
         let expected = read_log(&mut executor);
         assert!(expected.len() > 60, "{expected:#?}");
-        executor.set_code_sharing(CodeSharing::Unchecked);
+        executor.force_shared_code(true);
         assert_eq!(read_log(&mut executor), expected);
     }
 }
@@ -101,35 +108,4 @@ fn real_libraries_behave_as_in_separate_contexts() {
     for directory in ["adapters/yjs", "adapters/hocuspocus"] {
         assert_equal_passes(directory, &scenario);
     }
-}
-
-#[test]
-fn only_large_plans_share_code_and_a_sample_of_their_passes_is_repeated() {
-    let project = Project::new("adapters/yjs", BuildTarget::Native);
-    let mut executor = project.start_executor(&[]).unwrap();
-    executor.set_code_sharing(CodeSharing::ByPlan);
-    let large = Scenario::parse("client_count = 4\nedit_count = 1000\nduration = '1m'").unwrap();
-    let small = create_minimal_scenario();
-    for (scenario, seed, expected) in [
-        (&small, 1, (0, 0)),
-        (&large, 1, (1, 0)),
-        (&large, 32, (2, 1)),
-    ] {
-        assert_eq!(
-            execute_seed(&mut executor, scenario, seed).outcome,
-            Outcome::Pass
-        );
-        let counts = executor.get_sharing_counts();
-        assert_eq!((counts.execution_count, counts.repetition_count), expected);
-    }
-}
-
-#[test]
-fn difference_between_both_executions_is_nondeterminism() {
-    let outcome = execute_signal("visible_sharing", CodeSharing::Always).outcome;
-    assert_harness_error(
-        &outcome,
-        HarnessErrorReason::Nondeterminism,
-        "with shared code",
-    );
 }

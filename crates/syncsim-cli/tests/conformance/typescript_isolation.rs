@@ -1,7 +1,6 @@
 //! Nothing of an earlier execution, of another node, of the host or of the parser reaches the result of an execution.
 
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_executor::CodeSharing;
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::BuildTarget;
 
@@ -61,15 +60,10 @@ pub fn create_signal_scenario() -> Scenario {
 
 /// Asserts that each client has checked at least `min_count` signals, and has neither seen another's nor
 /// lost its own. It writes them at its start, or `later`, when all clients are running.
-pub fn assert_private_signals(
-    code_sharing: CodeSharing,
-    signal: &str,
-    time: &str,
-    min_count: usize,
-) {
+pub fn assert_private_signals(shares_code: bool, signal: &str, time: &str, min_count: usize) {
     let options = [("signal", signal), ("time", time)];
     let mut executor = SIGNALS.start_executor(&options).unwrap();
-    executor.set_code_sharing(code_sharing);
+    executor.force_shared_code(shares_code);
     let log = read_scenario_log(&mut executor, &create_signal_scenario());
     let is_complete = |line: &String| {
         let count = line.strip_prefix("checked ");
@@ -84,20 +78,20 @@ pub fn assert_private_signals(
 #[test]
 fn write_of_a_node_reaches_no_other_node() {
     for time in ["start", "later"] {
-        assert_private_signals(CodeSharing::Never, "reversible", time, 60);
+        assert_private_signals(false, "reversible", time, 60);
     }
     for signal in ["prevent_extensions", "global_constant", "legacy_match"] {
-        assert_private_signals(CodeSharing::Never, signal, "later", 1);
+        assert_private_signals(false, signal, "later", 1);
     }
-    assert_private_signals(CodeSharing::Never, "first_use", "later", 4);
-    assert_private_signals(CodeSharing::Never, "reachable_objects", "later", 3000);
-    assert_private_signals(CodeSharing::Never, "random_writes", "later", 400);
+    assert_private_signals(false, "first_use", "later", 4);
+    assert_private_signals(false, "reachable_objects", "later", 3000);
+    assert_private_signals(false, "random_writes", "later", 400);
 }
 
 #[test]
 fn async_stores_and_ids_reach_no_other_node() {
     for time in ["start", "later"] {
-        assert_private_signals(CodeSharing::Never, "async_hooks", time, 4);
+        assert_private_signals(false, "async_hooks", time, 4);
     }
 }
 

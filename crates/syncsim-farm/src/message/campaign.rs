@@ -9,7 +9,9 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
-use super::{BuildKey, FarmError, GateSpec, GateStatus, Labels, TaskIndex};
+use super::{
+    BuildKey, CodeSharing, CodeSharingStatus, FarmError, GateSpec, GateStatus, Labels, TaskIndex,
+};
 use crate::document::Document;
 use crate::encoding::{
     ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
@@ -50,6 +52,8 @@ pub struct CampaignSpec {
     /// After this time under one lease, a shrink ends with its smallest plan so far.
     #[serde(default, with = "since_version_5")]
     pub shrink_timeout_millis: Option<u64>,
+    #[serde(default, with = "since_version_5")]
+    pub code_sharing: CodeSharing,
     /// Among the campaigns of its team, a higher one gets job slots first.
     #[serde(default, with = "since_version_5")]
     pub priority: i32,
@@ -104,6 +108,7 @@ impl CampaignSpec {
             max_shrink_count: Some(0),
             duration: None,
             shrink_timeout_millis: None,
+            code_sharing: CodeSharing::Never,
             priority: 0,
             labels: Default::default(),
             environment: build.environment,
@@ -212,6 +217,7 @@ impl CampaignSpec {
             name: self.name.clone(),
             engine: self.engine.clone(),
             scenario: self.scenario.clone(),
+            code_sharing: self.code_sharing,
             protocol_version: self.protocol_version,
             priority: self.priority,
             seeds: self.seeds,
@@ -328,6 +334,8 @@ pub struct CampaignStatus {
     /// Only this many of the first seeds can have a record.
     #[serde(default, with = "since_version_3")]
     pub recorded_seed_count: Option<u64>,
+    #[serde(default, with = "since_version_5")]
+    pub code_sharing: CodeSharingStatus,
     /// In the order of their indexes.
     #[serde(default, with = "since_version_5")]
     pub gates: Vec<GateStatus>,

@@ -270,6 +270,9 @@ pub struct Lease {
     /// Whether an earlier execution has lost its work to a short campaign, so that this one does not.
     #[serde(default, with = "since_version_5")]
     pub was_displaced: bool,
+    /// Whether its executions may share code, as far as the campaign's `code_sharing` selects that.
+    #[serde(default, with = "since_version_5")]
+    pub allows_shared_code: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod build;
 mod campaign;
+mod code_sharing;
 mod exchange;
 mod export;
 mod farm;
@@ -24,6 +25,7 @@ use syncsim_runner::BuildDigest;
 
 pub use self::build::*;
 pub use self::campaign::*;
+pub use self::code_sharing::*;
 pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;

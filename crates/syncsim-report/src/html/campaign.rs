@@ -304,6 +304,10 @@ impl ReportPage<'_> {
                 format_quantity(summary.verified_count, "seed"),
             ),
             ("Shrunk", format_quantity(summary.shrunk_count, "failure")),
+            (
+                "Shared code",
+                summary.shared_code.describe().unwrap_or_default(),
+            ),
             ("Platform", engine.platform.clone()),
             (
                 "Containment",

@@ -279,6 +279,7 @@ impl Scheduler {
             timeout_count: run.class.attempts.cpu_timeout_count,
             is_isolated: run.class.is_isolated(),
             was_displaced: run.class.was_displaced,
+            allows_shared_code: campaign.shares_code() && !run.class.needs_separate_contexts,
             memory_bytes: campaign.predict_peak_bytes(run.indexes),
         };
         if let Some(free_bytes) = &mut worker.state.free_memory_bytes {

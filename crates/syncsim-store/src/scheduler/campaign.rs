@@ -10,7 +10,7 @@ use syncsim_core::id::Seed;
 use syncsim_farm::id::{MachineId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
-use syncsim_farm::message::{BuildKey, Task, Timing};
+use syncsim_farm::message::{BuildKey, CodeSharing, Task, Timing};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
 use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
@@ -40,6 +40,9 @@ const MAX_DEFERRED_LEASE_COUNT: u64 = 16;
 
 /// The order of seeds does not matter if this many executions have had at most this mean duration.
 const MAX_UNORDERED_TIMING: (u64, Duration) = (1_000, Duration::from_millis(20));
+/// A seed's executions run one after the other only if this many of them fit into the campaign's
+/// remaining time, which leaves a margin for a wrong prediction.
+const MIN_SERIAL_ROUND_COUNT: f64 = 8.0;
 
 pub(super) struct Campaign {
     pub definition: CampaignDefinition,
@@ -65,6 +68,8 @@ pub(super) struct Campaign {
     pub triage: Triage,
     /// The end of its duration, until the final seed range is committed.
     pub deadline: Option<Instant>,
+    /// Whether a seed that is not audited has failed with shared code.
+    has_shared_failure: bool,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
     is_resumed: bool,
@@ -100,6 +105,7 @@ impl Campaign {
             costs: None,
             executions: TaskTable::default(),
             triage: Triage::default(),
+            has_shared_failure: false,
             added_at: now,
             is_resumed: false,
             is_inherited: false,
@@ -140,6 +146,14 @@ impl Campaign {
 
     pub fn get_group(&self) -> (&TeamName, &BuildKey) {
         (&self.definition.team, &self.build_key)
+    }
+
+    pub fn shares_code(&self) -> bool {
+        self.definition.spec.code_sharing != CodeSharing::Never
+    }
+
+    pub fn end_code_sharing(&mut self) {
+        self.definition.spec.code_sharing = CodeSharing::Never;
     }
 
     pub fn get_priority(&self) -> i32 {
@@ -255,6 +269,8 @@ impl Campaign {
     pub fn set_progress(&mut self, seed: Seed, progress: SeedProgress, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         self.resume_seeds(indexes.clone());
+        self.has_shared_failure |=
+            progress.needs_separate_contexts && !CodeSharing::is_audited(seed);
         if !self.executions.has_task_in(indexes.clone()) {
             // A discard has taken the seed's verdict.
             let mut state = TaskState::new(progress.missing_result_count);
@@ -274,6 +290,7 @@ impl Campaign {
                 }
                 task.missing_count = progress.missing_result_count.max(1);
                 task.class.attempts = progress.attempts;
+                task.class.needs_separate_contexts = progress.needs_separate_contexts;
                 task.has_coverage = progress.has_coverage;
                 task.result_machine = progress.result_machine;
             });
@@ -281,7 +298,7 @@ impl Campaign {
 
     /// Creates the tasks of seeds that an earlier leader has leased.
     pub fn resume_seeds(&mut self, indexes: Range<u64>) {
-        self.is_resumed |= self.create_tasks(indexes);
+        self.is_resumed |= self.create_tasks(indexes, false);
     }
 
     /// Returns the tables from which a lease for a position of `class` may come, in their order.
@@ -366,7 +383,7 @@ impl Campaign {
         if self.is_reannouncing(requester.now) {
             // The earlier leader granted the lowest seeds, which may still be running.
             let indexes = self.untouched.get_highest(max_count)?;
-            return Some(self.create_run(indexes));
+            return Some(self.create_run(indexes, false));
         }
         let table = &mut self.executions;
         if let Some(run) = table.take_run(requester, &self.machines, max_count, false) {
@@ -381,7 +398,22 @@ impl Campaign {
             .find_urgent_seed(job_count)
             .filter(|_| requester.slowdown.is_none());
         let indexes = urgent.map_or(lowest, |index| index..index + 1);
-        Some(self.create_run(indexes))
+        let awaits_first_result = self.should_await_first_result(indexes.start, job_count);
+        Some(self.create_run(indexes, awaits_first_result))
+    }
+
+    /// A seed that fails in two concurrent executions with shared code needs a third. Waiting for the
+    /// first result saves that, but must not make the seed the campaign's last.
+    fn should_await_first_result(&self, index: u64, job_count: u64) -> bool {
+        if !self.shares_code() || !self.has_shared_failure {
+            return false;
+        }
+        let costs = self.costs.as_ref();
+        let remaining_seed_count = costs
+            .and_then(|costs| costs.count_equivalent_seeds(index, &self.untouched))
+            .unwrap_or(self.untouched.count_indexes() as f64);
+        let execution_count = f64::from(self.definition.spec.execution_count);
+        remaining_seed_count * execution_count >= MIN_SERIAL_ROUND_COUNT * job_count as f64
     }
 
     pub fn observe_results(&mut self, batch: &RecordBatch) {
@@ -411,8 +443,8 @@ impl Campaign {
         ranges
     }
 
-    fn create_run(&mut self, indexes: Range<u64>) -> TaskRun {
-        self.create_tasks(indexes.clone());
+    fn create_run(&mut self, indexes: Range<u64>, awaits_first_result: bool) -> TaskRun {
+        self.create_tasks(indexes.clone(), awaits_first_result);
         TaskRun {
             indexes,
             class: TaskClass::default(),
@@ -421,11 +453,12 @@ impl Campaign {
     }
 
     /// Returns whether any of `indexes` was untouched.
-    fn create_tasks(&mut self, indexes: Range<u64>) -> bool {
+    fn create_tasks(&mut self, indexes: Range<u64>, awaits_first_result: bool) -> bool {
         let ranges = self.remove_untouched(indexes);
         for range in &ranges {
             let mut state = TaskState::new(self.definition.spec.execution_count);
             state.may_have_unknown_lease = self.is_inherited;
+            state.awaits_first_result = awaits_first_result;
             self.executions.insert_tasks(range.clone(), state);
         }
         !ranges.is_empty()

@@ -41,6 +41,10 @@ pub enum SchedulerEvent {
         seed: Seed,
         progress: SeedProgress,
     },
+    /// An audit has failed, so no further execution of the campaign shares code.
+    CodeSharingEnded {
+        campaign: CampaignId,
+    },
     /// A shrink task was created, or has a new failed attempt and is still pending.
     ShrinkPending {
         campaign: CampaignId,
@@ -127,6 +131,8 @@ pub struct GateDefinition {
 pub struct SeedProgress {
     /// From `count_missing_results`; at least 1.
     pub missing_result_count: u8,
+    /// Whether the saved results all shared code, and the verdict needs one that does not.
+    pub needs_separate_contexts: bool,
     /// The machine of the saved result, if there is one.
     pub result_machine: Option<MachineId>,
     /// Whether a saved result has reported the seed's coverage.

@@ -129,6 +129,11 @@ impl SeedCosts {
         Some(self.model.predict_cost(self.sizes.get_features(index)?))
     }
 
+    /// Returns how many seeds like that at `index` cost as much as all untouched ones.
+    pub fn count_equivalent_seeds(&self, index: u64, untouched: &UntouchedSeeds) -> Option<f64> {
+        Some(self.predict_untouched_cost(untouched) / self.predict_cost(index)?)
+    }
+
     fn predict_untouched_cost(&self, untouched: &UntouchedSeeds) -> f64 {
         let tail = self.sizes.get_tail_indexes();
         let tail_cost = self.model.predict_cost(self.sizes.get_tail_total());

@@ -128,6 +128,9 @@ impl Scheduler {
                     campaign.set_shrink_pending(seed, task, now)
                 });
             }
+            SchedulerEvent::CodeSharingEnded { campaign } => {
+                self.update_campaign(campaign, Campaign::end_code_sharing);
+            }
             SchedulerEvent::ShrinkEnded { campaign, seed } => {
                 self.update_campaign(campaign, |campaign| {
                     campaign.end_triage_task(TaskKind::Shrink, seed)

@@ -41,6 +41,7 @@ pub(super) struct TaskClass {
     pub is_hang: bool,
     /// Whether an execution of the task has lost its work to a short campaign.
     pub was_displaced: bool,
+    pub needs_separate_contexts: bool,
 }
 
 impl TaskClass {
@@ -76,6 +77,8 @@ pub(super) struct TaskState {
     pub may_have_unknown_lease: bool,
     /// Whether the seed is so long that its executions run at once although both report coverage.
     pub allows_concurrent_coverage: bool,
+    /// Whether the second execution waits for the first result, which decides whether it may share code.
+    pub awaits_first_result: bool,
     /// The machine of the saved result.
     pub result_machine: Option<MachineId>,
     /// The XOR of the machine IDs of all claims, which is the machine's ID while there is one claim.
@@ -95,6 +98,7 @@ impl TaskState {
             has_second_execution: false,
             may_have_unknown_lease: false,
             allows_concurrent_coverage: false,
+            awaits_first_result: false,
             result_machine: None,
             claim_machine_bits: 0,
         }
@@ -137,7 +141,8 @@ impl TaskState {
 
     fn needs_lease(&self) -> bool {
         // One outage must not count as two attempts, so an isolated task has one lease at a time.
-        let is_serial = self.class.is_isolated() || self.is_waiting_for_coverage();
+        let is_serial =
+            self.class.is_isolated() || self.is_waiting_for_coverage() || self.awaits_first_result;
         let max_claim_count = if is_serial { 1 } else { self.missing_count };
         self.claim_count < max_claim_count.into()
     }

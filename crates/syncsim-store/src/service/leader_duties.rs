@@ -246,11 +246,8 @@ impl Leadership {
             version::enable_common_version(node, self).await;
             self.remove_queues_without_build(node).await?;
             self.remove_unused_builds(node).await?;
-            while node.state.read(Rows::has_lagging_shrink_cursor).await?.1
-                && self
-                    .propose(node, Operation::ContinueShrinkCursor)
-                    .await
-                    .is_ok()
+            while node.state.read(Rows::has_lagging_cursor).await?.1
+                && self.propose(node, Operation::ContinueCursors).await.is_ok()
             {}
             while node.state.read(Rows::has_gate_scan).await?.1
                 && self

@@ -414,6 +414,7 @@ fn create_pending_event(
         seed: Seed(index.into()),
         progress: SeedProgress {
             missing_result_count: 1,
+            needs_separate_contexts: false,
             result_machine: None,
             has_coverage: false,
             attempts,

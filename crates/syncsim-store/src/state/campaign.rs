@@ -8,8 +8,8 @@ use syncsim_farm::encoding::{ProtocolVersion, since_version_3, since_version_4, 
 use syncsim_farm::id::{CampaignId, Digest, GateIndex, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError, GateState,
-    ShrinkState,
+    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, CodeSharingStatus, FarmError,
+    GateState, ShrinkState,
 };
 use syncsim_runner::BuildDigest;
 
@@ -54,6 +54,13 @@ impl ShrinkOrder {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SharingState {
+    pub status: CodeSharingStatus,
+    /// The index of the first block that may still have a pass from shared code alone.
+    pub cursor: Option<u64>,
+}
+
 /// What changes as a campaign runs, and the parts of its specification that saving a record needs.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Campaign {
@@ -84,6 +91,8 @@ pub(crate) struct Campaign {
     /// What is left of its duration. `seeds` grows only while this is positive.
     #[serde(default, with = "since_version_5")]
     pub(super) remaining_millis: u64,
+    #[serde(default, with = "since_version_5")]
+    pub(super) sharing: SharingState,
 }
 
 impl Campaign {
@@ -121,6 +130,7 @@ impl Campaign {
             remaining_millis: spec
                 .duration
                 .map_or(0, |duration| duration.remaining_millis),
+            sharing: SharingState::default(),
         }
     }
 
@@ -135,7 +145,13 @@ impl Campaign {
 
     /// Returns whether the seed range is final, and each of its seeds has a verdict.
     fn is_decided(&self) -> bool {
-        self.overview.counts.pending_count == 0 && self.remaining_millis == 0
+        self.overview.counts.pending_count == 0
+            && self.remaining_millis == 0
+            && self.sharing.cursor.is_none()
+    }
+
+    pub(super) fn has_ended_code_sharing(&self) -> bool {
+        self.sharing.status.mismatch_seed.is_some()
     }
 
     pub(super) fn has_shrink_cursor(&self) -> bool {
@@ -279,6 +295,7 @@ impl Transaction<'_> {
     /// Writes the row back, and completes the campaign and its gates if nothing is pending.
     pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
         if !campaign.overview.state.has_ended() {
+            self.advance_sharing_cursor(&mut campaign)?;
             self.advance_shrink_cursor(&mut campaign)?;
         }
         if !campaign.overview.state.has_ended() && campaign.has_offered_all_shrinks() {

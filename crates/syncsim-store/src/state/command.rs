@@ -84,8 +84,8 @@ pub(crate) enum Operation {
     },
     /// Updates the judgements of a bounded number of seeds.
     ContinueGateScan,
-    /// Offers shrink tasks to the failures of a bounded number of blocks.
-    ContinueShrinkCursor,
+    /// Moves one campaign's shrink cursor and sharing cursor over a bounded number of blocks.
+    ContinueCursors,
     /// Each extension changes a constant number of rows.
     ExtendRanges(Vec<RangeExtension>),
     /// Has no effect if the campaign has changed since the leader read it.
@@ -114,7 +114,7 @@ impl Operation {
             | Self::ContinueHistoryScan
             | Self::AcceptCampaign { .. }
             | Self::ContinueGateScan
-            | Self::ContinueShrinkCursor => ProtocolVersion(5),
+            | Self::ContinueCursors => ProtocolVersion(5),
             Self::AddBuild { .. }
             | Self::SaveRecords(_)
             | Self::SubmitCampaign(_)
@@ -223,7 +223,7 @@ impl Transaction<'_> {
                 limits,
             } => self.add_later_gate(&team, campaign, *gate, &limits, Repetition::Resumed)?,
             Operation::ContinueGateScan => self.continue_gate_scan()?,
-            Operation::ContinueShrinkCursor => self.continue_shrink_cursor()?,
+            Operation::ContinueCursors => self.continue_cursors()?,
             Operation::ExtendRanges(extensions) => {
                 for extension in extensions {
                     self.extend_range(extension)?;

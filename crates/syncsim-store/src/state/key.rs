@@ -36,8 +36,8 @@ const DELETED_CAMPAIGNS: &[u8] = &[29];
 pub const GATED_CAMPAIGNS: &[u8] = &[32];
 /// The gates whose scan is unfinished.
 pub const GATE_SCANS: &[u8] = &[33];
-/// The campaigns whose shrink cursor may be behind their first pending seed.
-pub const LAGGING_SHRINK_CURSORS: &[u8] = &[34];
+/// The campaigns whose shrink cursor may be behind their first pending seed, or that have a sharing cursor.
+pub const LAGGING_CURSORS: &[u8] = &[34];
 /// For the first log index of each term, that term.
 pub const TERM_STARTS: &[u8] = &[40];
 /// The index of the last blank entry, and the log ID of the last command before it.

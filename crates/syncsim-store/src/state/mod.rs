@@ -7,6 +7,7 @@ mod block;
 pub(crate) mod build;
 pub(crate) mod campaign;
 pub(crate) mod checkpoint;
+mod code_sharing;
 pub(crate) mod command;
 mod conclusion;
 mod coverage;

@@ -11,8 +11,8 @@ use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_PAGE_SEED_COUNT;
 use syncsim_farm::message::{
-    CampaignPage, CampaignSpec, CampaignStatus, EvidenceMachines, FailureEntry, FailurePage, Page,
-    TeamQueue, VerdictEntry, VerdictPage,
+    CampaignPage, CampaignSpec, CampaignStatus, CodeSharing, EvidenceMachines, FailureEntry,
+    FailurePage, Page, TeamQueue, VerdictEntry, VerdictPage,
 };
 use syncsim_farm::record::ResultRecord;
 use syncsim_farm::verdict::Verdict;
@@ -71,6 +71,7 @@ impl Rows {
             coverage: self.get_coverage(id)?,
             scheduling: None,
             has_provenance: campaign.has_provenance,
+            code_sharing: campaign.sharing.status,
             gates,
         })
     }
@@ -293,12 +294,16 @@ impl Rows {
         campaign: &Campaign,
     ) -> Result<SchedulerEvent, StoreError> {
         let build: Build = self.get_required(&key::encode_build(campaign.build))?;
+        let mut spec = self.get_current_spec(campaign)?;
+        if campaign.has_ended_code_sharing() {
+            spec.code_sharing = CodeSharing::Never;
+        }
         Ok(SchedulerEvent::CampaignAdded {
             campaign: campaign.get_id(),
             definition: Box::new(CampaignDefinition {
                 last_team_campaign: None,
                 team: campaign.overview.team.clone(),
-                spec: self.get_current_spec(campaign)?,
+                spec,
                 manifest: build.manifest,
             }),
         })

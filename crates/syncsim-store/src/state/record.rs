@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
 use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
-use syncsim_farm::message::{CampaignCounts, CampaignState};
+use syncsim_farm::message::CampaignState;
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, TaskKind};
 use syncsim_farm::verdict::Verdict;
 
@@ -17,7 +17,7 @@ use super::group::Membership;
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::seed::SeedState;
-use super::slot::{ResultCoverage, Slot};
+use super::slot::{ExecutionPath, ResultCoverage, Slot};
 use super::transaction::Transaction;
 use crate::error::StoreError;
 use crate::scheduler::{PendingShrink, SchedulerEvent};
@@ -25,7 +25,7 @@ use crate::settings::Defect;
 
 #[derive(Clone, Copy)]
 enum Record<'a> {
-    Result(&'a ResultRecord, ResultCoverage),
+    Result(&'a ResultRecord, ResultCoverage, ExecutionPath),
     Attempt(&'a AttemptRecord),
     Shrink(&'a ShrinkRecord),
 }
@@ -34,6 +34,8 @@ enum Record<'a> {
 pub(super) struct Contribution {
     verdict: Option<Verdict>,
     is_verified: bool,
+    is_shared_pass: bool,
+    is_audited: bool,
     membership: Option<Membership>,
     pending_shrink: Option<PendingShrink>,
     has_shrink_task: bool,
@@ -44,8 +46,13 @@ pub(super) struct Contribution {
 impl Contribution {
     pub fn new(state: &SeedState, execution_count: u8) -> Self {
         let verdict = state.slot.verdict;
+        let has_only_shared_results = state.slot.has_only_shared_results();
         Self {
             verdict,
+            is_shared_pass: verdict == Some(Verdict::Pass) && has_only_shared_results,
+            is_audited: matches!(verdict, Some(Verdict::Pass | Verdict::Fail(_)))
+                && state.slot.shared_bits != 0
+                && !has_only_shared_results,
             is_verified: verdict.is_some() && state.slot.count_used_results(execution_count) >= 2,
             membership: Membership::from_detail(&state.detail),
             pending_shrink: state.detail.get_pending_shrink(),
@@ -61,7 +68,9 @@ impl Contribution {
         membership.is_some_and(|membership| membership.step_count.is_some())
     }
 
-    fn add_to_counts(&self, counts: &mut CampaignCounts, sign: i64) {
+    fn add_to_counts(&self, campaign: &mut Campaign, sign: i64) {
+        let counts = &mut campaign.overview.counts;
+        let sharing = &mut campaign.sharing.status;
         let verdict_count = match self.verdict {
             None => &mut counts.pending_count,
             Some(Verdict::Pass) => &mut counts.pass_count,
@@ -71,6 +80,8 @@ impl Contribution {
         for (count, applies) in [
             (verdict_count, true),
             (&mut counts.verified_count, self.is_verified),
+            (&mut sharing.shared_pass_count, self.is_shared_pass),
+            (&mut sharing.audited_count, self.is_audited),
             (&mut counts.shrunk_count, self.is_shrunk()),
             (
                 &mut counts.pending_shrink_count,
@@ -160,10 +171,15 @@ impl Transaction<'_> {
             true => ResultCoverage::Missing,
             false => ResultCoverage::Attributed,
         };
+        let path = if batch.has_shared_code {
+            ExecutionPath::Shared
+        } else {
+            ExecutionPath::Separate
+        };
         let results = batch
             .results
             .iter()
-            .map(|result| (result.seed, Record::Result(result, coverage)));
+            .map(|result| (result.seed, Record::Result(result, coverage, path)));
         let attempts = batch
             .attempts
             .iter()
@@ -194,17 +210,30 @@ impl Transaction<'_> {
         let block_index = get_block_index(records[0].0);
         let mut block = self.rows.get_block(campaign, block_index)?;
         // All retained results of a seed are equal or marked, so only a first result needs to be
-        // compared with another campaign's, and with only one.
-        let first_seeds = (records.iter().map(|&(seed, _)| seed))
-            .filter(|&seed| block.get_slot(seed).first_result.is_none());
+        // compared with another campaign's, and with only one. Results from shared code are exempt
+        // until their campaign has executed them again, so the first from separate contexts is compared too.
+        let is_first = |&&(seed, record): &&(Seed, Record<'_>)| {
+            let slot = block.get_slot(seed);
+            let is_separate = matches!(record, Record::Result(_, _, ExecutionPath::Separate));
+            slot.first_result.is_none() || (is_separate && slot.has_only_shared_results())
+        };
+        let first_seeds = records.iter().filter(is_first).map(|&(seed, _)| seed);
         let other_slots = self.find_other_slots(campaign, block_index, first_seeds.collect())?;
         let mut has_new_record = false;
         for &(seed, record) in records {
             let mut state =
                 (self.rows).load_seed(campaign.get_id(), seed, block.get_slot(seed).clone())?;
             let before = Contribution::new(&state, campaign.execution_count);
-            let counts = &mut campaign.overview.counts;
-            if !self.add_record(&mut state, counts, record, machine, other_slots.get(&seed))? {
+            let revision = campaign.overview.revision;
+            if !self.add_record(
+                &mut state,
+                campaign,
+                record,
+                machine,
+                other_slots.get(&seed),
+            )? {
+                // A refuted result is not saved, but may have ended the campaign's code sharing.
+                has_new_record |= campaign.overview.revision != revision;
                 continue;
             }
             has_new_record = true;
@@ -224,13 +253,13 @@ impl Transaction<'_> {
     fn add_record(
         &mut self,
         state: &mut SeedState,
-        counts: &mut CampaignCounts,
+        campaign: &mut Campaign,
         record: Record<'_>,
         machine: MachineId,
-        other_slot: Option<&(CampaignId, Slot)>,
+        mut other_slot: Option<&(CampaignId, Slot)>,
     ) -> Result<bool, StoreError> {
-        let (result, coverage) = match record {
-            Record::Result(result, coverage) => (result, coverage),
+        let (result, mut coverage, path) = match record {
+            Record::Result(result, coverage, path) => (result, coverage, path),
             Record::Shrink(shrink) => return Ok(state.add_shrink(shrink, machine)),
             Record::Attempt(attempt)
                 if self.rows.keeps_provenance() && state.is_stale_attempt(attempt) =>
@@ -239,7 +268,7 @@ impl Transaction<'_> {
             }
             Record::Attempt(attempt) => {
                 let is_counted = state.add_attempt(attempt, machine);
-                counts.attempt_count += u64::from(is_counted);
+                campaign.overview.counts.attempt_count += u64::from(is_counted);
                 if self.rows.has_version_4() && state.slot.verdict.is_none() {
                     state.detail.attempt_count_at_result.get_or_insert(0);
                 }
@@ -248,13 +277,23 @@ impl Transaction<'_> {
         };
         let is_resend = state.slot.execution_ids.contains(&result.execution_id)
             && !self.settings.has_defect(Defect::DoubleCounting);
-        if is_resend || !state.add_result(result, machine, coverage) {
+        if is_resend
+            || !self.resolve_path_mismatch(
+                campaign,
+                state,
+                (result, path),
+                &mut coverage,
+                &mut other_slot,
+            )?
+            || !state.add_result(result, machine, coverage, path)
+        {
             return Ok(false);
         }
+        state.slot.distrusts_shared_results |= campaign.has_ended_code_sharing();
         if self.rows.has_version_4() && state.slot.verdict.is_none() {
             state.detail.attempt_count_at_result = Some(state.detail.attempts.len());
         }
-        counts.result_count += 1;
+        campaign.overview.counts.result_count += 1;
         self.result_count += 1;
         if let Some((other_id, slot)) = other_slot
             && (slot.verdict == Some(Verdict::NONDETERMINISM)
@@ -287,6 +326,11 @@ impl Transaction<'_> {
         if before.verdict.is_some() && before.verdict != state.slot.verdict {
             self.rows
                 .add_revision(campaign, seed, before.verdict, None)?;
+            if state.slot.verdict.is_none() {
+                // A result from separate contexts has replaced those from shared code.
+                campaign.decided_at_unix_millis = None;
+                self.reopen_campaign(campaign)?;
+            }
         }
         self.store_seed(campaign, state, had_detail, before)
     }
@@ -318,8 +362,8 @@ impl Transaction<'_> {
         }
 
         let after = Contribution::new(state, campaign.execution_count);
-        before.add_to_counts(&mut campaign.overview.counts, -1);
-        after.add_to_counts(&mut campaign.overview.counts, 1);
+        before.add_to_counts(campaign, -1);
+        after.add_to_counts(campaign, 1);
         if before.membership != after.membership {
             for (membership, difference) in [(&before.membership, -1), (&after.membership, 1)] {
                 if let Some(membership) = membership {
@@ -380,7 +424,7 @@ impl Transaction<'_> {
     }
 
     /// Visits the blocks that other retained campaigns have for the same input and seeds.
-    fn scan_other_blocks(
+    pub(super) fn scan_other_blocks(
         &self,
         campaign: &Campaign,
         block_index: u64,
@@ -413,9 +457,16 @@ impl Transaction<'_> {
             return Ok(slots);
         }
         self.scan_other_blocks(campaign, block_index, |id, block| {
-            for seed in seeds.extract_if(.., |&seed| block.get_slot(seed).first_result.is_some()) {
-                slots.insert(seed, (id, block.get_slot(seed).clone()));
-            }
+            seeds.retain(|&seed| {
+                let slot = block.get_slot(seed);
+                if slot.first_result.is_some() {
+                    slots.insert(seed, (id, slot.clone()));
+                }
+                // A later campaign may have a result from separate contexts.
+                slot.first_result.is_none()
+                    || (slot.has_only_shared_results()
+                        && slot.verdict != Some(Verdict::NONDETERMINISM))
+            });
             match seeds.is_empty() {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),

@@ -7,7 +7,7 @@ use syncsim_farm::document::Document;
 use syncsim_farm::encoding::{since_version_3, since_version_4, since_version_5};
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
-use syncsim_farm::message::ShrinkState;
+use syncsim_farm::message::{CodeSharing, ShrinkState};
 use syncsim_farm::record::{
     AttemptRecord, ResultRecord, ShrinkRecord, ShrinkResult, TaskKind, find_hang_attempt,
 };
@@ -17,7 +17,7 @@ use syncsim_farm::verdict::{
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;
-use super::slot::{FirstResult, Origin, ResultCoverage, Slot, UNKNOWN_MACHINE};
+use super::slot::{ExecutionPath, FirstResult, Origin, ResultCoverage, Slot, UNKNOWN_MACHINE};
 use crate::error::StoreError;
 use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
 
@@ -293,6 +293,7 @@ impl SeedState {
         record: &ResultRecord,
         machine: MachineId,
         coverage: ResultCoverage,
+        path: ExecutionPath,
     ) -> bool {
         let fingerprint = Fingerprint::from(record);
         let first_result = self.slot.first_result.as_ref();
@@ -318,9 +319,17 @@ impl SeedState {
             }
         }
         let is_distinct = usize::from(record_index) == stored_count;
-        let is_needed = is_distinct || self.slot.execution_ids.len() < MAX_EXECUTION_ID_COUNT;
+        let is_audit = path == ExecutionPath::Separate && self.slot.has_only_shared_results();
+        if is_audit && let Some(stored) = self.detail.results.get_mut(usize::from(record_index)) {
+            // The fingerprint omits a failure's texts, and `replay` shows those of separate contexts.
+            *stored = record.clone();
+        }
+        let result_count = self.slot.execution_ids.len();
+        let is_needed = is_distinct || is_audit || result_count < MAX_EXECUTION_ID_COUNT;
         if is_needed {
-            (self.slot).set_coverage(self.slot.execution_ids.len(), coverage);
+            self.slot.shared_bits |=
+                u32::from(path == ExecutionPath::Shared).unbounded_shl(result_count as u32);
+            self.slot.set_coverage(result_count, coverage);
             self.slot.execution_ids.push(record.execution_id);
             self.slot.origins.push(Origin {
                 machine,
@@ -416,6 +425,15 @@ impl SeedState {
         first.cycle().take(count.min(2)).collect()
     }
 
+    /// Returns whether the results all shared code, and are no verdict without one from separate contexts.
+    fn lacks_separate_result(&self) -> bool {
+        let first = self.slot.first_result.as_ref();
+        self.slot.has_only_shared_results()
+            && (self.slot.distrusts_shared_results
+                || CodeSharing::is_audited(self.seed)
+                || first.is_some_and(|first| first.fingerprint.outcome != Verdict::Pass))
+    }
+
     pub fn update_verdict(&mut self, execution_count: u8) {
         let distinct: Vec<Fingerprint> = self.detail.results.iter().map(Into::into).collect();
         let attempts = self.detail.count_attempts(TaskKind::Execute);
@@ -423,6 +441,7 @@ impl SeedState {
             results: &self.list_own_fingerprints(),
             other_results: &distinct,
             has_known_mismatch: self.detail.has_shrink_mismatch(),
+            lacks_separate_result: self.lacks_separate_result(),
             ..attempts.create_evidence()
         };
         let verdict = decide_verdict(self.slot.count_required_passes(execution_count), evidence);
@@ -466,7 +485,9 @@ impl SeedState {
             missing_result_count: count_missing_results(
                 self.slot.count_required_passes(execution_count),
                 &self.list_own_fingerprints(),
-            ),
+            )
+            .max(1),
+            needs_separate_contexts: self.lacks_separate_result(),
             result_machine: origin.map(|(machine, _)| machine),
             has_coverage: self.slot.has_coverage(),
             attempts: self.detail.count_attempts(TaskKind::Execute),

@@ -19,9 +19,14 @@ use crate::error::StoreError;
 const MAX_BLOCK_COUNT: usize = if cfg!(test) { 1 } else { 16 };
 
 impl Rows {
-    pub fn has_lagging_shrink_cursor(&self) -> Result<bool, StoreError> {
-        let first = self.get_first::<CampaignId>(key::LAGGING_SHRINK_CURSORS)?;
+    pub fn has_lagging_cursor(&self) -> Result<bool, StoreError> {
+        let first = self.get_first::<CampaignId>(key::LAGGING_CURSORS)?;
         Ok(first.is_some())
+    }
+
+    /// Makes the leader save the campaign again, which moves its cursors.
+    pub(super) fn add_lagging_cursor(&mut self, id: CampaignId) {
+        self.put(key::append_number(key::LAGGING_CURSORS.to_vec(), id.0), &id);
     }
 }
 
@@ -69,15 +74,14 @@ impl Transaction<'_> {
             }
         }
         if campaign.has_shrink_cursor() {
-            let key = key::append_number(key::LAGGING_SHRINK_CURSORS.to_vec(), id.0);
-            self.rows.put(key, &id);
+            self.rows.add_lagging_cursor(id);
         }
         Ok(())
     }
 
-    /// Moves the first cursor that a command has left behind the first pending seed, if there is any.
-    pub(super) fn continue_shrink_cursor(&mut self) -> Result<(), StoreError> {
-        let Some((key, id)) = self.rows.get_first(key::LAGGING_SHRINK_CURSORS)? else {
+    /// Moves the cursors of the first campaign that a command has left unfinished, if there is any.
+    pub(super) fn continue_cursors(&mut self) -> Result<(), StoreError> {
+        let Some((key, id)) = self.rows.get_first(key::LAGGING_CURSORS)? else {
             return Ok(());
         };
         self.rows.remove(key);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::trace::Checkpoints;
-use syncsim_farm::encoding::{since_version_3, since_version_4};
+use syncsim_farm::encoding::{since_version_3, since_version_4, since_version_5};
 use syncsim_farm::id::{ExecutionId, MachineId};
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 
@@ -31,6 +31,19 @@ pub(super) struct Slot {
     /// bit `ATTRIBUTED_BIT_OFFSET + N` means [`ResultCoverage::Attributed`].
     #[serde(default, with = "since_version_4")]
     pub coverage_bits: u64,
+    /// Bit `N` means that the result at index `N` of `execution_ids` is from [`ExecutionPath::Shared`].
+    #[serde(default, with = "since_version_5")]
+    pub shared_bits: u32,
+    /// Whether even a pass needs a result from separate contexts, because an audit has failed.
+    #[serde(default, with = "since_version_5")]
+    pub distrusts_shared_results: bool,
+}
+
+/// Whether the nodes of an execution shared code, or had separate contexts as every other engine has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ExecutionPath {
+    Separate,
+    Shared,
 }
 
 /// Whether and where the campaign's coverage includes that of a result.
@@ -51,6 +64,19 @@ pub(super) struct Origin {
 }
 
 impl Slot {
+    /// Returns the path of the result at `index` of `execution_ids`.
+    pub fn get_path(&self, index: usize) -> ExecutionPath {
+        match self.shared_bits.unbounded_shr(index as u32) & 1 {
+            0 => ExecutionPath::Separate,
+            _ => ExecutionPath::Shared,
+        }
+    }
+
+    /// Returns false for a seed without results.
+    pub fn has_only_shared_results(&self) -> bool {
+        self.shared_bits != 0 && self.shared_bits.count_ones() as usize == self.execution_ids.len()
+    }
+
     /// Returns the coverage of the result at `index` of `execution_ids`.
     pub fn get_coverage(&self, index: usize) -> ResultCoverage {
         let is_set = |bit: usize| self.coverage_bits.unbounded_shr(bit as u32) & 1 == 1;

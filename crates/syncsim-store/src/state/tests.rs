@@ -196,7 +196,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         }),
         8 => prop::strategy::LazyJust::new(|| Operation::ContinueDiscard),
         1 => prop::strategy::LazyJust::new(|| Operation::CollectGarbage),
-        4 => prop::strategy::LazyJust::new(|| Operation::ContinueShrinkCursor),
+        4 => prop::strategy::LazyJust::new(|| Operation::ContinueCursors),
     ]
 }
 
@@ -247,8 +247,7 @@ fn check_campaign(rows: &Rows, id: CampaignId) {
     rows.list_revisions(&campaign, Seed(0)).unwrap();
     assert!(rows.get_manifest(campaign.build).unwrap().is_some());
     // A cursor moves by one block in each command here, so it may be behind the last verdict.
-    let is_cursor_lagging =
-        campaign.has_shrink_cursor() && rows.has_lagging_shrink_cursor().unwrap();
+    let is_cursor_lagging = campaign.has_shrink_cursor() && rows.has_lagging_cursor().unwrap();
     let status = rows.get_campaign_status(campaign).unwrap();
     let CampaignOverview { state, counts, .. } = status.overview;
     let count_seeds = |expected| {

@@ -58,6 +58,7 @@ fn create_request(worker: u64, seconds: i64, tasks: &[(CampaignId, TaskEvent)]) 
             timeout_count: 0,
             is_isolated: false,
             was_displaced: false,
+            allows_shared_code: false,
             memory_bytes: 0,
         },
         is_started: true,

@@ -205,6 +205,7 @@ pub fn create_spec(build: BuildDigest, first_seed: u64, seed_count: u64) -> Camp
         max_shrink_count: None,
         duration: None,
         shrink_timeout_millis: None,
+        code_sharing: Default::default(),
         priority: 0,
         labels: Default::default(),
         environment: Environment {

@@ -5,6 +5,7 @@ mod attempts;
 mod authorization;
 mod build_retention;
 mod builds;
+mod code_sharing;
 mod compatibility;
 mod conclusions;
 mod discard;

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use syncsim_executor::{Executor, ExecutorError, PlanSource};
+use syncsim_executor::{Executor, ExecutorError, PlanSource, gains_from_shared_code};
 use syncsim_farm::id::Digest;
+use syncsim_farm::message::CodeSharing;
 use syncsim_runner::hang::Hang;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
-use crate::backend::Job;
+use crate::backend::{Job, TaskOutcome};
 
 /// A location is known once second attempts have spent this long there. By default, one does.
 const CONFIRMATION_MILLIS: u64 = 20_000;
@@ -74,12 +75,22 @@ impl KnownHangs {
         executor: &mut Executor,
         job: &Job,
         source: PlanSource<'_>,
-    ) -> Result<Attempt, ExecutorError> {
+    ) -> Result<TaskOutcome, ExecutorError> {
         let is_retry = job.limits.handler_timeout_millis > job.spec.limits.handler_timeout_millis;
-        self.run_attempt(job.limits, is_retry, |limits| {
+        let mut shares_code = should_share_code(executor, job, source)?;
+        let attempt = self.run_attempt(job.limits, is_retry, |limits| {
             // The location of a first attempt with the whole timeout is not used.
             executor.locate_hangs(limits != job.spec.limits);
-            executor.execute(source, limits)
+            if !shares_code {
+                return executor.execute(source, limits);
+            }
+            let output = executor.execute_with_shared_code(source, limits)?;
+            shares_code = output.has_shared_code;
+            Ok(output.attempt)
+        })?;
+        Ok(match attempt {
+            Attempt::Completed(report) if shares_code => TaskOutcome::SharedExecution(report),
+            attempt => TaskOutcome::Attempt(attempt),
         })
     }
 
@@ -117,6 +128,21 @@ impl KnownHangs {
             return Ok(attempt);
         }
     }
+}
+
+fn should_share_code(
+    executor: &mut Executor,
+    job: &Job,
+    source: PlanSource<'_>,
+) -> Result<bool, ExecutorError> {
+    let PlanSource::Seed(scenario, seed) = source else {
+        return Ok(false);
+    };
+    Ok(match job.get_code_sharing(seed) {
+        CodeSharing::Never => false,
+        CodeSharing::ByPlan => gains_from_shared_code(&executor.generate_plan(scenario, seed)?),
+        CodeSharing::Always => true,
+    })
 }
 
 #[cfg(test)]

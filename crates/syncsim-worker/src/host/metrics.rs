@@ -33,7 +33,8 @@ impl WorkerMetrics {
     pub fn record_job(&self, output: &JobOutput) {
         for (_, outcome) in &output.outcomes {
             let counter = match outcome {
-                TaskOutcome::Attempt(Attempt::Completed(report)) => {
+                TaskOutcome::Attempt(Attempt::Completed(report))
+                | TaskOutcome::SharedExecution(report) => {
                     self.execution_cpu_seconds
                         .inc_by(report.cpu_micros as f64 / 1e6);
                     &self.executions

@@ -395,9 +395,7 @@ fn call_executor(
 ) -> Result<TaskOutcome, ExecutorError> {
     let result = match job.task {
         Task::Execute { .. } => {
-            return hangs
-                .execute_seed(&mut executor.lock_executor(), job, source)
-                .map(TaskOutcome::Attempt);
+            return hangs.execute_seed(&mut executor.lock_executor(), job, source);
         }
         Task::Shrink { .. } => shrink_host.run_shrink(executor, job, source)?,
         Task::Batch | Task::CheckFiles { .. } | Task::Judge { .. } => {

@@ -171,7 +171,8 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
     let is_execution = event.purpose.get_phase() == Phase::Execution;
     for (_, outcome) in &output.outcomes {
         let cost = match outcome {
-            TaskOutcome::Attempt(Attempt::Completed(report)) => ExecutionCost {
+            TaskOutcome::Attempt(Attempt::Completed(report))
+            | TaskOutcome::SharedExecution(report) => ExecutionCost {
                 cpu_micros: report.cpu_micros,
                 peak_memory_bytes: report.peak_memory_bytes,
                 has_result: true,
@@ -221,6 +222,7 @@ mod tests {
             timeout_count: 0,
             is_isolated: false,
             was_displaced: false,
+            allows_shared_code: false,
             memory_bytes: 0,
         };
         recorder.start_task(0, &lease, now);

@@ -44,7 +44,8 @@ pub(super) struct Outbox {
     machine_name: Option<String>,
     random: fastrand::Rng,
     /// First executions have batches of their own, so that the store knows which results have coverage.
-    open_batches: BTreeMap<(CampaignId, bool), SizedBatch>,
+    /// So have results from shared code.
+    open_batches: BTreeMap<(CampaignId, bool, bool), SizedBatch>,
     /// A sealed batch never changes, so that the store recognizes a resend as a whole.
     sealed_batches: VecDeque<SizedBatch>,
 }
@@ -98,20 +99,24 @@ impl Outbox {
         helper_machines.retain(|&machine| machine != self.machine);
         let helper_bytes = size_of_val(&helper_machines[..]);
         let execution_id = ExecutionId(self.random.u64(..));
+        let has_shared_code = matches!(outcome, TaskOutcome::SharedExecution(_));
         let key = (
             lease.campaign,
             lease.task == Task::Execute { is_first: true },
+            has_shared_code,
         );
         let open = self.open_batches.entry(key).or_insert_with(|| SizedBatch {
             batch: RecordBatch {
                 machine_name: self.machine_name.clone(),
+                has_shared_code,
                 ..RecordBatch::new(lease.campaign, self.machine)
             },
             size_bytes: 0,
         });
         let batch = &mut open.batch;
         let text_bytes = match outcome {
-            TaskOutcome::Attempt(Attempt::Completed(report)) => {
+            TaskOutcome::Attempt(Attempt::Completed(report))
+            | TaskOutcome::SharedExecution(report) => {
                 add_result(batch, lease, seed, execution_id, *report)
             }
             TaskOutcome::Attempt(Attempt::Failed(attempt)) => {

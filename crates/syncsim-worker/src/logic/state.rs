@@ -12,7 +12,6 @@ use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
     MemoryShortage, Payload, QueueOwner, Task, Timing, WorkerState,
 };
-use syncsim_runner::Attempt;
 use tokio::time::Instant;
 
 use super::WorkerOptions;
@@ -388,7 +387,7 @@ impl WorkerLogic {
                 }
             }
             let local = &mut self.leases[index];
-            if let TaskOutcome::Attempt(Attempt::Completed(report)) = &outcome {
+            if let Some(report) = outcome.get_report() {
                 self.memory
                     .record_peak(local.lease.campaign, report.peak_memory_bytes);
             }
@@ -536,6 +535,7 @@ impl WorkerLogic {
                 task: local.lease.task,
                 seeds: local.select_job_seeds(),
                 limits,
+                allows_shared_code: local.lease.allows_shared_code,
                 input: local.input.clone(),
                 gate_input: local.gate_input.clone(),
                 progress: local.job_progress.clone(),

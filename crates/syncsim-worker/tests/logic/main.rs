@@ -232,6 +232,7 @@ impl Leader {
             max_shrink_count: None,
             duration: None,
             shrink_timeout_millis: None,
+            code_sharing: Default::default(),
             priority: 0,
             labels: Default::default(),
             environment: environment.clone(),
@@ -315,6 +316,7 @@ fn create_lease(id: u64, first: u64, count: u64) -> Lease {
         timeout_count: 0,
         is_isolated: false,
         was_displaced: false,
+        allows_shared_code: false,
         memory_bytes: 0,
     }
 }

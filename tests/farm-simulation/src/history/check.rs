@@ -4,11 +4,12 @@
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{
-    CampaignState, CampaignStatus, FarmError, Request, Response, VerdictEntry,
+    CampaignState, CampaignStatus, CodeSharing, FarmError, Request, Response, VerdictEntry,
 };
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 
 use super::{ConfirmedCampaign, EventNumber, ObservedVerdict, Record, SentResult};
+use crate::code_sharing::is_leaking;
 use crate::engine::Behavior;
 
 /// The store ignores further equal results of one seed.
@@ -92,7 +93,11 @@ impl Record {
         {
             let confirmed = executions
                 .values()
-                .filter(|record| record.is_confirmed_before(sent_at));
+                .filter(|record| record.is_confirmed_before(sent_at))
+                // A mismatch with separate contexts removes them.
+                .filter(|record| {
+                    !record.has_shared_code || status.code_sharing.mismatch_seed.is_none()
+                });
             confirmed_count += confirmed.count().min(MAX_COUNTED_RESULT_COUNT) as u64;
             sent_count += executions.len() as u64;
         }
@@ -149,6 +154,17 @@ impl Record {
         other_ids.any(|other_id| compute_input_digest(other_id) == compute_input_digest(&id))
     }
 
+    /// Returns true if shared code may have given a result that differs from one of separate contexts.
+    fn has_refutable_result(&self, id: CampaignId, seed: Seed) -> bool {
+        let spec = &self.campaigns[&id].spec;
+        let may_differ = is_leaking(&spec.scenario)
+            || Behavior::for_seed(&spec.scenario, seed) == Behavior::Nondeterministic;
+        let is_shared = |&other_id: &CampaignId| {
+            (self.list_results(other_id, seed)).any(|result| result.has_shared_code)
+        };
+        may_differ && self.results.keys().any(is_shared)
+    }
+
     fn check_verdict(
         &self,
         sent_at: EventNumber,
@@ -157,6 +173,19 @@ impl Record {
     ) -> Result<(), String> {
         let campaign = &self.campaigns[&id];
         let behavior = Behavior::for_seed(&campaign.spec.scenario, entry.seed);
+        let is_separate = |result: &SentResult| !result.has_shared_code;
+        let has_separate_result = self.list_results(id, entry.seed).any(is_separate);
+        let needs_separate_result = match entry.verdict {
+            Some(Verdict::Pass) => CodeSharing::is_audited(entry.seed),
+            verdict => matches!(verdict, Some(Verdict::Fail(_))),
+        };
+        if needs_separate_result && !has_separate_result {
+            return Err("the verdict rests on shared code alone".into());
+        }
+        if self.has_refutable_result(id, entry.seed) {
+            // `code_sharing::check_export` checks the final verdict.
+            return Ok(());
+        }
         let expected = (behavior.get_outcome().as_ref())
             .map_or(Verdict::ATTEMPTS_EXHAUSTED, Verdict::from_outcome);
         let required_count = match expected {
@@ -167,7 +196,7 @@ impl Record {
         let results = || self.list_results(id, entry.seed);
         let is_listed = |fingerprint: Fingerprint| Some(fingerprint.trace_hash) == entry.trace_hash;
         let confirmed_count = results()
-            .filter(|record| record.is_confirmed_before(sent_at))
+            .filter(|record| record.is_confirmed_before(sent_at) && is_separate(record))
             .count();
         // A discard may leave one result, and the seed then needs two more.
         let deciding_count = match self.has_faulty_record(id, entry.seed) {
@@ -213,7 +242,14 @@ impl Record {
         entry: &VerdictEntry,
     ) -> Result<(), String> {
         let key = (id, entry.seed);
+        let has_shared_code =
+            (self.list_results(id, entry.seed)).any(|result| result.has_shared_code);
         match self.verdicts.get(&key) {
+            // A failed audit takes the verdict of a pass.
+            Some(earlier)
+                if has_shared_code
+                    && earlier.verdict == Verdict::Pass
+                    && revision > earlier.revision => {}
             Some(earlier)
                 if earlier.observed_at > sent_at || entry.verdict == Some(earlier.verdict) =>
             {

@@ -21,6 +21,7 @@ pub type EventNumber = u64;
 struct SentResult {
     fingerprint: Fingerprint,
     confirmed_at: Option<EventNumber>,
+    has_shared_code: bool,
 }
 
 struct ConfirmedCampaign {
@@ -135,6 +136,7 @@ impl History {
                         executions.entry(result.execution_id).or_insert(SentResult {
                             fingerprint: result.into(),
                             confirmed_at: None,
+                            has_shared_code: batch.has_shared_code,
                         });
                     }
                 }

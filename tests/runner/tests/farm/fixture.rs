@@ -89,6 +89,7 @@ impl TestFarm {
             max_shrink_count: None,
             duration: None,
             shrink_timeout_millis: None,
+            code_sharing: Default::default(),
             priority: 0,
             labels: Default::default(),
             environment: (&description).into(),

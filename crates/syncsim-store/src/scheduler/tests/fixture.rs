@@ -83,6 +83,7 @@ impl Fixture {
             max_shrink_count: None,
             duration: None,
             shrink_timeout_millis: None,
+            code_sharing: Default::default(),
             priority: 0,
             labels: Default::default(),
             environment: Environment {
@@ -136,6 +137,7 @@ impl Fixture {
             seed: Seed(index),
             progress: SeedProgress {
                 missing_result_count: 1,
+                needs_separate_contexts: false,
                 result_machine: None,
                 has_coverage: false,
                 attempts: AttemptCounts::default(),
@@ -349,6 +351,7 @@ impl Fixture {
                 let attempt_count = self.saved_attempts.get(&key).map_or(0, BTreeSet::len) as u8;
                 let progress = SeedProgress {
                     missing_result_count: 2 - machines.len() as u8,
+                    needs_separate_contexts: false,
                     result_machine: machines.first().copied(),
                     has_coverage: self.coverage_counts.contains_key(&key),
                     attempts: AttemptCounts {

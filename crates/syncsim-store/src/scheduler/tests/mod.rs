@@ -1,3 +1,4 @@
+mod code_sharing;
 mod confinement;
 mod faults;
 pub(super) mod fixture;

@@ -261,6 +261,7 @@ fn seed_that_timed_out_is_leased_alone_with_a_doubled_limit() {
     let progress = SeedProgress {
         has_coverage: true,
         missing_result_count: 2,
+        needs_separate_contexts: false,
         result_machine: None::<MachineId>,
         attempts: AttemptCounts {
             total_count: 1,

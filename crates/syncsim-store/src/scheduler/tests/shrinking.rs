@@ -147,6 +147,7 @@ fn straggler_is_hedged_on_a_worker_that_shrinks() {
         seed: Seed(0),
         progress: SeedProgress {
             missing_result_count: 1,
+            needs_separate_contexts: false,
             result_machine: Some(create_worker(3).machine),
             ..SeedProgress::default()
         },

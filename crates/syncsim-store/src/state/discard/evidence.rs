@@ -31,6 +31,7 @@ impl SeedState {
             seed: self.seed,
             slot: Slot {
                 has_detail: self.slot.has_detail,
+                distrusts_shared_results: self.slot.distrusts_shared_results,
                 ..Slot::default()
             },
             detail: SeedDetail::default(),
@@ -133,7 +134,8 @@ impl SeedState {
             if machines.contains(&origin.machine) {
                 discarded.push(record);
             } else {
-                remaining.add_result(&record, origin.machine, self.slot.get_coverage(index));
+                let coverage = self.slot.get_coverage(index);
+                remaining.add_result(&record, origin.machine, coverage, self.slot.get_path(index));
             }
         }
         let origins = self.list_origins().into_iter();

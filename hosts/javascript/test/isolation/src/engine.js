@@ -4,7 +4,7 @@ import { checkAsyncSignals, enterBackendStore } from "./async-hooks.js";
 import { checkFirstUseSignals, startHttpServer } from "./first-use.js";
 import { markReachableObjects } from "./reachable-objects.js";
 import { writeRandomly } from "./random-writes.js";
-import { describeReflection, describeWrappedBuiltin } from "./reflection.js";
+import { describeReflection } from "./reflection.js";
 import { IRREVERSIBLE_SIGNALS, REVERSIBLE_SIGNALS } from "./signals.js";
 
 const TURN_MILLIS = 1000;
@@ -63,8 +63,6 @@ export default {
       runInTurn(() => checkAsyncSignals(node));
     } else if (signal === "reflection") {
       runInTurn(() => describeReflection().forEach((line) => console.log(JSON.stringify(line))));
-    } else if (signal === "visible_sharing") {
-      throw new Error(describeWrappedBuiltin());
     } else if (signal === "random_writes") {
       runInTurn(() => checkRandomWrites(0));
     } else {

@@ -51,8 +51,3 @@ export function describeReflection() {
     ...Reflect.ownKeys(globalThis).map(describeGlobal),
   ];
 }
-
-/** A shared context wraps this function, which its text shows. */
-export function describeWrappedBuiltin() {
-  return String(Object.defineProperty);
-}

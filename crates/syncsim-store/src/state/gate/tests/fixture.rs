@@ -313,8 +313,8 @@ impl Fixture {
             let mut tasks = self.work.tasks.keys().copied();
             if self.rows.has_gate_scan().unwrap() {
                 self.apply_operation(Operation::ContinueGateScan);
-            } else if self.rows.has_lagging_shrink_cursor().unwrap() {
-                self.apply_operation(Operation::ContinueShrinkCursor);
+            } else if self.rows.has_lagging_cursor().unwrap() {
+                self.apply_operation(Operation::ContinueCursors);
             } else if let Some(task) = tasks.find(|&(kind, seed)| is_selected(kind, seed)) {
                 let batch = self.run_task(task, machine, Vec::new());
                 self.save_batch(batch);

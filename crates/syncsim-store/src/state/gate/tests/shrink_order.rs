@@ -32,7 +32,7 @@ proptest! {
                 fixture.start_discard(MachineId(machine));
                 fixture.finish_discards();
             } else if tasks.is_empty() {
-                fixture.apply_operation(Operation::ContinueShrinkCursor);
+                fixture.apply_operation(Operation::ContinueCursors);
             } else {
                 let batch = fixture.run_task(*task.get(&tasks), MachineId(machine), Vec::new());
                 fixture.save_batch(batch);
