@@ -41,7 +41,12 @@ impl Engine for ReferenceEngine {
             fault_points: fault_point::ALL.map(String::from).into(),
             survived_faults: (FaultKind::KNOWN.iter().copied())
                 .filter(|&kind| {
-                    ![FaultKind::DelayedWriteLoss, FaultKind::Background].contains(&kind)
+                    ![
+                        FaultKind::DelayedWriteLoss,
+                        FaultKind::Background,
+                        FaultKind::ThreadPause,
+                    ]
+                    .contains(&kind)
                 })
                 .filter(|&kind| kind != FaultKind::Subscription || self.defects.has_subscriptions)
                 .filter(|&kind| {

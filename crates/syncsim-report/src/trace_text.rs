@@ -135,6 +135,18 @@ impl EventText<'_> {
             }
             TraceEvent::UnsyncedWritesDropped => formatter.write_str("unsynced writes dropped"),
             TraceEvent::Exited => formatter.write_str("exited"),
+            TraceEvent::ThreadPaused {
+                thread_id,
+                call_name,
+                is_before,
+                duration,
+            } => {
+                let position = if *is_before { "before" } else { "after" };
+                write!(
+                    formatter,
+                    "thread {thread_id} is paused for {duration} {position} `{call_name}`"
+                )
+            }
             TraceEvent::AppStateChanged {
                 is_background: true,
                 remaining_time,

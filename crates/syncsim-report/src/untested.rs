@@ -273,7 +273,13 @@ fn list_faults(scenario: &Scenario, engine: &EngineDescription, coverage: &Cover
             NEVER_FIRED
         }
     };
+    // No contract has to declare pauses. An engine without them has no threads that could race.
+    let has_threads = engine
+        .contract
+        .survived_faults
+        .contains(&FaultKind::ThreadPause);
     (FaultKind::KNOWN.iter())
+        .filter(|&&kind| kind != FaultKind::ThreadPause || has_threads)
         .map(|&kind| (kind.to_string(), get_reason(kind)))
         .filter(|(name, _)| !is_counted(&coverage.fault_counts, name))
         .collect()

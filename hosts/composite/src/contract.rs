@@ -44,6 +44,7 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::Upgrade
         | FaultKind::ServiceCrash
         | FaultKind::DelayedWriteLoss
+        | FaultKind::ThreadPause
         | FaultKind::StorageError => false,
     }
 }
@@ -92,6 +93,19 @@ pub fn combine_contracts<'a>(
             .filter(|&&fault| is_client_fault(fault));
         service_contract.survived_faults.extend(client_faults);
         contract.weaken_system_promises(&service_contract);
+    }
+    // A pause has no effect on a part without threads, so one part with them suffices.
+    let mut parts = version
+        .services
+        .iter()
+        .map(|service| service.1)
+        .chain([version.client]);
+    if parts.any(|part| {
+        get_contract(part)
+            .survived_faults
+            .contains(&FaultKind::ThreadPause)
+    }) {
+        contract.survived_faults.insert(FaultKind::ThreadPause);
     }
     let names = version.services.iter().map(|service| &service.0);
     contract.services = names.map(Service::new).collect();

@@ -57,7 +57,8 @@ export type FaultKind =
   | "delayed_write_loss"
   | "background"
   | "subscription"
-  | "bandwidth_limit";
+  | "bandwidth_limit"
+  | "thread_pause";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use syncsim::runner::RunnerError;
-use syncsim_core::contract::Contract;
+use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::engine::EngineOptions;
 use syncsim_stdio::{get_model_name, parse_contract};
 
@@ -41,7 +41,7 @@ impl ProcessPart {
         }
         manifest.options.extend(options.clone());
         let project_directory = directory.join(format!("{ROOT_DIRECTORY}{PROJECT_DIRECTORY}"));
-        let contract = parse_contract(
+        let mut contract = parse_contract(
             manifest.model,
             manifest.contract.clone(),
             &project_directory,
@@ -52,6 +52,8 @@ impl ProcessPart {
                 manifest.name
             ))
         })?;
+        // Linux may delay any thread, so no program can decline this fault.
+        contract.survived_faults.insert(FaultKind::ThreadPause);
         Ok(Self {
             manifest,
             contract,

@@ -33,6 +33,8 @@ mod react_native;
 mod schemas;
 mod stdio_calls;
 mod storage_faults;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod thread_pauses;
 mod typescript;
 mod typescript_browser_defects;
 mod typescript_code_sharing;

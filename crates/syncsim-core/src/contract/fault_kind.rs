@@ -98,6 +98,8 @@ define_fault_kinds! {
         Subscription,
         /// A client's link has a limited bandwidth in each direction, also after the barrier.
         BandwidthLimit,
+        /// One thread of a program is paused at a system call. The process host declares it for its engines.
+        ThreadPause,
     }
 }
 

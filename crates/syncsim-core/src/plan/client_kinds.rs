@@ -82,6 +82,7 @@ impl Step {
             Action::Background(_) | Action::LaunchInBackground(_) => FaultKind::Background,
             Action::Subscribe(_) => FaultKind::Subscription,
             Action::LimitBandwidth(_) => FaultKind::BandwidthLimit,
+            Action::PauseThread(_) => FaultKind::ThreadPause,
         })
     }
 

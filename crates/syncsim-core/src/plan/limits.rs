@@ -27,6 +27,8 @@ pub const MAX_PREFIX_COUNT: usize = 16;
 pub const MAX_PREFIX_BYTES: usize = 32;
 /// The limit of the bandwidth of a link.
 pub const MAX_BITS_PER_SECOND: u32 = 1_000_000_000;
+/// The limit of the pause of a thread.
+pub const MAX_THREAD_PAUSE: VirtualDuration = VirtualDuration::from_secs(60);
 /// The limit of a plan's `event_limit`.
 pub const MAX_EVENT_LIMIT: u64 = 1_000_000_000_000;
 
@@ -50,6 +52,8 @@ pub enum LimitError {
     PrefixSize(usize),
     #[error("bits_per_second {0} is not between 1 and {MAX_BITS_PER_SECOND}")]
     Bandwidth(u32),
+    #[error("the duration {0} of a thread's pause is above {MAX_THREAD_PAUSE}")]
+    ThreadPause(VirtualDuration),
 }
 
 pub(super) fn check_duration(

@@ -149,3 +149,32 @@ pub struct StorageCondition {
     /// Whether only one call fails.
     pub is_transient: bool,
 }
+
+/// A group of system calls. A pause counts only those of one group, so the many calls of a
+/// language's runtime neither hide a rare one nor change its index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SystemCallKind {
+    /// Reads, writes and syncs of the device's files, and changes of its directories.
+    Disk,
+    /// Calls on sockets.
+    Socket,
+    /// Writes to stdout and stderr.
+    Output,
+    /// Futexes, pipes and event counters, with which threads wake each other.
+    Synchronization,
+    /// Reads of a clock.
+    Clock,
+    /// All other calls, such as polls, sleeps and mappings.
+    Other,
+}
+
+/// The beginning or the end of a system call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SystemCallPoint {
+    /// The group of the call.
+    pub kind: SystemCallKind,
+    /// Whether the call has had no effect yet. Otherwise it is about to return.
+    pub is_before: bool,
+}

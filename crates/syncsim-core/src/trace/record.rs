@@ -202,6 +202,13 @@ pub enum TraceEvent<'a> {
         notebook: NotebookId,
         prefixes: Option<Cow<'a, [String]>>,
     },
+    /// A thread does not run for `duration`, from the beginning or the end of a system call on.
+    ThreadPaused {
+        thread_id: u32,
+        call_name: Cow<'a, str>,
+        is_before: bool,
+        duration: VirtualDuration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use super::network::{Conditions, ProxyFault, ProxyRule};
+use super::thread_pauses::ThreadPauses;
 use crate::contract::NodeContracts;
 use crate::distribution::{Distribution, Sampler};
 use crate::id::{ClientId, StepId};
@@ -17,6 +18,7 @@ pub(crate) struct AmbientFaults {
     pub(crate) conditions: Conditions,
     /// The oldest first.
     pub(super) proxy_rules: Vec<ProxyRule>,
+    pub(crate) thread_pauses: ThreadPauses,
     sync_latency: Option<Sampler<VirtualDuration>>,
     fault_points: BTreeMap<String, Probability>,
 }
@@ -26,6 +28,7 @@ impl AmbientFaults {
         Self {
             conditions: Conditions::new(contracts),
             proxy_rules: Vec::new(),
+            thread_pauses: ThreadPauses::default(),
             sync_latency: None,
             fault_points: BTreeMap::new(),
         }

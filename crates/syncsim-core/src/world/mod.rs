@@ -12,6 +12,7 @@ pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod scheduler;
 pub(crate) mod storage;
+mod thread_pauses;
 mod tracer;
 
 use self::faults::AmbientFaults;

@@ -10,7 +10,7 @@ use syncsim_core::distribution::Distribution::{Constant, LogNormal, LogUniform, 
 use syncsim_core::distribution::Exponent;
 use syncsim_core::plan::{
     MAX_BITS_PER_SECOND, MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION,
-    MAX_DURATION, MAX_EDIT_BYTES, MAX_MESSAGE_DELAY,
+    MAX_DURATION, MAX_EDIT_BYTES, MAX_MESSAGE_DELAY, MAX_THREAD_PAUSE,
 };
 use syncsim_core::random::Probability;
 use syncsim_core::time::{ClockOffset, VirtualDuration};
@@ -274,6 +274,9 @@ define_section! {
         background_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
         background_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
         background_time_limit: Period = Distribution::LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(30)) => ZERO..=MAX_DURATION,
+        /// `None` means 4 times `crashes.client_crash_count`.
+        thread_pause_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
+        thread_pause_duration: Period = LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(3)) => ZERO..=MAX_THREAD_PAUSE,
     }
 }
 

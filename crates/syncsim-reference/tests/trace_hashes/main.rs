@@ -141,7 +141,11 @@ fn committed_plans_fire_every_fault_kind() {
         let result = execute_with_option(&plan, "transport", "unordered");
         fired_faults.extend(result.coverage.fault_counts.into_keys());
     }
-    for fault in FaultKind::KNOWN {
+    // Only the process host has threads. Its tests replay plans with pauses.
+    for fault in FaultKind::KNOWN
+        .iter()
+        .filter(|&&fault| fault != FaultKind::ThreadPause)
+    {
         assert!(
             fired_faults.contains(&fault.to_string()),
             "no plan fires {fault}"

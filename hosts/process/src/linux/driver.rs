@@ -72,9 +72,36 @@ pub struct DriverOutput {
     incomplete_line: Vec<u8>,
     result: Option<Box<RawValue>>,
     error: Option<EngineError>,
+    /// The request whose result has not been taken.
+    open_request: Option<RequestKind>,
+}
+
+#[derive(Clone, Copy)]
+enum RequestKind {
+    Read,
+    Edit,
 }
 
 impl DriverOutput {
+    /// Call it before the driver gets a request.
+    pub fn expect_result(&mut self, is_read: bool) {
+        self.open_request = Some(if is_read {
+            RequestKind::Read
+        } else {
+            RequestKind::Edit
+        });
+    }
+
+    /// Returns true from a request until the driver has applied its edit, or until the end of the handler that
+    /// answers its read, which an edit may follow at once.
+    pub fn is_serving_request(&self) -> bool {
+        match self.open_request {
+            None => false,
+            Some(RequestKind::Read) => true,
+            Some(RequestKind::Edit) => self.result.is_none(),
+        }
+    }
+
     /// Applies each complete line at once, so that a report keeps its order among the handler's other effects.
     pub fn append_bytes(&mut self, context: &mut Context<'_>, bytes: &[u8]) {
         for part in bytes.split_inclusive(|&byte| byte == b'\n') {
@@ -91,6 +118,7 @@ impl DriverOutput {
     /// Returns the first error, or else the result, of the lines since the previous call.
     pub fn take_result(&mut self) -> EngineResult<Option<Box<RawValue>>> {
         let result = self.result.take();
+        self.open_request.take_if(|_| result.is_some());
         self.error.take().map_or(Ok(result), Err)
     }
 

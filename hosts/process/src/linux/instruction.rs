@@ -113,7 +113,9 @@ impl Call<'_, '_> {
         self.name = PAUSE_NAME;
         self.get_thread().is_pausing = true;
         let mut runnable_ids = self.kernel.runnable_threads.iter();
-        if runnable_ids.all(|id| self.kernel.threads[id].is_pausing) {
+        if self.kernel.paused_threads.is_empty()
+            && runnable_ids.all(|id| self.kernel.threads[id].is_pausing)
+        {
             let count = self
                 .get_thread()
                 .lone_pause_counts

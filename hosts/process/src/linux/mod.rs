@@ -15,6 +15,7 @@ mod node;
 mod output;
 mod refusal;
 mod scheduler;
+mod thread_pause;
 
 use std::path::Path;
 

@@ -223,6 +223,7 @@ impl ProcessNode {
         let is_unchanged = is_read && self.quiet_read_time == Some(time);
         let wake_count = self.kernel.wake_count;
         let was_runnable = !self.kernel.runnable_threads.is_empty();
+        self.kernel.driver_output.expect_result(is_read);
         let result = self.run_handler(
             context,
             self.create_delivery(&RequestLine {

@@ -30,6 +30,9 @@ const MAX_LEAD_NANOS: u64 = 10_000_000;
 const MAX_BUSY_CALL_COUNT: u64 = 2_000_000;
 /// A thread that spins for this long no longer lets the others run, and is reported as a hang.
 const MAX_SPIN_NANOS: u64 = 10_000_000_000;
+/// Pauses end once the other threads have taken this many steps. Those probably poll for a paused thread, which
+/// Linux would have given an idle core, and which would otherwise cost a million calls for each second.
+const MAX_PAUSED_STEP_COUNT: u32 = 20_000;
 /// After a call, another thread may run with a probability of one in one of these.
 const PREEMPTION_DIVISORS: [u64; 4] = [2, 8, 32, 128];
 /// The calls that read from the descriptor in their first argument.
@@ -64,8 +67,15 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         .draw_random_key()
         .draw_below(PREEMPTION_DIVISORS.len() as u64);
     let mut current_thread = None;
+    let is_pause_armed = context.is_thread_pause_armed();
     kernel.wake_spinning_threads();
     loop {
+        if !kernel.paused_threads.is_empty() {
+            kernel.paused_step_count += 1;
+            if kernel.paused_step_count > MAX_PAUSED_STEP_COUNT {
+                kernel.resume_paused_threads();
+            }
+        }
         kernel.expire_timers();
         let thread_count = kernel.runnable_threads.len() as u64;
         let has_crashed = kernel.child_crash.is_some() && !context.may_exit_process();
@@ -85,7 +95,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         });
         kernel.latest_thread_id = thread_id;
         let mut call = Call::new(kernel, context, thread_id);
-        if let Err(CallError::Unsupported(details)) = call.run_step() {
+        if let Err(CallError::Unsupported(details)) = call.run_step(is_pause_armed) {
             call.refuse_call(&details);
         }
         let has_yielded = call.name == const { Sysno::sched_yield.name() };
@@ -99,7 +109,7 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
 impl Call<'_, '_> {
     /// Continues the thread's call, or runs the thread to its next one and executes that.
     #[inline(always)]
-    fn run_step(&mut self) -> CallResult<()> {
+    fn run_step(&mut self, is_pause_armed: bool) -> CallResult<()> {
         self.check_limits(false);
         if self.get_thread().spin_deadline.is_none() {
             self.kernel.wake_spinning_threads();
@@ -129,7 +139,12 @@ impl Call<'_, '_> {
             if self.kernel.missing_files.is_some() {
                 self.update_missing_files();
             }
+            if is_pause_armed && self.pause_before_call() {
+                return Ok(());
+            }
         }
+        // The call may close its descriptor, and its result replaces its number.
+        let pausable_call = is_pause_armed.then(|| self.classify_call()).flatten();
         let number = self.get_thread().state.registers.rax;
         let result = match self.get_pending_call().result {
             Some(0) => Ok(self.get_pending_call().transferred_bytes),
@@ -152,6 +167,9 @@ impl Call<'_, '_> {
         if matches!(thread.loading, Loading::Recording(_)) {
             self.kernel
                 .record_loader_call(self.context, self.thread_id, number);
+        }
+        if let Some(call) = pausable_call {
+            self.pause_thread(call, false);
         }
         Ok(())
     }
@@ -209,6 +227,8 @@ impl Call<'_, '_> {
             .runnable_threads
             .retain(|&other| other != thread_id);
         self.kernel.spinning_threads.push(thread_id);
+        // It probably waits for one of them, and a long spin is reported as a hang.
+        self.kernel.resume_paused_threads();
     }
 
     #[inline]
@@ -309,7 +329,8 @@ impl Call<'_, '_> {
         }
         report_refusals();
         enforce_memory_limit();
-        if is_spinning && self.kernel.runnable_threads.len() > 1 {
+        let ready_count = self.kernel.runnable_threads.len() + self.kernel.paused_threads.len();
+        if is_spinning && ready_count > 1 {
             self.record_refusal(
                 "a loop that makes no system call while another thread is ready to run",
             );

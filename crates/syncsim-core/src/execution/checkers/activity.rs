@@ -298,7 +298,7 @@ impl ActivityLog {
     }
 
     /// Records that the device of `process` may make no progress until `end`: because the simulator
-    /// repeats a read, or a storage call has failed.
+    /// repeats a read or pauses a thread, or a storage call has failed.
     pub fn record_timer_delay(
         &mut self,
         process: ProcessIndex,

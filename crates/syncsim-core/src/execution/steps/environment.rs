@@ -10,7 +10,7 @@ use crate::observation::Observation;
 use crate::plan::action::Environment;
 use crate::plan::{
     CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, StorageCondition,
-    UnsyncedWrites,
+    SystemCallPoint, UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -139,6 +139,17 @@ impl Environment for StepEnvironment<'_> {
 
     fn leave_background(&mut self) {
         self.world.leave_background(self.get_process(), self.cause);
+    }
+
+    fn arm_thread_pause(
+        &mut self,
+        point: SystemCallPoint,
+        skip_count: u32,
+        duration: VirtualDuration,
+    ) {
+        let node = self.world.get_node_id(self.get_process());
+        let pauses = &mut self.world.faults.thread_pauses;
+        pauses.arm_pause(node, point, skip_count, duration);
     }
 
     fn begin_downtime(&mut self) {

@@ -149,8 +149,10 @@ impl StepRunner<'_> {
         }
     }
 
-    /// Ends every fault now. Returns the time at which the last delayed message or sync arrives.
+    /// Ends every fault now. Returns the time at which the last delayed message or sync arrives, or the
+    /// last paused thread continues.
     pub(super) fn stop_faults(&mut self) -> VirtualTime {
+        let pause_end = self.world.faults.thread_pauses.get_latest_end();
         self.world.faults = AmbientFaults::new(self.world.contracts.clone());
         self.access.deliver_all_late_revocations(self.world);
         self.world
@@ -166,7 +168,7 @@ impl StepRunner<'_> {
                 _ => self.world.scheduler.push(time, pending),
             }
         }
-        let mut last_arrival = self.world.now;
+        let mut last_arrival = self.world.now.max(pause_end);
         for (mut time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {
                 PendingKind::Internal(Internal::EndDowntime) => time = self.world.now,

@@ -5,7 +5,8 @@ use crate::distribution::Distribution;
 use crate::engine::error_response::ErrorStatus;
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::plan::parameters::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, StorageCondition, UnsyncedWrites,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, StorageCondition,
+    SystemCallPoint, UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -55,6 +56,14 @@ pub trait Environment {
 
     /// Ends one period in the background. The app returns to the foreground after the last one.
     fn leave_background(&mut self);
+
+    /// Makes the thread of the node that reaches `point` after `skip_count` others pause for `duration`.
+    fn arm_thread_pause(
+        &mut self,
+        point: SystemCallPoint,
+        skip_count: u32,
+        duration: VirtualDuration,
+    );
 
     /// Keeps the processes of the device, which must be stopped, from starting.
     fn begin_downtime(&mut self);

@@ -102,6 +102,7 @@ define_actions! {
     LaunchInBackground(LaunchInBackground in device::background),
     Subscribe(Subscribe in access::subscribe),
     LimitBandwidth(LimitBandwidth in link::bandwidth_limit),
+    PauseThread(PauseThread in device::thread_pause),
 }
 
 impl Action {

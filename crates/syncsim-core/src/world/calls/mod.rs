@@ -4,6 +4,7 @@ mod fallible;
 pub(crate) mod file_system;
 pub(crate) mod storage;
 pub(crate) mod stream;
+mod thread_pause;
 
 use std::borrow::Cow;
 use std::fmt;

@@ -254,6 +254,28 @@ impl<'a> FaultTargeting<'a> {
         time.min(self.end)
     }
 
+    /// Returns an edit whose author makes another at most `max_gap` later, if a few draws find one. Half of the
+    /// draws are among the last edits.
+    pub fn draw_followed_edit(
+        &self,
+        max_gap: VirtualDuration,
+        key: RandomKey,
+    ) -> Option<EditTarget> {
+        (0..MAX_CLIENT_DRAW_COUNT).find_map(|index| {
+            let key = key.derive_named("followed edit").derive(index);
+            let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
+            let later = choose_value(key.derive(1), edits);
+            let start = self
+                .edits
+                .partition_point(|edit| edit.time + max_gap < later.time);
+            let candidates = self.edits[start..].iter();
+            candidates
+                .take_while(|edit| edit.time < later.time)
+                .find(|edit| edit.client == later.client)
+                .copied()
+        })
+    }
+
     /// Returns a member of `notebook` other than `author`, if there is one.
     pub fn draw_peer(&self, author: ClientId, notebook: NotebookId, key: RandomKey) -> ClientId {
         let members = self.notebooks.get_members(notebook);

@@ -21,6 +21,7 @@ mod storage_error;
 mod subscription;
 mod suspension;
 mod tab;
+mod thread_pause;
 mod upgrade;
 mod wipe;
 
@@ -90,6 +91,7 @@ register_faults! {
     DelayedWriteLoss => storage_error::DELAYED_WRITE_LOSS,
     Subscription => subscription::SUBSCRIPTION,
     BandwidthLimit => bandwidth_limit::BANDWIDTH_LIMIT,
+    ThreadPause => thread_pause::THREAD_PAUSE,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

@@ -138,6 +138,7 @@ impl Kernel {
         self.set_wait_keys(thread_id, []);
         self.threads.remove(&thread_id);
         self.runnable_threads.retain(|&other| other != thread_id);
+        self.paused_threads.retain(|&other| other != thread_id);
         self.cancel_timer(TimerOwner::Thread(thread_id));
         self.wake_waiters(WaitKey::ThreadExit(thread_id), None);
     }

@@ -57,7 +57,7 @@ pub struct NodeSettings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimerOwner {
-    /// The timeout of this thread's call.
+    /// The timeout of this thread's call, or the end of its pause.
     Thread(u32),
     /// A process, and a key of its `signal_timers`.
     Process(u32, i32),
@@ -113,6 +113,10 @@ pub struct Kernel {
     pub runnable_threads: Vec<u32>,
     /// The threads that spin on memory which has not changed since they last ran.
     pub spinning_threads: Vec<u32>,
+    /// The threads that a `pause_thread` step holds. They are neither runnable nor blocked.
+    pub paused_threads: Vec<u32>,
+    /// The steps of the scheduler since the latest pause began.
+    pub paused_step_count: u32,
     /// How often a thread has been woken.
     pub wake_count: u64,
     /// The `wait_keys` of all threads, each with its threads by ascending ID.
@@ -180,6 +184,8 @@ impl Kernel {
             threads: IdMap::new(),
             runnable_threads: Vec::new(),
             spinning_threads: Vec::new(),
+            paused_threads: Vec::new(),
+            paused_step_count: 0,
             wake_count: 0,
             waiters: FxHashMap::default(),
             descriptions: IdMap::new(),
@@ -286,6 +292,25 @@ impl Kernel {
             self.set_wait_keys(thread_id, []);
             self.runnable_threads.push(thread_id);
             self.wake_count += 1;
+        }
+    }
+
+    /// Makes the thread runnable if it is paused. Returns false otherwise.
+    pub fn resume_thread(&mut self, thread_id: u32) -> bool {
+        let Some(index) = self.paused_threads.iter().position(|&id| id == thread_id) else {
+            return false;
+        };
+        self.paused_threads.remove(index);
+        self.cancel_timer(TimerOwner::Thread(thread_id));
+        self.runnable_threads.push(thread_id);
+        self.wake_count += 1;
+        true
+    }
+
+    /// Ends all pauses early.
+    pub fn resume_paused_threads(&mut self) {
+        while let Some(&thread_id) = self.paused_threads.first() {
+            self.resume_thread(thread_id);
         }
     }
 

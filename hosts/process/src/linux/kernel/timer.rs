@@ -146,6 +146,7 @@ impl Kernel {
         let count_periods = |interval| 1 + delay.checked_div(interval).unwrap_or(0);
         let interval = match owner {
             TimerOwner::Pause => return,
+            TimerOwner::Thread(thread_id) if self.resume_thread(thread_id) => return,
             TimerOwner::Thread(thread_id) => return self.wake_thread(thread_id, None),
             TimerOwner::Process(process_id, timer_id) => {
                 let timers = &mut self.get_process(process_id).signal_timers;

@@ -11,5 +11,6 @@ pub(super) mod storage_error;
 pub(super) mod suspension;
 pub(super) mod sync_latency;
 pub(super) mod tab;
+pub(super) mod thread_pause;
 pub(super) mod upgrade;
 pub(super) mod wipe;

@@ -1,0 +1,106 @@
+//! The fault `thread_pause` exposes a race between two threads of a guest of the process host.
+
+use syncsim_core::contract::EditKind;
+use syncsim_core::id::{ClientId, Seed, StepId};
+use syncsim_core::plan::{Action, Plan, Step, SystemCallKind, SystemCallPoint, action};
+use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+use syncsim_executor::{Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
+use syncsim_project::BuildTarget;
+
+use crate::project::{Project, execute_seed, execute_source, find_failure};
+
+static THREAD_RACE: Project =
+    Project::new("tests/conformance/process/thread-race", BuildTarget::Native);
+
+fn start_engine(is_fixed: bool) -> Executor {
+    let options = [("window", "log"), ("fixed", &is_fixed.to_string())];
+    THREAD_RACE.start_executor(&options).unwrap()
+}
+
+fn count_pauses(result: &ExecutionResult) -> u64 {
+    let count = result.coverage.fault_counts.get("thread_pause");
+    count.copied().unwrap_or(0)
+}
+
+/// Client 0 inserts rows at 1 s and at 2 s. The pause is armed with the first.
+fn create_plan(executor: &mut Executor, point: SystemCallPoint, duration: VirtualDuration) -> Plan {
+    let scenario = "client_count = 2\nedit_count = 2";
+    let mut plan = executor
+        .generate_plan(&Scenario::parse(scenario).unwrap(), Seed(0))
+        .unwrap();
+    plan.steps.retain(|step| step.action.get_edit().is_some());
+    for (seconds, step) in (1..).zip(&mut plan.steps) {
+        step.at = VirtualDuration::from_secs(seconds).into();
+        let Action::Edit(edit) = &mut step.action else {
+            unreachable!("only edits are left");
+        };
+        edit.client = ClientId(0);
+        edit.kind = EditKind::InsertRow;
+        edit.target = None;
+    }
+    let pause = action::PauseThread {
+        node: ClientId(0).into(),
+        point,
+        skip_count: 0,
+        duration,
+    };
+    let step = Step {
+        id: StepId(1_000),
+        at: plan.steps[0].at,
+        action: Action::PauseThread(pause),
+        process: None,
+    };
+    plan.steps.insert(0, step);
+    plan.barrier = VirtualTime::from(VirtualDuration::from_secs(3));
+    plan
+}
+
+#[test]
+fn edit_is_lost_only_if_it_arrives_while_the_thread_is_paused_between_its_critical_sections() {
+    let mut executor = start_engine(false);
+    for (kind, is_before, millis, is_lost) in [
+        (SystemCallKind::Output, true, 1_500, true),
+        (SystemCallKind::Output, false, 1_500, true),
+        (SystemCallKind::Output, false, 500, false),
+        (SystemCallKind::Socket, true, 1_500, false),
+    ] {
+        let point = SystemCallPoint { kind, is_before };
+        let plan = create_plan(&mut executor, point, VirtualDuration::from_millis(millis));
+        let result = execute_source(&mut executor, PlanSource::Plan(&plan));
+        assert_eq!(count_pauses(&result), 1, "{point:?}");
+        assert_eq!(
+            result.outcome != Outcome::Pass,
+            is_lost,
+            "{point:?} for {millis} ms"
+        );
+    }
+}
+
+/// With the fix, the paused thread holds the mutex that the second edit needs, for twice the `persistence_delay`.
+#[test]
+fn deadlines_allow_for_a_pause_that_outlasts_the_barrier() {
+    let mut executor = start_engine(true);
+    let point = SystemCallPoint {
+        kind: SystemCallKind::Output,
+        is_before: true,
+    };
+    let plan = create_plan(&mut executor, point, VirtualDuration::from_secs(60));
+    let result = execute_source(&mut executor, PlanSource::Plan(&plan));
+    assert_eq!((count_pauses(&result), result.outcome), (1, Outcome::Pass));
+}
+
+#[test]
+fn quick_finds_the_race_repeatably_and_passes_its_fix() {
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let mut executor = start_engine(false);
+    let (seed, violation) = find_failure(&mut executor, &scenario, 300);
+    assert_eq!(violation.oracle, Oracle::Convergence);
+    let result = execute_seed(&mut executor, &scenario, seed.0);
+    let repeated_result = execute_seed(&mut start_engine(false), &scenario, seed.0);
+    assert_eq!(result.trace_hash, repeated_result.trace_hash);
+    let fixed_result = execute_seed(&mut start_engine(true), &scenario, seed.0);
+    assert!(count_pauses(&fixed_result) > 0);
+    assert_eq!(fixed_result.outcome, Outcome::Pass);
+}
