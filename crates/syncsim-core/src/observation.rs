@@ -48,6 +48,10 @@ pub(crate) enum Observation {
     DiskReplaced {
         is_empty: bool,
     },
+    /// The disk that has just been replaced is a copy of that of `source`.
+    DiskCopied {
+        source: ProcessIndex,
+    },
     /// `backup_time` is `None` if the backend starts without any data.
     BackendRestored {
         backup_time: Option<VirtualTime>,

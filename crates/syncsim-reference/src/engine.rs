@@ -52,6 +52,7 @@ impl Engine for ReferenceEngine {
                 .filter(|&kind| {
                     kind != FaultKind::BandwidthLimit || self.defects.has_bandwidth_limits
                 })
+                .filter(|&kind| kind != FaultKind::DeviceClone || self.defects.has_clones)
                 .collect(),
             isolates_notebooks: true,
             services: list_services(),

@@ -55,6 +55,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CatchUpOmitsRemoval
+        | Bug::CloneIgnoresSource
         | Bug::DownloadRestartsForever
         | Bug::WiderQuerySkipsBackfill
         | Bug::CursorPassesOpenCommit
@@ -107,6 +108,18 @@ fn correct_engine_passes_and_reaches_all_that_it_declares() {
             "never fired: {name}"
         );
     }
+}
+
+#[test]
+fn correct_engine_passes_with_clones() {
+    let engine = create_engine("clones", true);
+    let mut coverage = Coverage::default();
+    for plan in generate_engine_plans(&engine, 500) {
+        let result = execute(&engine, &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
+        coverage.merge(&result.coverage);
+    }
+    assert!(coverage.fault_counts["device_clone"] > 100);
 }
 
 #[test]

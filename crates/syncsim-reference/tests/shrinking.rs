@@ -172,7 +172,10 @@ fn check_shrinking(bug: Bug) {
                 .any(|step| is_random(step.action.get_kind_name())),
             "{context}"
         );
-        let needs_option = bug.needs_subscriptions() || bug.needs_bandwidth_limits();
+        let needs_option = bug
+            .create_fixed_options()
+            .values()
+            .any(|value| value == "true");
         assert!(!needs_option || steps.len() <= 12, "{context}");
         let result = execute_plan(
             &ReferenceEngine::configure(&bug.create_fixed_options()).unwrap(),

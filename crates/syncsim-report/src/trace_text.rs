@@ -135,6 +135,9 @@ impl EventText<'_> {
             }
             TraceEvent::UnsyncedWritesDropped => formatter.write_str("unsynced writes dropped"),
             TraceEvent::Exited => formatter.write_str("exited"),
+            TraceEvent::Cloned { source } => {
+                write!(formatter, "got a copy of the disk of {source}")
+            }
             TraceEvent::ThreadPaused {
                 thread_id,
                 call_name,

@@ -34,6 +34,7 @@ fn is_client_fault(kind: FaultKind) -> bool {
         | FaultKind::LateJoin
         | FaultKind::Wipe
         | FaultKind::Restore
+        | FaultKind::DeviceClone
         | FaultKind::ClockOffset
         | FaultKind::ClockDrift
         | FaultKind::ClockJump

@@ -58,7 +58,8 @@ export type FaultKind =
   | "background"
   | "subscription"
   | "bandwidth_limit"
-  | "thread_pause";
+  | "thread_pause"
+  | "device_clone";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -99,6 +99,7 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     /// `design=A+B` selects one kind of client for each design, and the backend of the first.
     /// `filters_reads=true` declares the fault `subscription` for each, and `bandwidth=true` declares
     /// `bandwidth_limit`. A design that repeats its requests at a fixed interval does not survive that.
+    /// `clones=true` declares `device_clone` for each design that survives a restore.
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         let names = options.get("design").map_or("rebase", String::as_str);
         let is_enabled = |key| options.get(key).is_some_and(|value| value == "true");
@@ -120,6 +121,10 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
             if is_enabled("bandwidth") {
                 let faults = &mut design.contract.survived_faults;
                 faults.insert(FaultKind::BandwidthLimit);
+            }
+            let faults = &mut design.contract.survived_faults;
+            if is_enabled("clones") && faults.contains(&FaultKind::Restore) {
+                faults.insert(FaultKind::DeviceClone);
             }
             Ok((entry.name, design))
         };

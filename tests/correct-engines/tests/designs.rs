@@ -67,6 +67,24 @@ fn designs_pass_with_a_filter_on_their_reads() {
     }
 }
 
+/// No design stores an identity of its device, so a clone is to it what a restored backup is.
+#[test]
+fn designs_pass_with_cloned_devices() {
+    // The designs that poll fast would take most of the time.
+    for entry in DESIGNS
+        .iter()
+        .filter(|entry| !entry.name.ends_with("_polling"))
+    {
+        let runner_path = if entry.models.contains(&NotebookModel::NAME) {
+            NOTEBOOK_RUNNER_PATH
+        } else {
+            ROW_RUNNER_PATH
+        };
+        TestRunner::start(runner_path, &[("design", entry.name), ("clones", "true")])
+            .assert_seeds_pass("quick", 0..40);
+    }
+}
+
 /// These have at most one request outstanding for each notebook, and no timeout of their own.
 #[test]
 fn designs_pass_with_bandwidth_limits() {

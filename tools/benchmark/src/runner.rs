@@ -32,12 +32,13 @@ pub fn create_build(bugs: &[Bug]) -> Build {
 }
 
 impl Runner {
-    /// Starts the engine without a bug. It accepts the plans of every bug, also those with queries or slow links.
+    /// Starts the engine without a bug. It accepts the plans of every bug, also those with queries, clones or slow links.
     pub fn start_correct_engine(plan: &Plan) -> Self {
         // That option changes the retries, which the plans of the other bugs should not meet.
         let has_limits = !plan.list_bandwidth_limits().is_empty();
         let options = [
             ("subscriptions".to_owned(), "true".to_owned()),
+            ("clones".to_owned(), "true".to_owned()),
             ("bandwidth".to_owned(), has_limits.to_string()),
         ];
         let build = exit_on_error(REFERENCE_BUILD.replace_options(&options.into()));

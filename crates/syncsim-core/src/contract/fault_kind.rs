@@ -100,6 +100,8 @@ define_fault_kinds! {
         BandwidthLimit,
         /// One thread of a program is paused at a system call. The process host declares it for its engines.
         ThreadPause,
+        /// A new client starts from a copy of another's disk, while that one goes on.
+        DeviceClone,
     }
 }
 

@@ -83,6 +83,7 @@ impl Step {
             Action::Subscribe(_) => FaultKind::Subscription,
             Action::LimitBandwidth(_) => FaultKind::BandwidthLimit,
             Action::PauseThread(_) => FaultKind::ThreadPause,
+            Action::CloneDevice(_) => FaultKind::DeviceClone,
         })
     }
 

@@ -79,6 +79,17 @@ pub struct SettlementPlan {
 }
 
 impl Plan {
+    /// Returns whether the two clients may read and edit the same items at all times, as the devices of one user do.
+    pub(crate) fn has_equal_access(&self, first: ClientId, second: ClientId) -> bool {
+        let find_notebooks = |client| self.find_client(client).map(|plan| &plan.notebooks);
+        let mut restricted_clients = self
+            .steps
+            .iter()
+            .filter_map(|step| step.action.find_restricted_client());
+        find_notebooks(first) == find_notebooks(second)
+            && !restricted_clients.any(|client| client == first || client == second)
+    }
+
     /// Removes the devices of the clients that have left `clients`, with their processes and the
     /// steps that select those, and renumbers the rest.
     pub fn remove_unused_devices(&mut self) {

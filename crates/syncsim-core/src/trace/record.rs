@@ -209,6 +209,10 @@ pub enum TraceEvent<'a> {
         is_before: bool,
         duration: VirtualDuration,
     },
+    /// The device has got a copy of the disk of `source`.
+    Cloned {
+        source: ClientId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod bandwidth;
 mod crashes;
 mod creation_leaks;
+mod device_clones;
 mod devices;
 mod edit_activity;
 mod file_system;

@@ -9,6 +9,7 @@ mod aiming;
 mod bulk_import;
 mod client_classes;
 mod client_kinds;
+mod clone_pairs;
 mod disabled_features;
 mod edit_ids;
 mod edit_kinds;
@@ -39,6 +40,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use self::aiming::targeting::FaultTargeting;
 use self::client_classes::ClientClasses;
+use self::clone_pairs::{ClonePair, draw_clone_pairs};
 pub use self::disabled_features::{DisabledFeatures, list_disabled_features};
 use self::edit_kinds::EditKinds;
 pub use self::faults::is_fault_stated;
@@ -68,7 +70,11 @@ pub fn generate_plan(
     } = draw_dimensions(scenario, key);
     let contracts = client_kinds::assign_client_kinds(scenario, contract, client_count, key);
     let features = FeatureSelection::new(scenario, &contracts, key);
-    let notebooks = Notebooks::draw_memberships(scenario, &features, client_count, key);
+    let mut notebooks = Notebooks::draw_memberships(scenario, &features, client_count, key);
+    let clone_pairs = draw_clone_pairs(scenario, &features, client_count, key);
+    for pair in &clone_pairs {
+        notebooks.share_memberships(pair.source, pair.clone);
+    }
     let edit_kinds = EditKinds::new(&scenario.workload, &features, key)?;
     let mut edits = workload::generate_edits(
         scenario,
@@ -94,6 +100,7 @@ pub fn generate_plan(
         classes: ClientClasses::new(scenario, &features, key),
         topology: TopologyBuilder::new(scenario, &contracts, client_count, key),
         features,
+        clone_pairs,
         key,
         client_count,
         end: session_time.into(),
@@ -141,6 +148,7 @@ struct Generator<'a> {
     targeting: FaultTargeting<'a>,
     classes: ClientClasses<'a>,
     topology: TopologyBuilder,
+    clone_pairs: Vec<ClonePair>,
     key: RandomKey,
     client_count: u32,
     /// The barrier, in session time until the pauses are inserted.
@@ -176,6 +184,12 @@ impl Generator<'_> {
         process: Option<ProcessIndex>,
     ) {
         if at > self.end || self.is_full() {
+            return;
+        }
+        // The two devices of one user have the same access and the same queries.
+        if let Some(client) = action.find_restricted_client()
+            && self.clone_pairs.iter().any(|pair| pair.has_client(client))
+        {
             return;
         }
         for duration in action.list_durations_mut() {

@@ -144,6 +144,27 @@ impl Notebooks {
         }
     }
 
+    /// Makes each of the two clients a member of the notebooks of the other, unless a plan could not list them all.
+    pub fn share_memberships(&mut self, first: ClientId, second: ClientId) {
+        let find_missing_client = |members: &[ClientId]| {
+            let has_first = members.contains(&first);
+            (has_first != members.contains(&second)).then_some(if has_first {
+                second
+            } else {
+                first
+            })
+        };
+        let count_members = |members: &Vec<ClientId>| {
+            members.len() + usize::from(find_missing_client(members).is_some())
+        };
+        if self.members.iter().map(count_members).sum::<usize>() as u64 > MAX_MEMBERSHIP_COUNT {
+            return;
+        }
+        for members in &mut self.members {
+            members.extend(find_missing_client(members));
+        }
+    }
+
     pub fn get_notebook_count(&self) -> usize {
         self.members.len()
     }

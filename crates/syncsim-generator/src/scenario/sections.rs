@@ -274,6 +274,8 @@ define_section! {
         background_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
         background_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
         background_time_limit: Period = Distribution::LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(30)) => ZERO..=MAX_DURATION,
+        /// `None` means `restore_count`.
+        clone_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
         /// `None` means 4 times `crashes.client_crash_count`.
         thread_pause_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
         thread_pause_duration: Period = LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(3)) => ZERO..=MAX_THREAD_PAUSE,

@@ -25,8 +25,9 @@ use crate::protocol::{
 use crate::versions::Version;
 
 /// The bugs that inspect every page, which slows the client down.
-const PAGE_BUGS: [Bug; 7] = [
+const PAGE_BUGS: [Bug; 8] = [
     Bug::ArrivalOrderTiebreak,
+    Bug::CloneIgnoresSource,
     Bug::EchoResurrectsNote,
     Bug::ReadOnlyDropsDownloads,
     Bug::RetryLoop,
@@ -526,7 +527,12 @@ fn rewrite_operations(
         let is_old = is_response && operation.id.timestamp < known_timestamp;
         let follows_overlap = position == cursor && page.start < cursor;
         let is_unknown = matches!(operation.change, Change::Increment(_)) && !version.has_counter;
+        let is_taken_for_echo = defects.has_bug(Bug::CloneIgnoresSource)
+            && !is_response
+            && replica.has_own_author(operation.id.author)
+            && !replica.is_unconfirmed(operation.id);
         if is_forbidden
+            || is_taken_for_echo
             || (is_unknown && defects.has_bug(Bug::UpgradeSkipsBackfill))
             || (is_old && defects.has_bug(Bug::TimestampCursor))
             || (follows_overlap && defects.has_bug(Bug::SkippedBatchItem))

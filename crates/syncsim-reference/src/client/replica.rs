@@ -9,7 +9,7 @@ use syncsim::{AcknowledgementLevel, Context, EditId, EngineResult, NotebookId, S
 use crate::defects::{Bug, Defects};
 use crate::document::Document;
 use crate::log_file::LogFile;
-use crate::operation::{Operation, OperationId, OperationReader};
+use crate::operation::{AuthorId, Operation, OperationId, OperationReader};
 use crate::probes::sometimes;
 use crate::protocol::{Page, Snapshot};
 
@@ -179,6 +179,12 @@ impl Replica {
 
     pub fn is_unconfirmed(&self, id: OperationId) -> bool {
         self.state.outbox.iter().any(|entry| entry.id == id)
+    }
+
+    /// Returns whether `author` has made one of the operations that this replica stores as its own.
+    pub fn has_own_author(&self, author: AuthorId) -> bool {
+        let mut entries = self.state.confirmed.iter().chain(&self.state.outbox);
+        entries.any(|entry| entry.id.author == author)
     }
 
     /// Returns the oldest `max_count` operations of the outbox.

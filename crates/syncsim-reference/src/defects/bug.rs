@@ -95,6 +95,9 @@ pub enum Bug {
     /// A client reconnects if a response takes more than a fixed time, so a download that needs longer on a slow
     /// link restarts forever.
     DownloadRestartsForever,
+    /// A client takes each broadcast operation of an author that its storage names as its own for an echo, and skips
+    /// it. A clone thus ignores the later edits of the device that it was copied from.
+    CloneIgnoresSource,
 }
 
 impl Bug {
@@ -120,6 +123,7 @@ impl Bug {
         let options = [
             ("subscriptions", self.needs_subscriptions()),
             ("bandwidth", self.needs_bandwidth_limits()),
+            ("clones", self == Self::CloneIgnoresSource),
         ];
         options
             .map(|(key, value)| (key.to_owned(), value.to_string()))

@@ -28,6 +28,9 @@ pub struct Defects {
     /// Whether the engine declares the fault `bandwidth_limit`, and adapts its timeouts to slow links. It is off
     /// by default for the same reason (journal/bandwidth.md).
     pub has_bandwidth_limits: bool,
+    /// Whether the engine declares the fault `device_clone`. It is off by default for the same reason
+    /// (journal/device-clones.md).
+    pub has_clones: bool,
 }
 
 impl Defects {
@@ -43,9 +46,10 @@ impl Defects {
                 }
                 "subscriptions" => defects.has_subscriptions = parse_bool(key, names)?,
                 "bandwidth" => defects.has_bandwidth_limits = parse_bool(key, names)?,
+                "clones" => defects.has_clones = parse_bool(key, names)?,
                 _ => {
                     return Err(EngineError::new(format!(
-                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak`, `protocol_change`, `subscriptions` and `bandwidth`"
+                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak`, `protocol_change`, `clones`, `subscriptions` and `bandwidth`"
                     )));
                 }
             }
@@ -54,6 +58,7 @@ impl Defects {
         defects.has_subscriptions |= Bug::ALL.iter().any(needs_subscriptions);
         let needs_limits = |&bug: &Bug| defects.has_bug(bug) && bug.needs_bandwidth_limits();
         defects.has_bandwidth_limits |= Bug::ALL.iter().any(needs_limits);
+        defects.has_clones |= defects.has_bug(Bug::CloneIgnoresSource);
         Ok(defects)
     }
 

@@ -91,10 +91,15 @@ fn read_plans() -> Vec<(String, Plan)> {
 fn execute_with_option(plan: &Plan, key: &str, value: &str) -> ExecutionResult {
     let has_queries = !plan.list_subscribers().is_empty();
     let has_limits = !plan.list_bandwidth_limits().is_empty();
+    let has_clones = plan
+        .steps
+        .iter()
+        .any(|step| step.find_fault_kind() == Some(FaultKind::DeviceClone));
     let options = EngineOptions::from([
         (key.to_owned(), value.to_owned()),
         ("subscriptions".to_owned(), has_queries.to_string()),
         ("bandwidth".to_owned(), has_limits.to_string()),
+        ("clones".to_owned(), has_clones.to_string()),
     ]);
     let engine = TransportEngine::configure(&options).unwrap();
     execute_plan(&engine, plan, Box::new(NullObserver))

@@ -245,7 +245,7 @@ impl Timeline {
             TraceEvent::AccessChanged { .. } | TraceEvent::ErrorResponse { .. } => 0,
             TraceEvent::StaleResponse { .. } | TraceEvent::AlteredResponse { .. } => 0,
             TraceEvent::Evicted | TraceEvent::Upgraded { .. } => 0,
-            TraceEvent::ThreadPaused { .. } => 0,
+            TraceEvent::ThreadPaused { .. } | TraceEvent::Cloned { .. } => 0,
             TraceEvent::AppStateChanged { .. } | TraceEvent::QueryChanged { .. } => 0,
             event if find_outage_change(event).is_some() => 0,
             TraceEvent::ConnectionClosed {
@@ -352,6 +352,7 @@ impl Timeline {
             | TraceEvent::Closed
             | TraceEvent::Frozen
             | TraceEvent::ThreadPaused { .. }
+            | TraceEvent::Cloned { .. }
             | TraceEvent::AppStateChanged { .. }
             | TraceEvent::QueryChanged { .. }
             | TraceEvent::FaultPoint { .. } => note("fault", EventText(&record.event).to_string()),

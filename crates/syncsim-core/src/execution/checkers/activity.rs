@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::disk_copies::{DiskCopies, DiskCopy};
 use super::stall_log::StallLog;
 use crate::contract::AcknowledgementLevel;
 use crate::id::{ClientId, EditId, NodeId};
@@ -135,6 +136,7 @@ pub(crate) struct ActivityLog {
     has_peer_message: bool,
     /// The last two different devices that wrote, the latest first, with their `WriteCounts::written`.
     latest_writes: [(DeviceIndex, u32); 2],
+    pub disk_copies: DiskCopies,
     pub suspect_acknowledgements: Vec<SuspectAcknowledgement>,
     /// For each edit that its own client rejected, the `start_count` of that process.
     pub author_rejections: BTreeMap<EditId, u32>,
@@ -156,6 +158,7 @@ impl ActivityLog {
             longest_sync: VirtualDuration::ZERO,
             has_peer_message: false,
             latest_writes: Default::default(),
+            disk_copies: DiskCopies::default(),
             suspect_acknowledgements: Vec::new(),
             author_rejections: BTreeMap::new(),
             offline_edit_count: 0,
@@ -245,6 +248,29 @@ impl ActivityLog {
         let counts = &mut self.devices[self.table.get_device(process)].writes;
         counts.stored = if is_empty { 0 } else { counts.written };
         counts.mark_synced();
+    }
+
+    /// Records that the device of `process`, which has never started, has what that of `source` has stored.
+    pub fn record_disk_copy(
+        &mut self,
+        process: ProcessIndex,
+        source: ProcessIndex,
+        now: VirtualTime,
+    ) {
+        let holder = self.table.get_device(process);
+        let author = self.table.get_device(source);
+        let stored_count = self.devices[author].writes.stored;
+        let device = &mut self.devices[holder];
+        device.writes.written = device.writes.written.max(stored_count);
+        device.writes.stored = stored_count;
+        device.writes.mark_synced();
+        device.received_edit_count = device.received_edit_count.max(stored_count);
+        self.disk_copies.record_copy(DiskCopy {
+            author,
+            holder,
+            edit_count: stored_count,
+            time: now,
+        });
     }
 
     /// Records that the disk may lack something that the processes so far have written.
@@ -363,8 +389,11 @@ impl ActivityLog {
     ) {
         let author_device = self.table.get_device(author);
         let author_writes = self.devices[author_device].writes;
-        // Another process may have read the edit from the disk and sent it.
-        let is_delivered = (self.table.list_device_processes(author).iter())
+        // Another process may have read the edit from the disk, or from a copy of that, and sent it.
+        let copies = self.disk_copies.list_copies(author_device, index);
+        let is_delivered = std::iter::once(author_device)
+            .chain(copies.map(|copy| copy.holder))
+            .flat_map(|device| &self.table.device_processes[device])
             .any(|&process| self.message_counts[process].delivered > index);
         let is_written_remotely = (self.latest_writes.iter())
             .any(|&(device, edit_count)| device != author_device && edit_count > index);

@@ -128,6 +128,17 @@ impl Checkers {
             return self.report_engine_error(time, process, "unknown_edit", &message);
         };
         let record = &mut self.ledger.get_records_mut()[index];
+        // A clone may take the edits on its disk for its own. Its answer tells their author's user nothing,
+        // and obliges that device to nothing.
+        let device = self.table.get_device(process);
+        let author_device = self.table.get_device(record.process);
+        let copies = &self.activity.disk_copies;
+        if copies
+            .list_copies(author_device, index as u32)
+            .any(|copy| copy.holder == device)
+        {
+            return;
+        }
         let answered_at = match level {
             Some(AcknowledgementLevel::Local) => &mut record.acknowledged_local_at,
             Some(AcknowledgementLevel::Backend) => &mut record.acknowledged_backend_at,

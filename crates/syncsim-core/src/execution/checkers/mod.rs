@@ -5,6 +5,7 @@
 
 mod activity;
 mod deliveries;
+mod disk_copies;
 mod edits;
 mod judgement;
 mod membership;
@@ -140,6 +141,7 @@ impl Checkers {
             Observation::DiskReplaced { is_empty } => {
                 activity.record_disk_replacement(process, is_empty)
             }
+            Observation::DiskCopied { source } => activity.record_disk_copy(process, source, time),
             Observation::BackendRestored { backup_time } => self.restores.push(BackendRestore {
                 time,
                 backup_time,

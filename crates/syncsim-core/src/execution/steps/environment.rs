@@ -9,7 +9,7 @@ use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::action::Environment;
 use crate::plan::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, StorageCondition,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Plan, Step, StorageCondition,
     SystemCallPoint, UnsyncedWrites,
 };
 use crate::random::Probability;
@@ -22,6 +22,7 @@ use crate::world::process::crash::Crash;
 use crate::world::scheduler::pending::{Cause, Input, Internal};
 
 pub(crate) struct StepEnvironment<'a> {
+    pub(in crate::execution) plan: &'a Plan,
     pub(in crate::execution) world: &'a mut World,
     pub(in crate::execution) access: &'a mut AccessState,
     pub(in crate::execution) step: &'a Step,
@@ -201,6 +202,14 @@ impl Environment for StepEnvironment<'_> {
         self.world
             .replace_disk(process, backup, downtime, self.cause);
         self.world.record_trace(process, || TraceEvent::Restored);
+    }
+
+    fn copy_disk(&mut self, source: ClientId) -> bool {
+        let process = self.get_process();
+        let client = self.world.get_client_id(process);
+        let source_process = self.world.table.get_main_process(source.into());
+        self.plan.has_equal_access(client, source)
+            && self.world.clone_device(process, source_process, self.cause)
     }
 
     fn back_up_backend(&mut self) {

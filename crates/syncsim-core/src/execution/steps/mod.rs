@@ -141,6 +141,7 @@ impl StepRunner<'_> {
     ) -> StepEnvironment<'a> {
         StepEnvironment {
             process: self.find_step_process(step),
+            plan: self.plan,
             world: self.world,
             access: self.access,
             step,

@@ -57,6 +57,10 @@ pub trait Environment {
     /// Ends one period in the background. The app returns to the foreground after the last one.
     fn leave_background(&mut self);
 
+    /// Replaces the disk of the device, which has never started, by the synced data of `source`. Returns false
+    /// and does nothing if that is empty, or if the two cannot be devices of one user.
+    fn copy_disk(&mut self, source: ClientId) -> bool;
+
     /// Makes the thread of the node that reaches `point` after `skip_count` others pause for `duration`.
     fn arm_thread_pause(
         &mut self,

@@ -103,6 +103,7 @@ define_actions! {
     Subscribe(Subscribe in access::subscribe),
     LimitBandwidth(LimitBandwidth in link::bandwidth_limit),
     PauseThread(PauseThread in device::thread_pause),
+    CloneDevice(CloneDevice in device::clone),
 }
 
 impl Action {
@@ -122,6 +123,16 @@ impl Action {
             return None;
         };
         Some(edit)
+    }
+
+    /// Returns the client whose access or query the action makes differ from that of other members.
+    pub fn find_restricted_client(&self) -> Option<ClientId> {
+        match self {
+            Self::Grant(_) | Self::Revoke(_) | Self::ReadOnlyMember(_) | Self::Subscribe(_) => {
+                self.list_clients().next()
+            }
+            _ => None,
+        }
     }
 
     /// Returns every client that the action names.

@@ -6,6 +6,7 @@ pub(super) mod backend_pause;
 mod backend_restore;
 mod background;
 pub(crate) mod clock;
+mod clone;
 pub(crate) mod events;
 mod eviction;
 mod subscription;
@@ -153,10 +154,16 @@ impl Device {
         self.disk_replacement_count += 1;
     }
 
+    /// Returns what a power loss would leave of the disk.
+    fn copy_synced_data(&self, key: RandomKey, now: VirtualTime) -> Disk {
+        let mut copy = self.disk.clone();
+        copy.crash(UnsyncedWrites::Lose, key, now);
+        copy
+    }
+
     /// Copies the synced data for `step`.
     pub(crate) fn back_up_disk(&mut self, step: StepId, key: RandomKey, now: VirtualTime) {
-        let mut backup = self.disk.clone();
-        backup.crash(UnsyncedWrites::Lose, key, now);
+        let backup = self.copy_synced_data(key, now);
         let earlier_backup = self.backups.insert(step, backup);
         assert!(earlier_backup.is_none(), "a step makes one backup");
     }

@@ -9,6 +9,7 @@ mod clock;
 mod conditions;
 mod connection_reset;
 mod crash;
+mod device_clone;
 mod eviction;
 mod half_open_connection;
 mod late_join;
@@ -92,6 +93,7 @@ register_faults! {
     Subscription => subscription::SUBSCRIPTION,
     BandwidthLimit => bandwidth_limit::BANDWIDTH_LIMIT,
     ThreadPause => thread_pause::THREAD_PAUSE,
+    DeviceClone => device_clone::DEVICE_CLONE,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

@@ -251,7 +251,8 @@ fn enlarge_edits(
 fn repeat_faults(sample: &mut Sample<'_, '_>) {
     // A client joins once, and repeated shifts of a clock would add up to more than the seed had.
     let is_repeatable = |step: &&Step| {
-        let is_single = matches!(step.action, Action::JoinLate(_) | Action::ShiftClock(_));
+        let is_single = step.action.as_kind().delays_first_start()
+            || matches!(step.action, Action::ShiftClock(_));
         !(is_single || is_edit(step) || is_permanent(step) || is_keyed_fault(step))
     };
     let faults: Vec<_> = sample

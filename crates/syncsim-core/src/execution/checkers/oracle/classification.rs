@@ -53,7 +53,9 @@ impl FaultHistory<'_> {
                 _ => Requirement::Required,
             };
             if record.requirement == Requirement::Rejected
-                && let Some(excuse) = self.find_undone_rejection(index, record)
+                && let Some(excuse) = self
+                    .find_undone_rejection(index, record)
+                    .or_else(|| self.find_bypassed_rejection(index, record))
             {
                 record.requirement = Requirement::Required;
                 record.add_excuse(Some(excuse));
@@ -81,9 +83,32 @@ impl FaultHistory<'_> {
     }
 
     /// Returns true if a restore may have undone the `backend` acknowledgement or the rejection of
-    /// `record`, with the ledger index `index`, so that the engine may give the other answer too.
+    /// `record`, with the ledger index `index`, or a clone may have bypassed the latter, so that the engine may give the other answer too.
     pub fn may_revise_answer(self, index: u32, record: &EditRecord) -> bool {
         (self.restores.iter()).any(|&restore| self.may_destroy_edit(restore, index, record))
+            || self.find_bypassed_rejection(index, record).is_some()
+    }
+
+    /// An author that rejects an edit for a fault, or in a reset, cannot take it back from an earlier copy of its disk.
+    /// A rejection by the backend has no such excuse, because the clone must get the same answer.
+    fn find_bypassed_rejection(self, index: u32, record: &EditRecord) -> Option<Excuse> {
+        let rejected_at = record.rejected_at?;
+        let author = self.activity.get_table().get_device(record.process);
+        let mut copies = self.activity.disk_copies.list_copies(author, index);
+        copies.find(|copy| copy.time <= rejected_at)?;
+        let find_reset = || {
+            let restore = self
+                .restores
+                .iter()
+                .rfind(|restore| restore.time <= rejected_at)?;
+            self.may_author_reset(record).then_some(Excuse {
+                reason: ExcuseReason::BackendRestore,
+                start: restore.time,
+            })
+        };
+        self.find_storage_error(record)
+            .or_else(|| self.find_permanent_error(record))
+            .or_else(find_reset)
     }
 
     /// An edit that one restore has lost may be rejected for that, and then return with a later restore

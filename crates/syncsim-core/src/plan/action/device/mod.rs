@@ -3,6 +3,7 @@
 pub(super) mod background;
 pub(super) mod clock_drift;
 pub(super) mod clock_shift;
+pub(super) mod clone;
 pub(super) mod crash;
 pub(super) mod eviction;
 pub(super) mod late_join;

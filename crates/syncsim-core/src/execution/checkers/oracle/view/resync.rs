@@ -113,8 +113,12 @@ impl Resync {
         received_index: Option<u32>,
     ) -> bool {
         let records = evidence.ledger.get_records();
-        // An edit that can have come from a peer proves nothing about the backend.
-        let mut latest_index = received_index.filter(|_| !evidence.activity.has_peer_message());
+        // An edit that can have come from a peer, or with a copied disk, proves nothing about the backend.
+        let activity = evidence.activity;
+        let device = activity.get_table().get_device(reader.process);
+        let copied_count = activity.disk_copies.count_earlier_edits(device);
+        let mut latest_index =
+            received_index.filter(|&index| !activity.has_peer_message() && index >= copied_count);
         while let Some((_, index)) =
             (self.acknowledgements).pop_front_if(|entry| entry.0 < reader.time)
         {
