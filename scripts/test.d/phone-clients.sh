@@ -12,15 +12,8 @@ toolchains="$PWD/target/phone-clients"
 power_loss_scenario=tests/conformance/process/phone_power_loss.toml
 export XDG_CACHE_HOME="$directory/cache"
 
-# Usage: expect_output STATUS PATTERN ARGUMENT...
-expect_output() {
-  local status=0 output
-  output=$("$syncsim" "${@:3}") || status=$?
-  if [[ $status -ne $1 ]] || ! grep -qE "$2" <<<"$output"; then
-    printf 'syncsim %s exited with status %s, expected %s and /%s/:\n%s\n' "${*:3}" "$status" "$1" "$2" "$output" >&2
-    return 1
-  fi
-}
+# shellcheck source=scripts/expect-output.sh
+source scripts/expect-output.sh
 
 # Usage: test_project NAME PROJECT DEFECT_OPTION
 test_project() {

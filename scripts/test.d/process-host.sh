@@ -16,15 +16,8 @@ build_project() {
   CARGO_TARGET_DIR="$PWD/target/process-host/$1" "$syncsim" build "${@:2}" --debug --output "$directory/$1.build"
 }
 
-# Usage: expect_output STATUS PATTERN ARGUMENT...
-expect_output() {
-  local status=0 output
-  output=$("$syncsim" "${@:3}") || status=$?
-  if [[ $status -ne $1 ]] || ! grep -qE "$2" <<<"$output"; then
-    printf 'syncsim %s exited with status %s, expected %s and /%s/:\n%s\n' "${*:3}" "$status" "$1" "$2" "$output" >&2
-    return 1
-  fi
-}
+# shellcheck source=scripts/expect-output.sh
+source scripts/expect-output.sh
 
 # Usage: expect_campaign STATUS PATTERN NAME SEED_COUNT OUTPUT_NAME [ARGUMENT]...
 expect_campaign() {
@@ -39,6 +32,10 @@ test_template() {
   expect_campaign 1 "1 shrunk" template 4 unsynced --engine-option synchronous=off
   expect_output 1 "^[1-9] failure files?: 0 passed" replay "$directory/unsynced"
   expect_output 0 'POST /push' trace --engine "$directory/template.build" --scenario "$scenario" --seed 0
+  expect_output 0 'item [0-9]+: .*"name"' inspect --engine "$directory/template.build" --scenario "$scenario" --seed 0 \
+    --node 0 --export-disk "$directory/disks"
+  python3 -c 'import sqlite3, sys; assert any("name-" in line for line in sqlite3.connect(sys.argv[1]).iterdump())' \
+    "$directory/disks/client-0/files/app/client.db"
   env --block-signal "$syncsim" replay --engine "$directory/template.build" --scenario "$scenario" --seed 0 \
     --timeout 10m >/dev/null
 }

@@ -9,6 +9,7 @@ mod engine;
 mod error;
 mod gate;
 mod input;
+mod inspection;
 mod local_farm;
 mod output;
 mod replay;

@@ -13,6 +13,7 @@ mod diagnosis;
 mod executor;
 mod extraction;
 mod fixed_address;
+mod inspection;
 mod monitor;
 mod native;
 mod programs;

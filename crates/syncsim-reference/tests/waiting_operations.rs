@@ -2,7 +2,9 @@
 //! timer meanwhile.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde_json::json;
@@ -12,8 +14,9 @@ use syncsim::*;
 use syncsim_core::contract::Check;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::simulator::execute_plan;
-use syncsim_core::trace::NullObserver;
+use syncsim_core::simulator::{Execution, execute_plan};
+use syncsim_core::trace::inspection::{InspectionRecord, InspectionRequest};
+use syncsim_core::trace::{Interest, NullObserver, Observer, TraceEvent, TraceRecord};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, InjectingClient, ReferenceBackend, ReferenceEngine};
@@ -477,4 +480,71 @@ fn abandoned_read_is_counted_as_not_judged() {
     };
     // Step 5 is the read, which edit 4 would keep waiting. Later stages have reads of their own.
     assert_eq!(count_reads(&[4]), count_reads(&[4, 5]) + 1);
+}
+
+#[derive(Clone, Default)]
+struct InspectionObserver {
+    /// The event index and the item of each creation.
+    creations: Rc<RefCell<Vec<(u64, ItemId)>>>,
+    records: Rc<RefCell<Vec<InspectionRecord>>>,
+}
+
+impl Observer for InspectionObserver {
+    fn get_interest(&self) -> Interest {
+        Interest {
+            trace: true,
+            ..Interest::default()
+        }
+    }
+
+    fn record_trace(&mut self, record: &TraceRecord<'_>) {
+        if let TraceEvent::Edit { id, kind, .. } = &record.event
+            && **kind == EditKind::CreateNote
+        {
+            let creation = (record.event_index, ItemId(id.0));
+            self.creations.borrow_mut().push(creation);
+        }
+    }
+
+    fn record_inspection(&mut self, record: &InspectionRecord) {
+        self.records.borrow_mut().push(record.clone());
+    }
+}
+
+#[test]
+fn inspection_delivers_no_message_while_reads_wait() {
+    let reference = ReferenceEngine::configure(&Default::default()).unwrap();
+    let engine = WaitingEngine(reference, Design::SlowRead);
+    let scenario = Scenario::parse(include_str!("../../../scenarios/small.toml")).unwrap();
+    let mut waiting_read_count = 0;
+    for seed in 0..20 {
+        let mut contract = engine.get_contract();
+        // Another tab would show the item from the shared disk.
+        contract.survived_faults.remove(&FaultKind::Tab);
+        contract.survived_faults.remove(&FaultKind::Subscription);
+        let plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
+        let observer = InspectionObserver::default();
+        execute_plan(&engine, &plan, Box::new(observer.clone()));
+        for (event_index, item) in observer.creations.take().into_iter().take(3) {
+            let request = InspectionRequest {
+                event_index,
+                ..InspectionRequest::default()
+            };
+            Execution::new(&engine, &plan, Box::new(observer.clone())).inspect(request);
+            let records = observer.records.take();
+            assert_eq!(records.last(), Some(&InspectionRecord::End));
+            let mut replica_count = 0;
+            for record in records {
+                match record {
+                    InspectionRecord::Item { id, .. } => replica_count += u32::from(id == item),
+                    InspectionRecord::Notebook { wait_time, .. } => {
+                        waiting_read_count += u32::from(wait_time.0 > 0);
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!(replica_count, 1, "seed {seed}, event {event_index}");
+        }
+    }
+    assert!(waiting_read_count > 100, "{waiting_read_count}");
 }

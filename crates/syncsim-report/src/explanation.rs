@@ -43,11 +43,20 @@ impl NumberedSteps {
     }
 }
 
+/// Returns the suffix of a step's description. It is empty in a shrunk plan, whose IDs are its numbers.
+pub fn format_step_id(id: StepId, number: usize) -> String {
+    if id.0 as usize == number {
+        return String::new();
+    }
+    format!(" (ID {})", id.0)
+}
+
 /// All text is free of control characters.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExplainedStep {
     /// The position in the plan, from 1.
     pub number: usize,
+    pub id: StepId,
     pub time: String,
     pub description: String,
     /// For an edit: its content and its acknowledgements.
@@ -89,6 +98,7 @@ impl StepExplainer {
         numbered_steps
             .map(|(step, number)| ExplainedStep {
                 number,
+                id: step.id,
                 time: format_timestamp(step.at.0),
                 description: escape_control_characters(
                     &step.describe_action(plan.topology.as_ref()),

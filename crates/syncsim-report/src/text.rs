@@ -131,7 +131,7 @@ pub fn join_items<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     items.join(", ")
 }
 
-pub(crate) fn get_level_name(level: AcknowledgementLevel) -> &'static str {
+pub fn get_level_name(level: AcknowledgementLevel) -> &'static str {
     match level {
         AcknowledgementLevel::Local => "local",
         AcknowledgementLevel::Backend => "backend",

@@ -8,7 +8,7 @@ use syncsim_core::result::{Fingerprint, Outcome};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_runner::Divergence;
 
-use crate::explanation::NumberedSteps;
+use crate::explanation::{NumberedSteps, format_step_id};
 use crate::payload_text::PayloadPreview;
 use crate::text::get_level_name;
 use crate::text::{escape_control_characters, escape_lines, format_timestamp};
@@ -57,8 +57,9 @@ impl Display for TraceLine<'_> {
         {
             return write!(
                 formatter,
-                "step {number}: {}",
-                escape_control_characters(&self.steps.describe_step(step))
+                "step {number}: {}{}",
+                escape_control_characters(&self.steps.describe_step(step)),
+                format_step_id(step.id, number)
             );
         }
         EventText(&record.event).write_event(formatter, self.max_payload_bytes, self.annotation)

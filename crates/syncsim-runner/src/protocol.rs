@@ -15,6 +15,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::stage::{PassedProbes, Stage};
 use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::inspection::{InspectionRecord, InspectionRequest};
 use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -132,6 +133,9 @@ pub struct TaskSettings {
     /// Whether the nodes of a JavaScript child share their functions and classes, if its build can.
     #[serde(default)]
     pub shares_code: bool,
+    /// Stops the execution, and streams its state. The result is then no verdict.
+    #[serde(default)]
+    pub inspection: Option<InspectionRequest>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -172,6 +176,7 @@ pub enum TaskMessage<'a> {
     ProbeStarted,
     /// The path of a program that an engine's command has started. An execution reports only those that started after `configure`.
     ChildProgram(String),
+    Inspection(Cow<'a, InspectionRecord>),
 }
 
 /// What a task yields.

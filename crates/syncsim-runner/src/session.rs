@@ -255,12 +255,16 @@ impl Session {
     ) -> Result<Option<Attempt>, RunnerError> {
         let ended_task =
             self.run_until_result(source, &mut settings, breakpoints, visit_message)?;
-        let mut attempt =
-            (!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner));
-        if let Some(Attempt::Completed(report)) = &mut attempt {
-            (self.checkout_paths).rewrite_outcome(&mut report.result.outcome);
+        Ok((!ended_task.is_canceled).then(|| self.convert_ended_task(ended_task)))
+    }
+
+    fn convert_ended_task(&mut self, ended_task: EndedTask) -> Attempt {
+        let mut attempt = ended_task.into_attempt(&mut *self.runner);
+        if let Attempt::Completed(report) = &mut attempt {
+            self.checkout_paths
+                .rewrite_outcome(&mut report.result.outcome);
         }
-        Ok(attempt)
+        attempt
     }
 
     /// Runs a new task after each idle probe that passes, and after a fatal panic in the destructor of a
@@ -325,13 +329,24 @@ impl Session {
         &mut self,
         source: PlanSource<'_>,
         settings: TaskSettings,
+        visit_message: impl FnMut(TaskMessage<'_>),
+    ) -> Result<Attempt, RunnerError> {
+        self.execute_and_record_probes(source, &mut { settings }, visit_message)
+    }
+
+    /// Like [`Self::execute_to_end`], and leaves in `settings` what the last task needed. With those
+    /// settings, another execution repeats that task alone.
+    pub fn execute_and_record_probes(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: &mut TaskSettings,
         mut visit_message: impl FnMut(TaskMessage<'_>),
     ) -> Result<Attempt, RunnerError> {
-        let attempt = self.execute(source, settings, &mut |message| {
+        let ended_task = self.run_until_result(source, settings, &[], &mut |message| {
             visit_message(message);
             ControlFlow::Continue(())
         })?;
-        Ok(attempt.expect("the visitor never breaks"))
+        Ok(self.convert_ended_task(ended_task))
     }
 
     /// Returns the last encoded `TaskRequest` that `execute` would send. It executes the plan to

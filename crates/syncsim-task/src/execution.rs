@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
+use serde::Serialize;
 use syncsim_core::result::Coverage;
 use syncsim_core::stage::Stage;
 use syncsim_executor::{
@@ -112,6 +113,20 @@ fn run_operation(
             let divergence = locate_divergence(build, level, source, limits, *attempt_count)?;
             TaskOutput::Divergence(divergence.map(Box::new))
         }
+        TaskOperation::Inspect {
+            request,
+            first_index,
+        } => {
+            let (attempt, records) = executor.inspect(source, limits, *request)?;
+            let mut json_lines = String::new();
+            let mut remaining_records = records.iter().skip(*first_index as usize);
+            _ = remaining_records.try_for_each(|record| append_record(&mut json_lines, record));
+            let attempt = remaining_records.next().is_none().then_some(attempt);
+            TaskOutput::Trace {
+                json_lines,
+                attempt,
+            }
+        }
         TaskOperation::ShrinkHang => TaskOutput::Shrink(shrink_hang(executor, source, limits)?),
     })
 }
@@ -158,19 +173,25 @@ fn trace_page(
     let mut record_count = 0;
     let attempt = executor.trace(source, limits, &mut |record| {
         record_count += 1;
-        if record_count > first_index {
-            json_lines += &serde_json::to_string(&record).expect("a record has a JSON encoding");
-            json_lines.push('\n');
+        if record_count <= first_index {
+            return ControlFlow::Continue(());
         }
-        match json_lines.len() {
-            TRACE_PAGE_BYTES.. => ControlFlow::Break(()),
-            _ => ControlFlow::Continue(()),
-        }
+        append_record(&mut json_lines, &record)
     })?;
     Ok(TaskOutput::Trace {
         json_lines,
         attempt,
     })
+}
+
+/// Breaks once the page `json_lines` is full.
+fn append_record(json_lines: &mut String, record: &impl Serialize) -> ControlFlow<()> {
+    *json_lines += &serde_json::to_string(record).expect("a record has a JSON encoding");
+    json_lines.push('\n');
+    match json_lines.len() {
+        TRACE_PAGE_BYTES.. => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    }
 }
 
 /// Reads the build's line tables, unless the previous call was for the same build. It executes nothing.

@@ -18,6 +18,7 @@ mod candidates;
 mod dispatcher;
 mod event;
 mod execution;
+mod inspection;
 mod queue;
 mod shrink;
 mod spread;

@@ -5,6 +5,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Violation;
 use syncsim_core::stage::Stage;
+use syncsim_core::trace::inspection::InspectionRequest;
 use syncsim_executor::{ExecutedLines, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{
@@ -147,6 +148,11 @@ pub enum TaskOperation {
     LocateDivergence { attempt_count: u32 },
     /// Output: `Shrink`.
     ShrinkHang,
+    /// Output: `Trace`, with as many records of the state from `first_index` on as a message holds.
+    Inspect {
+        request: InspectionRequest,
+        first_index: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,7 +169,7 @@ pub enum TaskOutput {
     Coverage(Attempt, ExecutedLines),
     HashSeeds(HashSeedSensitivity),
     Trace {
-        /// One `TraceRecord` a line.
+        /// One `TraceRecord` or `InspectionRecord` a line.
         json_lines: String,
         /// `None` if further records follow.
         attempt: Option<Attempt>,

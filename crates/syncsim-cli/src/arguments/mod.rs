@@ -50,6 +50,9 @@ pub enum Command {
     /// Print the events of an execution, with the engine's log
     #[command(after_help = TRACE_EXAMPLES)]
     Trace(TraceArguments),
+    /// Show the items, edits, timers and connections after an event, and export the disks
+    #[command(after_help = INSPECT_EXAMPLES)]
+    Inspect(InspectArguments),
     /// Compare two output directories: which problems are new, persisting or fixed
     #[command(
         after_help = "Examples:\n  syncsim compare nightly/monday nightly/tuesday\n  syncsim compare old new --json --output compare.html\n\nThe exit status is 1 if a problem is new, 3 if a campaign has a harness error, and 4 if one is incomplete."

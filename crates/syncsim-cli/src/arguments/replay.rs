@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
-use syncsim_core::id::{NodeId, Seed};
+use syncsim_core::id::{MessageKey, NodeId, Seed};
 use syncsim_report::trace_text::DEFAULT_MAX_PAYLOAD_BYTES;
 
 use super::value::{parse_duration, parse_event_range, parse_node, parse_seed};
@@ -19,6 +19,7 @@ Examples:
   syncsim replay nightly/failures/17.json              The shrunk plan, on the saved build
   syncsim replay nightly/failures/17.json --original   The seed's whole plan
   syncsim replay nightly/failures/17.json --edited     The plan after you have edited it
+  syncsim replay nightly/failures/17.json --without-step 812 --drop-message 3f2aa4b651314b06
   syncsim replay nightly/failures/17.json --engine .   The shrunk plan, on a fix
   syncsim replay nightly/failures/17.json --farm farm  On a worker, as for another platform's build
   syncsim replay regressions --engine .                Every failure file of a directory
@@ -36,6 +37,11 @@ Examples:
   syncsim trace nightly/failures/17.json --node 1 --node backend
   syncsim trace nightly/failures/17.json --original --edit 812
   syncsim trace nightly/failures/17.json --original --events 5000..5100 --json | jq .event";
+
+pub const INSPECT_EXAMPLES: &str = "\
+Examples:
+  syncsim inspect nightly/failures/17.json                  The state in which the failure was found
+  syncsim inspect nightly/failures/17.json --event 40 --node 1 --export-disk disks";
 
 /// Selects a plan: that of a failure file, or that of a seed.
 #[derive(Args)]
@@ -61,14 +67,53 @@ pub struct PlanArguments {
     pub engine: EngineArguments,
 }
 
+/// Selects another plan than the shrunk one of a failure file.
 #[derive(Args)]
-pub struct ReplayArguments {
-    /// Run the seed's whole plan instead of the shrunk plan
+pub struct PlanVariantArguments {
+    /// Use the seed's whole plan instead of the shrunk plan
     #[arg(long)]
     pub original: bool,
     /// The file's plan was edited: compare its result with the saved one, instead of requiring that
     #[arg(long, conflicts_with = "seed")]
     pub edited: bool,
+    /// Remove the step with this ID from the plan; repeat it for several
+    #[arg(long = "without-step", value_name = "ID", value_delimiter = ',')]
+    pub removed_steps: Vec<u32>,
+    /// Drop the message with this key, which `trace` prints; repeat it for several
+    #[arg(long = "drop-message", value_name = "KEY", value_delimiter = ',')]
+    pub dropped_messages: Vec<MessageKey>,
+}
+
+impl PlanVariantArguments {
+    pub fn has_changes(&self) -> bool {
+        !self.removed_steps.is_empty() || !self.dropped_messages.is_empty()
+    }
+}
+
+#[derive(Args)]
+pub struct InspectArguments {
+    /// Show the state after the handler with this index, which `trace` prints [default: the last]
+    #[arg(long, value_name = "INDEX")]
+    pub event: Option<u64>,
+    /// Show only this node: `backend` or a client's number
+    #[arg(long, value_name = "NODE", value_parser = parse_node)]
+    pub node: Option<NodeId>,
+    /// Write each shown device's disk into this new or empty directory
+    #[arg(long, value_name = "DIRECTORY")]
+    pub export_disk: Option<PathBuf>,
+    /// Print the state as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub variant: PlanVariantArguments,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+}
+
+#[derive(Args)]
+pub struct ReplayArguments {
+    #[command(flatten)]
+    pub variant: PlanVariantArguments,
     /// Print a debugger command that stops at this event index, instead of replaying
     #[arg(long, value_name = "INDEX", conflicts_with_all = ["json", "farm"])]
     pub debug_event: Option<u64>,
@@ -100,12 +145,8 @@ pub struct ShrinkArguments {
 
 #[derive(Args)]
 pub struct TraceArguments {
-    /// Trace the seed's whole plan instead of the shrunk plan
-    #[arg(long)]
-    pub original: bool,
-    /// The file's plan was edited, so its result may differ from the saved one
-    #[arg(long, conflicts_with = "seed")]
-    pub edited: bool,
+    #[command(flatten)]
+    pub variant: PlanVariantArguments,
     /// Print JSON Lines
     #[arg(long)]
     pub json: bool,

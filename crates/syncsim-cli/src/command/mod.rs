@@ -10,6 +10,7 @@ mod farm_discard;
 mod farm_processes;
 mod farm_status;
 mod init;
+mod inspect;
 mod node;
 mod replay;
 mod run;
@@ -29,6 +30,7 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Shrink(arguments) => shrink::run_shrink(&arguments),
         Command::Trace(arguments) => trace::run_trace(&arguments),
+        Command::Inspect(arguments) => inspect::run_inspect(&arguments),
         Command::Compare(arguments) => compare::run_compare(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Build(arguments) => build::run_build(&arguments),

@@ -53,8 +53,8 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
     {
         return replay_directory(directory, arguments);
     }
-    let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
-    subject.is_edited = arguments.edited;
+    let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.variant.original)?;
+    subject.apply_plan_changes(&arguments.variant)?;
     subject.select_failing_variant()?;
     if let Some(event_index) = arguments.debug_event {
         return print_debugger_commands(&subject, event_index);
@@ -93,6 +93,12 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
 }
 
 fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+    if arguments.variant.has_changes() {
+        return Err(CliError::InvalidInput(format!(
+            "--without-step and --drop-message need one failure file, and {} is a directory",
+            quote_path(directory)
+        )));
+    }
     arguments.jobs.start_thread_pool()?;
     let paths = [
         list_failure_files(directory)?,
@@ -106,10 +112,10 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
             directory.display()
         )));
     }
-    let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
+    let loader = SubjectLoader::new(&arguments.plan, arguments.variant.original)?;
     let replay_file = |path: &PathBuf| {
         let mut subject = loader.create_subject(path, load_failure(path)?)?;
-        subject.is_edited = arguments.edited;
+        subject.apply_plan_changes(&arguments.variant)?;
         subject.select_failing_variant()?;
         let replay = Replay::execute(&subject, false)?;
         Ok((

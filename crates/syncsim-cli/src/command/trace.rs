@@ -28,8 +28,8 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
         Duration::ZERO,
         "the trace is incomplete",
     )?;
-    let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
-    subject.is_edited = arguments.edited;
+    let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.variant.original)?;
+    subject.apply_plan_changes(&arguments.variant)?;
     let source = subject.get_plan_source();
     let steps = NumberedSteps::new(&subject.engine.resolve_plan(source)?);
     let mut filter = TraceFilter::new(&arguments.filters);

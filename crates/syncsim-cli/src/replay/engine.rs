@@ -5,6 +5,7 @@ use std::path::Path;
 
 use syncsim_core::plan::Plan;
 use syncsim_core::trace::TraceRecord;
+use syncsim_core::trace::inspection::{InspectionRecord, InspectionRequest};
 use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::retry::RetryScope;
@@ -137,6 +138,7 @@ impl SubjectEngine {
         source: PlanSource<'_>,
         limits: ExecutionLimits,
         retry_scope: RetryScope,
+        shows_output: bool,
         visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
     ) -> CliResult<Option<Attempt>> {
         if let Some(attempt) = self.refuse_undeclared_steps(source) {
@@ -145,8 +147,22 @@ impl SubjectEngine {
         let queue = self
             .queue
             .with_retry_scope(retry_scope)
-            .with_engine_output(true);
+            .with_engine_output(shows_output);
         self.check_result(queue.trace_plan(source, limits, visit_record))
+    }
+
+    pub fn inspect_plan(
+        &self,
+        source: PlanSource<'_>,
+        limits: ExecutionLimits,
+        retry_scope: RetryScope,
+        request: InspectionRequest,
+    ) -> CliResult<(Attempt, Vec<InspectionRecord>)> {
+        if let Some(attempt) = self.refuse_undeclared_steps(source) {
+            return Ok((attempt, Vec::new()));
+        }
+        let queue = self.queue.with_retry_scope(retry_scope);
+        self.check_result(queue.inspect_plan(source, limits, request))
     }
 
     pub fn locate_divergence(

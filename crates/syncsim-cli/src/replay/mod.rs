@@ -6,6 +6,7 @@ mod shrink_progress;
 mod subject;
 mod text;
 mod verification;
+mod what_if;
 
 use std::ops::ControlFlow;
 

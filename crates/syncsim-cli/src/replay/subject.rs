@@ -10,6 +10,7 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Outcome, Violation};
 use syncsim_core::trace::TraceRecord;
+use syncsim_core::trace::inspection::{InspectionRecord, InspectionRequest};
 use syncsim_executor::{Build, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::join_items;
@@ -43,6 +44,14 @@ pub struct ReplaySubject {
     pub is_variant: bool,
     /// Whether the user has said that the file's plan is no longer the one with its saved result.
     pub is_edited: bool,
+    /// It replaces the selected plan, whose saved result it is compared with.
+    pub changed_plan: Option<ChangedPlan>,
+}
+
+pub struct ChangedPlan {
+    pub plan: Plan,
+    /// One line for each change.
+    pub descriptions: Vec<String>,
 }
 
 impl ReplaySubject {
@@ -81,8 +90,23 @@ impl ReplaySubject {
         visit_record: &mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>,
     ) -> CliResult<Option<Attempt>> {
         let source = self.get_plan_source();
+        self.engine.trace_plan(
+            source,
+            self.limits,
+            self.get_retry_scope(),
+            true,
+            visit_record,
+        )
+    }
+
+    /// Returns the attempt of the whole execution, and its state at the requested event.
+    pub fn inspect_plan(
+        &self,
+        request: InspectionRequest,
+    ) -> CliResult<(Attempt, Vec<InspectionRecord>)> {
+        let source = self.get_plan_source();
         self.engine
-            .trace_plan(source, self.limits, self.get_retry_scope(), visit_record)
+            .inspect_plan(source, self.limits, self.get_retry_scope(), request)
     }
 
     /// Executes `source` without the engine's output, and repeats failed attempts as a campaign does.
@@ -106,9 +130,15 @@ impl ReplaySubject {
         failure.shrunk_failure.as_ref()
     }
 
+    /// Returns `None` if the plan is that of the seed.
+    pub fn find_explicit_plan(&self) -> Option<&Plan> {
+        let changed_plan = self.changed_plan.as_ref().map(|changed| &changed.plan);
+        changed_plan.or(self.get_shrunk_failure().map(|shrunk| &shrunk.plan))
+    }
+
     pub fn get_plan_source(&self) -> PlanSource<'_> {
-        match self.get_shrunk_failure() {
-            Some(shrunk) => PlanSource::Plan(&shrunk.plan),
+        match self.find_explicit_plan() {
+            Some(plan) => PlanSource::Plan(plan),
             None => PlanSource::Seed(&self.scenario, self.seed),
         }
     }
@@ -137,6 +167,7 @@ impl ReplaySubject {
             is_original: false,
             is_variant: false,
             is_edited: false,
+            changed_plan: None,
             ..self
         }
     }
@@ -211,6 +242,7 @@ impl<'a> SubjectLoader<'a> {
             is_original,
             is_variant: false,
             is_edited: false,
+            changed_plan: None,
         })
     }
 
@@ -260,6 +292,7 @@ impl<'a> SubjectLoader<'a> {
             is_original: self.is_original,
             is_variant: false,
             is_edited: false,
+            changed_plan: None,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_report::explanation::ExplainedStep;
+use syncsim_report::explanation::{ExplainedStep, format_step_id};
 use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
 use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
@@ -16,6 +16,9 @@ use crate::terminal::{BOLD, DIM, GREEN, MAGENTA, RED, apply_style, get_status_st
 /// Returns the plan as numbered steps, the oracle's finding and the comparison with the saved failure.
 pub fn format_replay(replay: &Replay<'_>) -> String {
     let mut sections = vec![format_heading(replay)];
+    if let Some(changed) = &replay.subject.changed_plan {
+        sections.push(escape_lines(&changed.descriptions.join("\n"), ""));
+    }
     if !replay.steps.is_empty() {
         let time_width = replay
             .steps
@@ -92,18 +95,19 @@ fn format_heading(replay: &Replay<'_>) -> String {
     } else {
         format!(" ({options})")
     };
-    let plan = match (subject.get_shrunk_failure(), &replay.result) {
-        (Some(shrunk), _) => format!(
+    let shrink_status = subject.get_shrunk_failure().map(|shrunk| shrunk.status);
+    let plan = match (subject.find_explicit_plan(), &replay.result) {
+        (Some(plan), _) => format!(
             "{} plan of {} and {}",
             if subject.is_edited {
                 "edited"
-            } else if shrunk.status == ShrinkStatus::Partial {
+            } else if shrink_status == Some(ShrinkStatus::Partial) {
                 "partially shrunk"
             } else {
                 "shrunk"
             },
-            format_quantity(shrunk.plan.steps.len() as u64, "step"),
-            format_quantity(shrunk.plan.clients.len() as u64, "client"),
+            format_quantity(plan.steps.len() as u64, "step"),
+            format_quantity(plan.clients.len() as u64, "client"),
         ),
         (None, Some(result)) => format!(
             "whole plan ({} executed, {})",
@@ -128,7 +132,8 @@ fn format_step(step: &ExplainedStep, time_width: usize) -> String {
         false => step.description.clone(),
     };
     let time = apply_style(DIM, format_args!("{:>time_width$}", step.time));
-    let mut lines = vec![format!("{:>3}. {time}  {description}", step.number)];
+    let id = format_step_id(step.id, step.number);
+    let mut lines = vec![format!("{:>3}. {time}  {description}{id}", step.number)];
     let indent = " ".repeat(time_width + 9);
     lines.extend(
         step.observations

@@ -71,8 +71,8 @@ impl<'a> Replay<'a> {
         let engine = &subject.engine;
         let source = subject.get_plan_source();
         let limits = subject.limits;
-        let shrunk_plan = subject.get_shrunk_failure().map(|shrunk| &shrunk.plan);
-        let explained_plan = shrunk_plan
+        let explained_plan = subject
+            .find_explicit_plan()
             .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
         let mut explainer = StepExplainer::default();
         let first_attempt = if explained_plan.is_some() {

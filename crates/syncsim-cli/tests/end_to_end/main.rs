@@ -16,6 +16,7 @@ mod fixed_build;
 mod gate;
 mod hangs;
 mod init;
+mod inspect;
 mod local_keys;
 #[cfg(target_os = "linux")]
 mod machine_faults;
@@ -42,5 +43,6 @@ mod timeline;
 mod trace;
 mod triage;
 mod upgrade;
+mod what_if;
 mod workers;
 mod workspace;

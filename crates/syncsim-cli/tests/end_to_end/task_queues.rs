@@ -1,4 +1,6 @@
-//! The gate, `replay`, `trace` and `shrink` on a farm's workers.
+//! The gate, `replay`, `trace`, `inspect` and `shrink` on a farm's workers.
+
+use std::collections::BTreeMap;
 
 use syncsim_farm::client::{FarmClient, QueueClient};
 use syncsim_farm::config::{ClientConfig, ConfigFile};
@@ -37,6 +39,8 @@ fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
             0,
         ),
         (format!("shrink {path} --output shrunk.json --json"), 0),
+        (format!("replay {path} --without-step 1 --original"), 1),
+        (format!("inspect {path} --original --event 100 --json"), 0),
     ] {
         let [expected, actual] = ["", "--farm farm"].map(|option| {
             _ = std::fs::remove_file(workspace.get_path("shrunk.json"));
@@ -47,6 +51,34 @@ fn replay_trace_and_shrink_on_workers_print_what_they_do_here() {
         assert_ne!(expected, "", "{command}");
         assert_eq!(actual, expected, "{command}");
     }
+}
+
+#[test]
+fn disks_from_a_worker_equal_those_from_here_across_pages() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let _worker = start_worker(&workspace, "a");
+    let scenario = "version = 1\nclient_count = 120\nedit_count = 3000\n\
+                    [[notebooks]]\nnotebook_count = 1\nmember_count = 120\n";
+    workspace.write_file("large.toml", scenario);
+    let plan = "--seed 1 --scenario large.toml --event 300000";
+    let [expected, actual] = [("local", ""), ("remote", "--farm farm")].map(|(name, option)| {
+        let command = format!("inspect {plan} --export-disk {name} {option}");
+        workspace.run_command(&command, 0);
+        let mut files = BTreeMap::new();
+        for device in workspace.list_directory(name) {
+            let directory = format!("{name}/{device}/files");
+            for file in workspace.list_directory(&directory) {
+                let path = workspace.get_path(&format!("{directory}/{file}"));
+                files.insert((device.clone(), file), std::fs::read(path).unwrap());
+            }
+        }
+        files
+    });
+    // A byte takes at least two characters of a page, which has 10 MiB.
+    let byte_count: usize = expected.values().map(Vec::len).sum();
+    assert!(byte_count > 5 << 20, "{byte_count}");
+    assert!(actual == expected);
 }
 
 #[test]

@@ -127,10 +127,19 @@ impl<E: Engine> Simulation<'_, E> {
     /// Returns `None` if `process` cannot run a handler now, or runs a separate build, whose state
     /// the invariants were not written for.
     fn report_state(&mut self, process: ProcessIndex) -> Result<Option<JsonValue>, Abort> {
-        let world = &mut self.world;
+        let world = &self.world;
         if !world.processes[process].accepts_any_input() || world.runs_separate_build(process) {
             return Ok(None);
         }
+        self.call_report_state(process)
+    }
+
+    /// Returns `None` if `process` is stopped.
+    pub(super) fn call_report_state(
+        &mut self,
+        process: ProcessIndex,
+    ) -> Result<Option<JsonValue>, Abort> {
+        let world = &mut self.world;
         let node: &mut dyn Node = match &mut self.instances[process] {
             Instance::Backend(backend) => backend,
             Instance::Client(client) => client,

@@ -2,11 +2,13 @@
 //!
 //! `stages` is the state machine and `simulation` the event loop. `steps` applies the plan to the world,
 //! `inputs` and `client` call the engine, and `settlement`, `recovery` and `probes` follow the barrier.
+//! `inspection` reports the state of an execution that has stopped.
 //! `checkers` is private to this module, so the world cannot name it.
 
 #[forbid(deprecated, reason = "a checker must not use the world")]
 mod checkers;
 mod client;
+mod deliveries;
 mod device_events;
 mod evaluation;
 mod inputs;

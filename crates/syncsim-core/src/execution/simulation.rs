@@ -76,6 +76,8 @@ pub(crate) struct Simulation<'a, E: Engine> {
     /// Whether any client has shown any item.
     pub(super) has_visible_edit: bool,
     pub(super) event_limit: u64,
+    /// The execution stops once this handler has returned. It is `u64::MAX` without an inspection.
+    pub(super) inspected_event_index: u64,
     pub(super) idle: IdleState,
     /// One process of each device that wrote during quiescence, if this seed looks for a storage leak.
     pub(super) idle_writers: Vec<ProcessIndex>,
@@ -134,6 +136,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             edit_kinds: Vec::with_capacity(planned_edit_count as usize),
             has_visible_edit: false,
             event_limit: plan.event_limit,
+            inspected_event_index: u64::MAX,
             idle: IdleState::default(),
             idle_writers: Vec::new(),
             connection_suspect: None,
@@ -370,6 +373,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
         }
         self.forward_observations();
         self.checkers.check_observations()?;
+        if self.world.event_count > self.inspected_event_index {
+            return Err(self.stop_for_inspection());
+        }
         Ok(result.unwrap_or_else(|_| unreachable!("the checkers turn an error into a violation")))
     }
 

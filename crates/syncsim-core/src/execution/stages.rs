@@ -12,6 +12,7 @@ use crate::result::{
 };
 use crate::stage::{PassedProbes, Stage};
 use crate::time::VirtualDuration;
+use crate::trace::inspection::InspectionRequest;
 use crate::trace::{NullObserver, Observer};
 
 /// Executes `plan`, settles, and evaluates the oracles. A panic of the engine is not caught here.
@@ -127,6 +128,20 @@ impl<'a, E: Engine> Execution<'a, E> {
                 .map_or(State::Ended(Outcome::Pass), State::Before),
             Err(abort) => progress.simulation.convert_abort(abort),
         };
+    }
+
+    /// Runs until the handler of `request` has returned or the execution ends, and gives that state to
+    /// the observer. The execution cannot continue, and its outcome is no verdict.
+    pub fn inspect(&mut self, request: InspectionRequest) {
+        if let Some(progress) = &mut self.progress {
+            progress.simulation.inspected_event_index = request.event_index;
+        }
+        while self.get_next_stage().is_some() {
+            self.run_stage();
+        }
+        if let (Some(progress), State::Ended(_)) = (&mut self.progress, &self.state) {
+            progress.simulation.report_inspection(request);
+        }
     }
 
     /// Runs the remaining stages up to and including `last_stage`, and returns the result so far.

@@ -5,6 +5,7 @@
 
 mod checkpoints;
 pub(crate) mod hasher;
+pub mod inspection;
 pub mod progress;
 mod record;
 
@@ -13,6 +14,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::{Checkpoints, DivergenceWindow};
+use self::inspection::InspectionRecord;
 pub use self::record::{DropCause, TraceEvent, TraceRecord};
 use crate::id::{MessageKey, NodeId, TraceHash};
 use crate::plan::MessageFault;
@@ -129,6 +131,9 @@ pub trait Observer {
     }
 
     fn record_fired_fault(&mut self, _fault: &FiredFault) {}
+
+    /// Receives the state of an execution that has stopped for an inspection.
+    fn record_inspection(&mut self, _record: &InspectionRecord) {}
 }
 
 /// Formats `message` for the side effects of the engine's formatting code, which a trace has too.

@@ -8,6 +8,7 @@ mod counters;
 pub(crate) mod device;
 mod effect;
 pub(crate) mod faults;
+mod inspection;
 pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod scheduler;

@@ -181,6 +181,9 @@ impl Task {
         ));
         let mut execution = Execution::new(engine, &plan, observer);
         execution.skip_probes(self.settings.passed_probes);
+        if let Some(request) = self.settings.inspection {
+            execution.inspect(request);
+        }
         let result = execution.run_through(self.settings.last_stage.unwrap_or(Stage::LAST));
         let passed_probes = execution.find_passed_probes();
         std::mem::forget(execution);

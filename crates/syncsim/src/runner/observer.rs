@@ -1,10 +1,12 @@
 //! Publishes an execution's progress, and streams what the executor asked for.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use syncsim_core::id::NodeId;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::Checkpoints;
+use syncsim_core::trace::inspection::InspectionRecord;
 use syncsim_core::trace::progress::Progress;
 use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
@@ -125,6 +127,12 @@ impl Observer for TaskObserver {
                 event: TraceEvent::Log { message },
                 process: process.map(Into::into),
             }));
+        });
+    }
+
+    fn record_inspection(&mut self, record: &InspectionRecord) {
+        run_on_observer_heap(&mut || {
+            write_message(&TaskMessage::Inspection(Cow::Borrowed(record)));
         });
     }
 

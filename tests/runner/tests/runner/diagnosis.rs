@@ -6,6 +6,7 @@ use syncsim_core::id::{ClientId, NodeId, Seed};
 use syncsim_core::result::Outcome;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::Handler;
+use syncsim_core::trace::inspection::{InspectionRecord, InspectionRequest};
 use syncsim_executor::locate_divergence;
 use syncsim_runner::ContainmentLevel::{Full, Off};
 use syncsim_runner::{Attempt, ExecutionLimits};
@@ -37,6 +38,35 @@ fn divergence_names_the_handler_and_both_versions() {
         (divergence.event_index, divergence.event_index)
     );
     assert_ne!(first.event, second.event);
+}
+
+const LAST_EVENT: InspectionRequest = InspectionRequest {
+    event_index: u64::MAX,
+    node: None,
+    includes_disks: false,
+};
+
+#[test]
+fn inspection_of_a_crash_has_the_state_before_its_handler() {
+    let mut executor = start_executor("action=panic", Full);
+    let (attempt, records) = executor
+        .inspect(get_source(1), ExecutionLimits::default(), LAST_EVENT)
+        .unwrap();
+    let event_count = get_result(attempt).event_count;
+    let InspectionRecord::Position { event_index, .. } = records[0] else {
+        panic!("expected a position: {records:?}");
+    };
+    assert_eq!(event_index, event_count - 2);
+    assert_eq!(records.last(), Some(&InspectionRecord::End));
+}
+
+#[test]
+fn inspection_refuses_a_state_of_another_execution() {
+    let mut executor = start_executor("action=read_urandom", Off);
+    let error = executor
+        .inspect(get_source(1), ExecutionLimits::default(), LAST_EVENT)
+        .unwrap_err();
+    assert!(error.to_string().contains("nondeterministic"), "{error}");
 }
 
 #[test]

@@ -147,7 +147,11 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Call it after a deferred call.
-    pub(super) fn set_continuation(&mut self, process: ProcessIndex, continuation: Continuation) {
+    pub(in crate::execution) fn set_continuation(
+        &mut self,
+        process: ProcessIndex,
+        continuation: Continuation,
+    ) {
         self.world.get_operation(process).unfinished_input = match continuation {
             Continuation::PrepareEdit { step_index, cause } => {
                 Some((Input::Edit(step_index), cause))

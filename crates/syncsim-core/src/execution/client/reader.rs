@@ -171,7 +171,7 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(CurrentState::Deferred)
     }
 
-    pub(super) fn try_read_notebook(
+    pub(in crate::execution) fn try_read_notebook(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,

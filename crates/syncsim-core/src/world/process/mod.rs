@@ -240,6 +240,12 @@ impl Process {
         self.freeze_count == 0
     }
 
+    /// Lets the process handle inputs, whatever has suspended or frozen it.
+    pub(super) fn end_all_suspensions(&mut self) {
+        self.suspension_count = 0;
+        self.freeze_count = 0;
+    }
+
     pub(super) fn begin_suspension(&mut self) {
         self.suspension_count += 1;
     }

@@ -8,6 +8,7 @@ pub(super) mod errors;
 mod failure;
 mod file;
 mod handles;
+mod inspection;
 mod key_value;
 mod lost_writes;
 mod path;
