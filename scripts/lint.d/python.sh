@@ -21,6 +21,7 @@ run_mypy tests/conformance/storage-faults
 run_mypy tests/conformance/mixed-clients/python
 run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
+run_mypy tests/conformance/process/rich-text/rich_text.py
 run_mypy tests/conformance/process/proxy
 run_mypy tests/conformance/process/runtimes/redis/server
 run_mypy --ignore-missing-imports --follow-imports=skip tests/conformance/process/runtimes/mariadb/server/journal.py

@@ -17,7 +17,7 @@ lint_project() (
 rustfmt --check --edition 2024 crates/syncsim-cli/templates/rust/{src/main.rs,tests/simulation.rs} \
   crates/syncsim-cli/templates/process/src/{protocol.rs,bin/*/main.rs} \
   tests/conformance/process/{caught-panic,misbehaving}/program.rs
-for project in adapters/{yrs,loro,automerge} adapters/taskchampion/{client,server} examples/{sqlite-rows,postgres/app} \
+for project in adapters/{yrs,loro,automerge} adapters/{loro,automerge}/rich-text adapters/taskchampion/{client,server} examples/{sqlite-rows,postgres/app} \
   tests/conformance/rust tools/process-benchmark; do
   lint_project "$project" --locked --all-targets
 done

@@ -52,6 +52,8 @@ fn describe_kind(kind: &str) -> Option<&'static str> {
         "leaked_value" => "A client receives data that it may not see",
         "misordered_list" => "A list is in the wrong order",
         "misordered_text" => "Text is in the wrong order",
+        "wrong_mark" => "Text has the wrong formatting",
+        "wrong_undo" => "An undo has the wrong result",
         "missing_edit" => "An edit is lost",
         "new_client_differs" => "A new client gets another state",
         "own_edit_missing" => "A client does not show its own edit",

@@ -28,7 +28,6 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::trace::Checkpoints;
@@ -75,7 +74,7 @@ impl EngineDescription {
             self.contract
                 .schema
                 .iter()
-                .flat_map(Schema::list_edit_kinds),
+                .flat_map(|schema| schema.list_model_kinds(&self.model_name)),
         );
         kinds
     }

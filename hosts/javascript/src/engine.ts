@@ -16,7 +16,7 @@ import type {
   Violation,
 } from "./models.js";
 import type { AccessChange, BackendNode, ClientNode, EngineOptions } from "./node.js";
-import type { Schema, SchemaEdit, SchemaItem } from "./schema.js";
+import type { RichTextEdit, RichTextItem, Schema, SchemaEdit, SchemaItem } from "./schema.js";
 
 type Awaitable<Value> = Value | Promise<Value>;
 
@@ -50,6 +50,7 @@ export interface Client<Edit, Item> extends ClientBase {
 export type NotebookClient = Client<NoteEdit, Note>;
 export type RowClient = Client<RowEdit, Row>;
 export type SchemaClient = Client<SchemaEdit, SchemaItem>;
+export type RichTextClient = Client<RichTextEdit, RichTextItem>;
 
 /** A running client of the `custom` model. */
 export interface CustomClient<
@@ -104,6 +105,16 @@ export interface SchemaEngine<OptionName extends string = string> extends Engine
   schema: Schema;
 }
 
+/** Like `SchemaEngine`, with marks and undo for each text. */
+export interface RichTextEngine<OptionName extends string = string> extends EngineBase<
+  OptionName,
+  string,
+  RichTextClient
+> {
+  model: "rich_text";
+  schema: Schema;
+}
+
 /** Judges the state that all clients of a notebook agreed on. `edits` are in the order made. */
 export type Check<State, Data> = (state: State, edits: EditRecord<Data>[]) => Violation | undefined;
 
@@ -124,6 +135,7 @@ export type Engine<OptionName extends string = string, State = unknown, Data = u
   | NotebookEngine<OptionName>
   | RowEngine<OptionName>
   | SchemaEngine<OptionName>
+  | RichTextEngine<OptionName>
   | CustomEngine<OptionName, State, Data>;
 
 /** A project that is only a service of a `syncsim.toml`, whose client project has the model. */

@@ -12,7 +12,8 @@ export type Field =
   | "text"
   | "list"
   | { type: "register" | "set"; policy?: RegisterPolicy }
-  | { type: "counter" | "text" }
+  | { type: "counter" }
+  | { type: "text"; policy?: "marks_may_spread" }
   | { type: "list"; elements?: "register" | "counter"; policy?: "delete_wins" | "update_may_win" }
   | { type: "reference"; collection: string; policy?: RegisterPolicy };
 
@@ -66,3 +67,24 @@ export type SchemaEdit = { id: EditId; collection: string; item: ItemId; field: 
   | ({ kind: "move_element"; newIndex: number } & ElementTarget)
   | ({ kind: "increment_element"; amount: number } & ElementTarget)
 );
+
+/** Consecutive characters with equal marks. It may be empty, or have the marks of its neighbor. */
+export interface Span {
+  text: string;
+  /** The value of each mark that the text has, by name. */
+  marks?: Record<string, string>;
+}
+
+/** An item of the `rich_text` model, in which a text is a string or its spans. */
+export interface RichTextItem {
+  collection: string;
+  fields: Record<string, FieldValue | readonly Span[]>;
+}
+
+/** An edit of the `rich_text` model. See docs/reference/rich-text.md. */
+export type RichTextEdit =
+  | SchemaEdit
+  | ({ id: EditId; collection: string; item: ItemId; field: string } & (
+      | { kind: "mark_text"; start: number; end: number; name: string; value: string | null }
+      | { kind: "undo"; undoneEdit: EditId }
+    ));

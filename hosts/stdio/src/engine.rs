@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde_json::{Map, Value, json};
 use syncsim::runner::report_model_error;
-use syncsim_core::contract::schema::{Schema, SchemaError, SchemaProblem};
+use syncsim_core::contract::schema::{SchemaError, SchemaProblem};
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::engine::invariant::{Invariant, SystemState};
 use syncsim_core::engine::{
@@ -12,6 +12,7 @@ use syncsim_core::engine::{
 };
 use syncsim_core::model::Model;
 use syncsim_core::model::notebook::NotebookModel;
+use syncsim_core::model::rich_text::RichTextModel;
 use syncsim_core::model::rows::RowModel;
 use syncsim_core::model::schema::SchemaModel;
 use syncsim_core::plan::Plan;
@@ -121,6 +122,7 @@ pub fn get_model_name(model: ModelName) -> &'static str {
         ModelName::Notebook => NotebookModel::NAME,
         ModelName::Rows => RowModel::NAME,
         ModelName::Schema => SchemaModel::NAME,
+        ModelName::RichText => RichTextModel::NAME,
         ModelName::Custom => CustomModel::NAME,
     }
 }
@@ -135,15 +137,17 @@ pub fn parse_contract(
     let default_kinds: &[EditKind] = match model {
         ModelName::Notebook => &EditKind::NOTEBOOK_KINDS,
         ModelName::Rows => &EditKind::ROW_KINDS,
-        ModelName::Schema | ModelName::Custom => &[],
+        ModelName::Schema | ModelName::RichText | ModelName::Custom => &[],
     };
     let model_kinds = EditKind::list_model_kinds(get_model_name(model));
     let declaration = fields.remove("schema").filter(|schema| !schema.is_null());
     let schema = (declaration.map(|schema| load_schema(schema, directory))).transpose()?;
-    if model == ModelName::Schema && schema.is_none() {
+    if matches!(model, ModelName::Schema | ModelName::RichText) && schema.is_none() {
         return Err(SchemaError::from(SchemaProblem::Missing).into());
     }
-    let schema_kinds = schema.iter().flat_map(Schema::list_edit_kinds);
+    let schema_kinds = schema
+        .iter()
+        .flat_map(|schema| schema.list_model_kinds(get_model_name(model)));
     let default_names: Vec<_> = (default_kinds.iter().cloned().chain(schema_kinds))
         .map(|kind| kind.to_string())
         .collect();
@@ -158,7 +162,7 @@ pub fn parse_contract(
     }
     let parse_kind = |name: String| match model {
         // The schema model checks its kinds itself.
-        ModelName::Custom | ModelName::Schema => Ok(EditKind::Custom(name)),
+        ModelName::Custom | ModelName::Schema | ModelName::RichText => Ok(EditKind::Custom(name)),
         _ => (model_kinds
             .iter()
             .find(|kind| kind.to_string() == name)

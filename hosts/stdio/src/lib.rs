@@ -31,6 +31,7 @@ use std::path::Path;
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim_core::model::Model;
 use syncsim_core::model::notebook::NotebookModel;
+use syncsim_core::model::rich_text::RichTextModel;
 use syncsim_core::model::rows::RowModel;
 use syncsim_core::model::schema::SchemaModel;
 
@@ -63,6 +64,7 @@ pub fn visit_model(
         (NotebookModel::NAME, _) => visitor.visit_model(Box::new(NotebookModel::new), false),
         (RowModel::NAME, _) => visitor.visit_model(Box::new(RowModel::new), false),
         (SchemaModel::NAME, _) => visitor.visit_model(Box::new(SchemaModel::new), false),
+        (RichTextModel::NAME, _) => visitor.visit_model(Box::new(RichTextModel::new), false),
         (CustomModel::NAME, [_, ..]) => {
             let (model_factory, has_no_check) = ChildSession::create_custom_model_factory(children);
             visitor.visit_model(model_factory, has_no_check)

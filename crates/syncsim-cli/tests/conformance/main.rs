@@ -30,6 +30,7 @@ mod process_host;
 mod process_tree;
 mod project;
 mod react_native;
+mod rich_text;
 mod schemas;
 mod stdio_calls;
 mod storage_faults;

@@ -110,6 +110,14 @@ impl Contract {
         }
     }
 
+    /// Like [`Self::from_schema`], for the rich text model: each text also has marks and undo.
+    pub fn from_rich_text_schema(schema: Schema) -> Self {
+        Self {
+            edit_kinds: schema.list_rich_text_edit_kinds(),
+            ..Self::from_schema(schema)
+        }
+    }
+
     /// Returns false if `check` is one of `disabled_checks`.
     pub fn is_check_enabled(&self, check: Check) -> bool {
         !self.disabled_checks.contains(&check)

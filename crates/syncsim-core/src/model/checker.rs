@@ -7,6 +7,7 @@ use super::operation::Operation;
 use super::queried_register::QueriedRegister;
 use super::record::Record;
 use super::subset::select_subset;
+use super::undo_stack::{UndoSession, UndoStacks};
 use super::workload::EditBuilder;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::Contract;
@@ -29,6 +30,7 @@ pub struct Checker<I: Record> {
     last_edit: Option<(Operation, bool)>,
     /// The item of that edit as its author read it, unless it was absent.
     seen_item: Option<I>,
+    undo_stacks: UndoStacks,
 }
 
 impl<I: Record> Checker<I> {
@@ -70,7 +72,7 @@ impl<I: Record> Model for Checker<I> {
     type Item = I;
 
     fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
-        contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA)?;
+        contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA, I::HAS_RICH_TEXT)?;
         let register = I::create_kind_table(contract).find_queried_register();
         contract.check_subscription(Self::NAME, register.is_some())
     }
@@ -90,6 +92,7 @@ impl<I: Record> Model for Checker<I> {
             kinds,
             last_edit: None,
             seen_item: None,
+            undo_stacks: UndoStacks::default(),
         }
     }
 
@@ -104,7 +107,16 @@ impl<I: Record> Model for Checker<I> {
             .history
             .subscribers
             .contains(&(intent.client, intent.notebook));
+        // A subscriber may drop an item, and its undo history with it.
+        let has_undo = I::HAS_RICH_TEXT && !self.history.is_author_subscriber;
+        let session_id = has_undo.then(|| reader.find_undo_session()).flatten();
         let mut builder = EditBuilder {
+            undo_session: session_id.map(|id| UndoSession {
+                client: intent.client,
+                notebook: intent.notebook,
+                id,
+            }),
+            undo_stacks: &mut self.undo_stacks,
             history: &mut self.history,
             kinds: &self.kinds,
             queried_register: self.queried_register.as_ref(),
@@ -114,6 +126,9 @@ impl<I: Record> Model for Checker<I> {
             seen_item: &mut self.seen_item,
         };
         self.last_edit = builder.resolve_intent()?;
+        if let Some((operation, _)) = &self.last_edit {
+            builder.update_undo_stack(operation);
+        }
         Ok((self.last_edit.as_ref()).map(|(operation, _)| I::convert_operation(operation)))
     }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use super::Model;
 use super::notebook::NotebookModel;
+use super::rich_text::RichTextModel;
 use super::rows::RowModel;
 use super::schema::SchemaModel;
+use crate::contract::schema::Schema;
 use crate::contract::{EditKind, OptionalEditKind};
 
 impl EditKind {
@@ -15,7 +17,7 @@ impl EditKind {
         let (default_kinds, optional_kinds): (&[Self], &[OptionalEditKind]) = match model_name {
             NotebookModel::NAME => (&Self::NOTEBOOK_KINDS, &OptionalEditKind::NOTEBOOK_KINDS),
             RowModel::NAME => (&Self::ROW_KINDS, &OptionalEditKind::ROW_KINDS),
-            SchemaModel::NAME => (&[], &OptionalEditKind::NOTEBOOK_KINDS),
+            SchemaModel::NAME | RichTextModel::NAME => (&[], &OptionalEditKind::NOTEBOOK_KINDS),
             _ => (&[], &[]),
         };
         let optional_kinds = optional_kinds.iter().map(|&kind| kind.into());
@@ -24,5 +26,16 @@ impl EditKind {
             .cloned()
             .chain(optional_kinds)
             .collect()
+    }
+}
+
+impl Schema {
+    /// Returns the edit kinds of this schema in the model whose [`Model::NAME`] is `model_name`.
+    pub fn list_model_kinds(&self, model_name: &str) -> BTreeSet<EditKind> {
+        if model_name == RichTextModel::NAME {
+            self.list_rich_text_edit_kinds()
+        } else {
+            self.list_edit_kinds()
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! The meaning of each edit kind of a model, and which of them the contract declares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use super::operation::Operation;
 use super::queried_register::QueriedRegister;
-use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
+use crate::contract::schema::{Collection, Schema, SchemaEditKind, SchemaOperation};
 use crate::contract::{Contract, EditKind, PreviousVersion};
 
 /// The operations that replace an impossible edit, in order of preference. Each is always possible.
@@ -46,8 +46,7 @@ impl KindTable {
             let field_indexes = (0..collection.fields.len()).filter(|&index| {
                 let field = &collection.fields[index];
                 meaning.field.is_none_or(|name| name == field.name)
-                    && SchemaOperation::list_for_type(&field.field_type)
-                        .contains(&meaning.operation)
+                    && meaning.operation.applies_to(&field.field_type)
             });
             let meaning = KindMeaning {
                 operation: meaning.operation,
@@ -62,6 +61,23 @@ impl KindTable {
             previous_versions: contract.previous_versions.clone(),
             collections,
         }
+    }
+
+    /// Returns the table of the contract's schema, whose edit kinds `list_kinds` returns.
+    pub(super) fn for_schema(
+        contract: &Contract,
+        list_kinds: fn(&Schema) -> BTreeSet<EditKind>,
+    ) -> Self {
+        let schema = contract
+            .schema
+            .as_ref()
+            .expect("`check_contract` requires a schema");
+        let kinds = list_kinds(schema);
+        let meanings = kinds.iter().map(|kind| {
+            let meaning = SchemaEditKind::from_edit_kind(kind).expect("a schema's kinds parse");
+            (kind, meaning)
+        });
+        Self::new(schema.get_collections().to_vec(), meanings, contract)
     }
 
     pub(super) fn find_queried_register(&self) -> Option<QueriedRegister> {

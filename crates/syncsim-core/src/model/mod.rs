@@ -13,10 +13,12 @@ pub mod notebook;
 mod operation;
 mod queried_register;
 mod record;
+pub mod rich_text;
 pub mod rows;
 pub mod schema;
 mod subset;
 mod text_offset;
+mod undo_stack;
 pub(crate) mod view;
 mod workload;
 
@@ -52,6 +54,11 @@ pub trait StateReader<M: Model> {
     fn has_edit_kind(&self, _kind: &EditKind) -> bool {
         true
     }
+    /// Returns a number that is equal for two edits of one client and notebook if the process of the second must
+    /// still have the first in its undo history. `None` means that it need keep no history.
+    fn find_undo_session(&mut self) -> Option<u64> {
+        Some(0)
+    }
 }
 
 /// Makes the edits of an execution, and judges the state that they lead to.
@@ -72,7 +79,7 @@ pub trait Model: Sized + 'static {
 
     /// Checks that `contract` suits this model, before any plan is generated.
     fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
-        contract.check_schema(Self::NAME, false)?;
+        contract.check_schema(Self::NAME, false, false)?;
         contract.check_subscription(Self::NAME, false)
     }
 

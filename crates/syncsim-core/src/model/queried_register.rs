@@ -62,7 +62,7 @@ impl QueriedRegister {
         if !Rc::ptr_eq(&self.collection, &operation.collection) {
             return None;
         }
-        match &operation.change {
+        match operation.find_plain_change()? {
             Change::Create { values } => Some(
                 values
                     .get(&self.get_field().name)

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 use super::kind_table::KindTable;
 use super::operation::Operation;
+use super::rich_text::span::Span;
 use super::schema::item::Element;
 use crate::contract::Contract;
 use crate::contract::schema::{Collection, Field};
@@ -22,6 +23,8 @@ pub trait Record: Clone + Debug + PartialEq + Serialize + DeserializeOwned + 'st
     /// The name in messages of an item that no edit created.
     const NOUN: &'static str;
     const USES_CONTRACT_SCHEMA: bool = false;
+    /// Whether its texts have marks and undo.
+    const HAS_RICH_TEXT: bool = false;
 
     /// Returns the collections and the meaning of each edit kind.
     fn create_kind_table(contract: &Contract) -> KindTable;
@@ -39,6 +42,11 @@ pub trait Record: Clone + Debug + PartialEq + Serialize + DeserializeOwned + 'st
     }
 
     fn read_string(&self, field: &Field) -> &str;
+
+    /// Returns a text with its marks. It is called only if `HAS_RICH_TEXT`.
+    fn read_spans(&self, _field: &Field) -> Vec<Span> {
+        Vec::new()
+    }
 
     fn read_number(&self, _field: &Field) -> Option<u64> {
         None

@@ -106,7 +106,7 @@ fn replace_parent<I: Record>(
             .iter()
             .position(|field| field == reference),
         collection,
-        change: Change::SetParent { parent },
+        change: Change::SetParent { parent }.into(),
     };
     I::apply_edit(&I::convert_operation(&operation), Some(item.clone()))
 }

@@ -144,6 +144,8 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         "misordered_list" => "the element of {edit} is where its author put it",
         "misordered_text" => "the text of {edit} is where its author put it",
         "missing_edit" => "{item} reflects {edit}, or an edit that may replace it",
+        "wrong_mark" => "each mark of {item} is on the text that its author chose",
+        "wrong_undo" => "{edit} reverts its author's latest edit, and nothing else",
         "parent_cycle" => "no item is its own ancestor",
         "partial_edit" => "all of {edit} takes effect, or none of it",
         "reconnect_loop" => "a node waits before it connects again",

@@ -36,11 +36,16 @@ impl LocalEdits for RowModel {
     }
 }
 
-struct Reader<'a, M: Model>(&'a NotebookState<M>, &'a mut Vec<ItemId>);
+/// The author's state, the items that were read, and how often the author has restarted.
+struct Reader<'a, M: Model>(&'a NotebookState<M>, &'a mut Vec<ItemId>, u32);
 
 impl<M: Model> StateReader<M> for Reader<'_, M> {
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
         Ok(self.0.keys().copied().collect())
+    }
+
+    fn find_undo_session(&mut self) -> Option<u64> {
+        Some(self.2.into())
     }
 
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
@@ -72,7 +77,7 @@ pub struct Harness<M> {
     wipe_counts: BTreeMap<ClientId, u32>,
 }
 
-impl<M: LocalEdits> Harness<M> {
+impl<M: Model> Harness<M> {
     pub fn new(conflict_policy: ConflictPolicy) -> Self {
         Self::with_plan(conflict_policy, &[])
     }
@@ -126,9 +131,12 @@ impl<M: LocalEdits> Harness<M> {
     pub fn prepare_edit(&mut self, intent: &EditIntent, seen: &NotebookState<M>) -> M::Edit {
         let id = EditId(self.ledger.get_records().len() as u32);
         self.read_ids.clear();
-        let edit = self
-            .model
-            .prepare_edit(id, intent, &mut Reader(seen, &mut self.read_ids));
+        let restart_count = *self.restart_counts.get(&intent.client).unwrap_or(&0);
+        let edit = self.model.prepare_edit(
+            id,
+            intent,
+            &mut Reader(seen, &mut self.read_ids, restart_count),
+        );
         self.ledger.insert_record(EditRecord {
             excuse: None,
             replica_generation: 0,
@@ -138,7 +146,7 @@ impl<M: LocalEdits> Harness<M> {
             notebook: intent.notebook,
             time: VirtualTime(id.0.into()),
             wall_clock_micros: self.wall_clock_millis * 1_000,
-            start_count: 1 + self.restart_counts.get(&intent.client).unwrap_or(&0),
+            start_count: 1 + restart_count,
             disk_replacement_count: *self.wipe_counts.get(&intent.client).unwrap_or(&0),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
@@ -152,7 +160,10 @@ impl<M: LocalEdits> Harness<M> {
     }
 
     /// Returns the state of an author who saw `seen` and made the next edit.
-    pub fn make_edit(&mut self, seen: &NotebookState<M>, intent: EditIntent) -> NotebookState<M> {
+    pub fn make_edit(&mut self, seen: &NotebookState<M>, intent: EditIntent) -> NotebookState<M>
+    where
+        M: LocalEdits,
+    {
         let mut state = seen.clone();
         M::apply_edit(&self.prepare_edit(&intent, seen), &mut state);
         state

@@ -5,6 +5,7 @@ import type { Engine } from "../engine.js";
 import type { EditStatus, SystemState } from "../invariants.js";
 import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
+import type { Schema } from "../schema.js";
 import { getEngineBundle } from "./bundle.js";
 import type { Handler } from "./handler.js";
 import { type CheckRequest, type ConfigureRequest, PROTOCOL_VERSION } from "./protocol.js";
@@ -24,6 +25,10 @@ function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
     );
   }
   return { ...defaults, ...given };
+}
+
+function findSchema(engine: Engine | undefined): Schema | undefined {
+  return engine?.model === "schema" || engine?.model === "rich_text" ? engine.schema : undefined;
 }
 
 /** Returns `value` with its keys in snake case. */
@@ -92,7 +97,7 @@ export class Definition {
       model: engine.model,
       contract: {
         ...convertContract(contract),
-        schema: engine.model === "schema" ? engine.schema : undefined,
+        schema: findSchema(engine),
       },
       locates_schema: true,
       reports_state: true,
@@ -105,7 +110,8 @@ export class Definition {
 
   #check(request: CheckRequest): unknown {
     if (request.type === "locate_schema") {
-      return this.#engine?.model === "schema" ? locateSchema(this.#engine.schema) : {};
+      const schema = findSchema(this.#engine);
+      return schema ? locateSchema(schema) : {};
     }
     if (request.type === "check_invariant") {
       const system = this.#realm.importJson(convertSystemState(request.system as RawSystemState));

@@ -113,7 +113,8 @@ export type ModelName =
   | "notebook"
   | "rows"
   | "schema"
-  | "custom";
+  | "custom"
+  | "rich_text";
 
 export type Finding = { kind: string; message: string; edit?: number | null };
 

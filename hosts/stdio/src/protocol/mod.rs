@@ -380,6 +380,7 @@ pub enum ModelName {
     Rows,
     Schema,
     Custom,
+    RichText,
 }
 
 /// The result of `check`, if the check failed.

@@ -1,9 +1,14 @@
-"""A client with blocking sockets and two threads, and its driver."""
+"""A client with blocking sockets and two threads, and its driver.
+
+Its model is `rows`, or with the argument `rich_text` that of ../rich-text/rich_text.py.
+"""
 
 import contextlib
+import importlib
 import json
 import os
 import socket
+import sys
 import threading
 import time
 from typing import Any
@@ -14,6 +19,7 @@ DRIVER_DESCRIPTOR = 3
 
 Change = dict[str, Any]
 
+model = importlib.import_module(sys.argv[1]) if sys.argv[1:] else None
 lock = threading.Lock()
 journal = Journal()
 log: list[Change] = [entry for entry in journal.entries if entry["is_confirmed"]]
@@ -34,12 +40,13 @@ def send_line(value: object) -> None:
             connection.sendall(json.dumps(value).encode() + b"\n")
 
 
-def read_rows(notebook: int) -> dict[int, Any]:
+def read_items(notebook: int) -> dict[int, Any]:
+    changes = [change for change in [*log, *outbox.values()] if change["notebook"] == notebook]
+    if model:
+        return dict(model.read_items(changes))
     rows: dict[int, Any] = {}
-    for change in [*log, *outbox.values()]:
+    for change in changes:
         arguments = change["arguments"]
-        if change["notebook"] != notebook:
-            continue
         if change["kind"] == "insert_row":
             rows[arguments["row"]] = {"columns": dict(arguments["columns"])}
         elif change["kind"] == "delete_row":
@@ -86,14 +93,17 @@ with open(DRIVER_DESCRIPTOR, "rb") as requests:
     for request in map(json.loads, requests):
         with lock:
             if request["type"] == "apply_edit":
+                if model:
+                    items = read_items(request["notebook"])
+                    request["operation"] = model.create_operation(request, items)
                 edit = outbox[request["edit"]] = {**request, "is_confirmed": False}
                 journal.append([edit])
                 report("acknowledge_edit", {"edit": edit["edit"], "level": "local"})
                 report("result", None)
                 send_line(edit)
             elif request["type"] == "list_items":
-                report("result", list(read_rows(request["notebook"])))
+                report("result", list(read_items(request["notebook"])))
             elif request["type"] == "read_item":
-                report("result", read_rows(request["notebook"]).get(request["item"]))
+                report("result", read_items(request["notebook"]).get(request["item"]))
             elif request["type"] == "read_notebook":
-                report("result", read_rows(request["notebook"]))
+                report("result", read_items(request["notebook"]))

@@ -34,11 +34,15 @@ pub enum SchemaOperation {
     SetElement,
     /// Adds to the counter of an element.
     IncrementElement,
+    /// Sets or removes a mark on a range of text. Only the rich text model has it.
+    MarkText,
+    /// Reverts an edit of a text. Only the rich text model has it.
+    Undo,
 }
 
 /// Each operation with its name, its description and its default weight in a scenario.
 #[rustfmt::skip]
-const OPERATIONS: [(SchemaOperation, &str, &str, u64); 13] = [
+const OPERATIONS: [(SchemaOperation, &str, &str, u64); 15] = [
     (SchemaOperation::Create, "create", "creates a {collection} ({item})", 9),
     (SchemaOperation::Delete, "delete", "deletes {target}", 4),
     (SchemaOperation::Set, "set", "sets a{encoding} {field} on {target}", 12),
@@ -52,7 +56,12 @@ const OPERATIONS: [(SchemaOperation, &str, &str, u64); 13] = [
     (SchemaOperation::MoveElement, "move_element", "moves an element in the {field} of {target}", 5),
     (SchemaOperation::SetElement, "set_element", "sets an element in the {field} of {target}", 7),
     (SchemaOperation::IncrementElement, "increment_element", "increments an element in the {field} of {target}", 7),
+    (SchemaOperation::MarkText, "mark_text", "changes a mark in the {field} of {target}", 30),
+    (SchemaOperation::Undo, "undo", "undoes its latest edit of the {field} of {target}", 20),
 ];
+
+const RICH_TEXT_OPERATIONS: [SchemaOperation; 2] =
+    [SchemaOperation::MarkText, SchemaOperation::Undo];
 
 impl SchemaOperation {
     /// Returns the weight of an edit kind for which the scenario states none.
@@ -60,7 +69,13 @@ impl SchemaOperation {
         OPERATIONS[self as usize].3
     }
 
-    /// Returns the operations that change a field of `field_type`.
+    /// Returns true if it changes a field of `field_type` in some model.
+    pub(crate) fn applies_to(self, field_type: &FieldType) -> bool {
+        Self::list_for_type(field_type).contains(&self)
+            || (*field_type == FieldType::Text && RICH_TEXT_OPERATIONS.contains(&self))
+    }
+
+    /// Returns the operations that change a field of `field_type` in every model.
     pub fn list_for_type(field_type: &FieldType) -> &'static [Self] {
         use SchemaOperation::{DeleteElement, InsertElement, MoveElement};
         match field_type {
@@ -156,6 +171,22 @@ pub(super) fn list_collection_kinds(
         operation,
         collection: &collection.name,
         field,
+    })
+}
+
+/// Returns the kinds that the rich text model adds to those of `collection`.
+pub(super) fn list_rich_text_kinds(
+    collection: &Collection,
+) -> impl Iterator<Item = SchemaEditKind<'_>> {
+    let fields = collection.fields.iter();
+    let texts =
+        fields.filter(|field| field.field_type == FieldType::Text && collection.allows_rich_text());
+    texts.flat_map(|field| {
+        RICH_TEXT_OPERATIONS.map(|operation| SchemaEditKind {
+            operation,
+            collection: &collection.name,
+            field: Some(&field.name),
+        })
     })
 }
 

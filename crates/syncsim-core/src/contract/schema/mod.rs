@@ -56,6 +56,18 @@ impl Schema {
             .map(EditKind::from)
             .collect()
     }
+
+    /// Like [`Self::list_edit_kinds`], with the marks and the undo of each text, for the rich text model.
+    pub fn list_rich_text_edit_kinds(&self) -> BTreeSet<EditKind> {
+        let mut kinds = self.list_edit_kinds();
+        let collections = self.collections.iter();
+        kinds.extend(
+            collections
+                .flat_map(edit_kind::list_rich_text_kinds)
+                .map(EditKind::from),
+        );
+        kinds
+    }
 }
 
 /// One type of item, such as a table.
@@ -102,14 +114,21 @@ impl Collection {
         (self.fields.iter()).find(|field| matches!(field.field_type, FieldType::Reference(_)))
     }
 
+    /// Returns false if conflicts replace whole versions. Those cannot be computed for a text with marks, because
+    /// an engine chooses the marks of inserted text.
+    pub(crate) fn allows_rich_text(&self) -> bool {
+        !self.policy.keeps_whole_versions()
+    }
+
     /// Returns the collection's policy, with the order of writes that `field` declares.
     pub(crate) fn get_field_policy(&self, field: &Field) -> ConflictPolicy {
         let registers = match field.policy {
             Some(FieldPolicy::Causal) => RegisterPolicy::Causal,
             Some(FieldPolicy::WallClock) => RegisterPolicy::WallClock,
-            Some(FieldPolicy::DeleteWins | FieldPolicy::UpdateMayWin) | None => {
-                self.policy.registers
-            }
+            Some(
+                FieldPolicy::DeleteWins | FieldPolicy::UpdateMayWin | FieldPolicy::MarksMaySpread,
+            )
+            | None => self.policy.registers,
         };
         ConflictPolicy {
             registers,
@@ -196,6 +215,8 @@ pub enum FieldPolicy {
     DeleteWins,
     /// For a list: a concurrent move or change of an element may undo its deletion.
     UpdateMayWin,
+    /// For a text of the rich text model: concurrent edits may move marks beyond their ranges, as in Yjs.
+    MarksMaySpread,
 }
 
 fn format_location(location: &Location<'_>) -> String {

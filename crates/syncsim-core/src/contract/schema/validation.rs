@@ -66,7 +66,7 @@ pub enum SchemaProblem {
         "the fault `subscription` needs a register that every version has, but the model `{0}` declares none"
     )]
     NoQueriedRegister(&'static str),
-    #[error("the engine's model is `schema`, but its contract has none")]
+    #[error("the engine's model takes a schema, but its contract has none")]
     Missing,
 }
 
@@ -150,9 +150,13 @@ fn check_field(
 /// Returns why no engine can have the policy of `field`.
 fn find_policy_conflict(field: &Field, collection: &Collection) -> Option<&'static str> {
     let is_write_order = matches!(field.policy?, FieldPolicy::Causal | FieldPolicy::WallClock);
+    let is_mark_policy = field.policy == Some(FieldPolicy::MarksMaySpread);
     match field.field_type {
-        FieldType::Counter | FieldType::Text => {
-            Some("a counter or a text keeps all concurrent edits, so it takes no policy")
+        FieldType::Counter | FieldType::Text if !is_mark_policy => {
+            Some("a counter or a text keeps all concurrent edits, so it takes no such policy")
+        }
+        _ if is_mark_policy && field.field_type != FieldType::Text => {
+            Some("only a text takes `marks_may_spread`")
         }
         FieldType::List(_) if is_write_order => {
             Some("a list takes `delete_wins` or `update_may_win`")
@@ -187,11 +191,12 @@ impl Contract {
     }
 
     /// Checks that the contract agrees with its schema. `uses_schema` tells whether the model,
-    /// whose name is `model_name`, takes one.
+    /// whose name is `model_name`, takes one, and `has_rich_text` whether its texts have marks and undo.
     pub(crate) fn check_schema(
         &self,
         model_name: &'static str,
         uses_schema: bool,
+        has_rich_text: bool,
     ) -> Result<(), SchemaError> {
         let schema = match (&self.schema, uses_schema) {
             (None, false) => return Ok(()),
@@ -203,7 +208,11 @@ impl Contract {
         if self.conflict_policy != ConflictPolicy::default() {
             return Err(SchemaProblem::ContractPolicy.into());
         }
-        let known_kinds = schema.list_edit_kinds();
+        let known_kinds = if has_rich_text {
+            schema.list_rich_text_edit_kinds()
+        } else {
+            schema.list_edit_kinds()
+        };
         for kind in &self.edit_kinds {
             let name = kind.to_string();
             if let Some(parsed) = SchemaEditKind::from_edit_kind(kind)

@@ -69,6 +69,13 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
                 || world.get_contract(process).edit_kinds.contains(kind))
     }
 
+    fn find_undo_session(&mut self) -> Option<u64> {
+        let reader = self.describe_read();
+        // A client may discard its replica after a revocation, and at an unknown time after a restore.
+        (reader.restore_count == 0)
+            .then(|| u64::from(reader.start_count) << 32 | u64::from(reader.discarded_edit_count))
+    }
+
     fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
         let item = match self.snapshot {
             Some(state) => state.get(&id).cloned(),

@@ -11,6 +11,7 @@ use crate::id::EditId;
 use crate::model::Difference;
 use crate::model::history::{parse_edit_id, quote_text};
 use crate::model::record::Record;
+use crate::model::rich_text::span::describe_first_difference;
 use crate::model::schema::item::Element;
 
 /// The number of equal tokens that a text's diff shows on each side of the differing ones.
@@ -77,7 +78,13 @@ fn describe_field<I: Record>(
             }
         }
         FieldType::Text => {
-            describe_texts(difference, name, items.map(|item| item.read_string(field)))
+            describe_texts(difference, name, items.map(|item| item.read_string(field)));
+            if I::HAS_RICH_TEXT && items[0].read_string(field) == items[1].read_string(field) {
+                let spans = items.map(|item| item.read_spans(field));
+                if let Some([first, second]) = describe_first_difference([&spans[0], &spans[1]]) {
+                    difference.add_field(&format!("marks of {name}"), first, second, None);
+                }
+            }
         }
         FieldType::List(_) => {
             describe_lists(difference, name, items.map(|item| item.read_list(field)))

@@ -12,6 +12,7 @@ mod list_cells;
 mod list_order;
 mod moves;
 mod placements;
+pub(super) mod rich_text;
 pub(super) mod set;
 mod text;
 mod text_cells;
@@ -26,6 +27,7 @@ use self::counter::CounterHistory;
 pub(super) use self::difference::describe_items;
 use self::list::ListHistory;
 use self::moves::ParentHistory;
+use self::rich_text::{RichTextHistory, SeenText};
 use self::set::SetHistory;
 use self::text::TextHistory;
 use super::history::{
@@ -49,6 +51,8 @@ enum FieldState {
 pub struct Fields<I> {
     collection: Rc<Collection>,
     states: Vec<FieldState>,
+    /// By the index of its field, each edited text of the rich text model.
+    rich_texts: BTreeMap<usize, RichTextHistory>,
     item_type: PhantomData<I>,
 }
 
@@ -73,6 +77,16 @@ impl<I> Fields<I> {
         get_list_mut: List(ListHistory),
         get_parent_mut: Parent(ParentHistory)
     );
+
+    pub(super) fn get_rich_text_mut(
+        &mut self,
+        index: usize,
+    ) -> (&mut TextHistory, &mut RichTextHistory) {
+        let FieldState::Text(text) = &mut self.states[index] else {
+            unreachable!("field {index} is no Text");
+        };
+        (text, self.rich_texts.entry(index).or_default())
+    }
 
     fn list_states(&self) -> impl Iterator<Item = (&Field, &FieldState)> {
         self.collection.fields.iter().zip(&self.states)
@@ -109,11 +123,15 @@ impl<I: Record> FieldHistory for Fields<I> {
         Self {
             collection: collection.clone(),
             states: collection.fields.iter().map(create_state).collect(),
+            rich_texts: BTreeMap::new(),
             item_type: PhantomData,
         }
     }
 
     fn record_recreation(&mut self, edit: EditId, item: &I) {
+        for history in self.rich_texts.values_mut() {
+            history.record_recreation();
+        }
         for (field, state) in self.collection.fields.iter().zip(&mut self.states) {
             match state {
                 FieldState::Register(register) => {
@@ -213,7 +231,20 @@ impl<I: Record> FieldHistory for Fields<I> {
             FieldState::Counter(counter) => {
                 counter.check_counter(name, item.read_counter(field), report);
             }
-            FieldState::Text(text) => text.check_text(name, item.read_string(field), report),
+            FieldState::Text(text) => {
+                let body = item.read_string(field);
+                let atoms = text.check_text(name, body, report);
+                if let Some(history) = self.rich_texts.get(&index) {
+                    let policy = self.collection.get_field_policy(field);
+                    let spans = &item.read_spans(field);
+                    history.check_marks(
+                        (field, policy),
+                        (text, &atoms),
+                        SeenText { body, spans },
+                        report,
+                    );
+                }
+            }
             FieldState::List(list) => list.check_list(name, item.read_list(field), report),
             FieldState::Parent(_) => {}
         }

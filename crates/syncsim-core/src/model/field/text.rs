@@ -33,6 +33,24 @@ pub(in crate::model) struct TextHistory {
     /// Each text edit, and the range of `window_elements` that its author saw after making it.
     windows: Vec<(EditId, Range<usize>)>,
     window_elements: Vec<ElementIndex>,
+    /// In execution order.
+    restorations: Vec<Restoration>,
+}
+
+/// An undo of a deletion.
+struct Restoration {
+    edit: EditId,
+    elements: Vec<ElementIndex>,
+    /// The atoms that the author of the deletion saw before and after `elements`.
+    surroundings: [Vec<ElementIndex>; 2],
+}
+
+/// What the final text says about each atom that was ever inserted.
+pub(super) struct FinalAtoms {
+    /// Its index among the tokens. `None` if it is absent, unanchored or restored.
+    pub positions: Vec<Option<u32>>,
+    /// Whether it is lost, or its position rests on text that is.
+    pub is_unanchored: Vec<bool>,
 }
 
 impl TextHistory {
@@ -67,6 +85,59 @@ impl TextHistory {
         self.record_window(edit, body, range, 0..0);
     }
 
+    /// Records that the undo `edit` removes the `elements` of an insertion.
+    pub(super) fn record_removal(&mut self, edit: EditId, elements: Vec<ElementIndex>) {
+        self.atoms.record_removal(edit, elements);
+    }
+
+    /// Records that `edit` undoes `deletion`, whose author saw `surroundings`.
+    pub(super) fn record_restoration(
+        &mut self,
+        edit: EditId,
+        deletion: EditId,
+        surroundings: [Vec<ElementIndex>; 2],
+    ) {
+        let neighbors = [surroundings[0].last(), surroundings[1].first()].map(Option::<&_>::copied);
+        let elements = self.atoms.record_undo(edit, deletion, neighbors).to_vec();
+        self.restorations.push(Restoration {
+            edit,
+            elements,
+            surroundings,
+        });
+    }
+
+    /// See [`ElementSet::has_overlapping_removal`].
+    pub(super) fn has_overlapping_removal(&self, deletion: EditId) -> bool {
+        self.atoms.has_overlapping_removal(deletion)
+    }
+
+    pub(super) fn is_restored(&self, element: ElementIndex) -> bool {
+        self.atoms.is_restored(element)
+    }
+
+    pub(super) fn get_insertion(&self, element: ElementIndex) -> EditId {
+        self.atoms.get_origin(element).0
+    }
+
+    pub(super) fn list_inserted_elements(&self, insertion: EditId) -> Range<ElementIndex> {
+        let run = self.runs[&insertion];
+        run.first_element..run.first_element + run.atom_count
+    }
+
+    /// Returns the element of each token of `text`, or `None` for one that no edit inserted.
+    pub fn resolve_atoms(&self, text: &str) -> impl Iterator<Item = Option<ElementIndex>> {
+        resolve_tokens(&self.runs, text).map(|(_, element)| element)
+    }
+
+    /// Returns the atoms of the windows before and after `range` of `body`.
+    pub(super) fn list_surroundings(
+        &self,
+        body: &str,
+        range: Range<usize>,
+    ) -> [Vec<ElementIndex>; 2] {
+        slice_windows(body, range).map(|window| list_elements(&self.runs, window).collect())
+    }
+
     /// See [`ElementSet::list_known_edits`].
     pub fn list_known_edits(&self, reader: EditId, body: &str, report: &Report<'_>) -> Vec<EditId> {
         self.atoms
@@ -89,7 +160,7 @@ impl TextHistory {
             .count_occurrences(list_elements(&self.runs, body))
     }
 
-    pub fn check_text(&self, name: &str, body: &str, report: &mut Report<'_>) {
+    pub(super) fn check_text(&self, name: &str, body: &str, report: &mut Report<'_>) -> FinalAtoms {
         let mut occurrence_counts = vec![0; self.atoms.get_element_count()];
         let mut positions = vec![None; self.atoms.get_element_count()];
         for (position, (token, element)) in resolve_tokens(&self.runs, body).enumerate() {
@@ -111,18 +182,69 @@ impl TextHistory {
         self.atoms
             .check_occurrences(&occurrence_counts, report, &describe);
         let is_unanchored = (self.atoms).find_unanchored_elements(&occurrence_counts, report);
-        for (position, is_unanchored) in positions.iter_mut().zip(is_unanchored) {
+        for (position, is_unanchored) in positions.iter_mut().zip(&is_unanchored) {
             *position = position.filter(|_| !is_unanchored);
         }
-        self.check_order(name, &positions, report);
+        self.check_restorations(name, &mut positions, &is_unanchored, report);
+        let windows = self.windows.iter();
+        let windows = windows.map(|(edit, range)| (*edit, &self.window_elements[range.clone()]));
+        self.check_order(name, windows, &positions, report);
         if report.checks_interleaving {
             interleaving::check_runs(name, &self.atoms, &positions, report);
         }
+        FinalAtoms {
+            positions,
+            is_unanchored,
+        }
     }
 
-    fn check_order(&self, name: &str, positions: &[Option<u32>], report: &mut Report<'_>) {
-        for (edit, range) in &self.windows {
-            let mut survivors = self.window_elements[range.clone()]
+    /// Checks that restored atoms are where they were deleted, and removes them from `positions`. An engine may
+    /// restore copies, to which the order that other authors saw around the originals does not apply.
+    fn check_restorations(
+        &self,
+        name: &str,
+        positions: &mut [Option<u32>],
+        is_unanchored: &[bool],
+        report: &mut Report<'_>,
+    ) {
+        if self.restorations.is_empty() {
+            return;
+        }
+        let removal_counts = self.atoms.count_removals();
+        let is_stable = |element: &&ElementIndex| removal_counts[**element as usize] == 0;
+        // Only the latest restoration of an atom finds its position.
+        for restoration in self.restorations.iter().rev() {
+            let [before, after] = &restoration.surroundings;
+            let window = before
+                .iter()
+                .filter(is_stable)
+                .chain(&restoration.elements)
+                .chain(after.iter().filter(is_stable));
+            let window = Vec::from_iter(window.copied());
+            let mut neighbors = before.last().into_iter().chain(after.first());
+            if !neighbors.any(|&element| is_unanchored[element as usize]) {
+                self.check_order(
+                    name,
+                    [(restoration.edit, &window[..])].into_iter(),
+                    positions,
+                    report,
+                );
+            }
+            for &element in &restoration.elements {
+                positions[element as usize] = None;
+            }
+        }
+    }
+
+    fn check_order<'a>(
+        &self,
+        name: &str,
+        windows: impl Iterator<Item = (EditId, &'a [ElementIndex])>,
+        positions: &[Option<u32>],
+        report: &mut Report<'_>,
+    ) {
+        for (edit, window) in windows {
+            let mut survivors = window
                 .iter()
                 .filter_map(|&element| Some((element, positions[element as usize]?)));
             let Some(mut previous) = survivors.next() else {
@@ -130,7 +252,7 @@ impl TextHistory {
             };
             for current in survivors {
                 if current.1 < previous.1 {
-                    return self.report_misorder(name, *edit, previous.0, current.0, report);
+                    return self.report_misorder(name, edit, previous.0, current.0, report);
                 }
                 previous = current;
             }
@@ -172,15 +294,14 @@ impl TextHistory {
         range: Range<usize>,
         inserted: Range<ElementIndex>,
     ) -> [Option<ElementIndex>; 2] {
-        let window_start = find_previous_boundary(body, range.start.saturating_sub(WINDOW_BYTES));
-        let window_end = find_next_boundary(body, range.end + WINDOW_BYTES);
+        let [before, after] = slice_windows(body, range);
         let elements = &mut self.window_elements;
         let start = elements.len();
-        elements.extend(list_elements(&self.runs, &body[window_start..range.start]));
+        elements.extend(list_elements(&self.runs, before));
         let left = elements[start..].last().copied();
         elements.extend(inserted);
         let right_index = elements.len();
-        elements.extend(list_elements(&self.runs, &body[range.end..window_end]));
+        elements.extend(list_elements(&self.runs, after));
         self.windows.push((edit, start..elements.len()));
         [left, elements.get(right_index).copied()]
     }
@@ -196,6 +317,13 @@ impl TextHistory {
         atom.append_to(&mut text);
         quote_text(&text)
     }
+}
+
+/// Returns the text before and after `range` of `body` whose order an edit records.
+fn slice_windows(body: &str, range: Range<usize>) -> [&str; 2] {
+    let start = find_previous_boundary(body, range.start.saturating_sub(WINDOW_BYTES));
+    let end = find_next_boundary(body, range.end + WINDOW_BYTES);
+    [&body[start..range.start], &body[range.end..end]]
 }
 
 /// Returns each token of `text`, with its element if one of `runs` has that atom.

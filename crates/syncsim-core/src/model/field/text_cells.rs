@@ -1,5 +1,6 @@
 //! The cells of a text: one for each insertion and one for each deletion.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
@@ -30,6 +31,10 @@ pub(in crate::model) struct TextCells {
     is_atom_deleted: Vec<bool>,
     /// The cell and the atoms of each text deletion.
     text_deletions: Vec<(usize, Vec<usize>)>,
+    /// The indexes in `text_deletions` of those that an edit has undone.
+    undone_deletions: Vec<usize>,
+    /// The atoms of those deletions. An engine may restore a copy, which a replica may get before the deletion.
+    restored_atoms: BTreeSet<usize>,
 }
 
 impl TextCells {
@@ -110,6 +115,23 @@ impl TextCells {
         self.text_deletions.push((cell, atoms));
     }
 
+    /// Records an undo whose author read `body`.
+    pub(super) fn record_undo(&mut self, table: &mut ItemCells, body: &str, undone_edit: EditId) {
+        let is_undone =
+            |(cell, _): &(usize, _)| table.cells[*cell].writes[0].origin.edit == undone_edit;
+        if let Some(index) = self.text_deletions.iter().rposition(is_undone) {
+            self.undone_deletions.push(index);
+            self.restored_atoms.extend(&self.text_deletions[index].1);
+        } else if self.runs.contains_key(&undone_edit) {
+            let is_inserted =
+                |token: &&str| Atom::parse(token).is_some_and(|atom| atom.edit == undone_edit);
+            self.record_deletion(
+                table,
+                &String::from_iter(split_tokens(body).filter(is_inserted)),
+            );
+        }
+    }
+
     /// Returns the number of other processes that have edited the body. An engine may deliver an edit
     /// one character at a time, so the latest edit of each may be visible up to the middle of an atom.
     fn count_remote_authors(&self, table: &ItemCells, reader: &Reader) -> usize {
@@ -149,7 +171,9 @@ impl TextCells {
             let (atoms, length) = self.inserted_text.match_prefix(candidates, rest);
             rest = &rest[length..];
             for atom in atoms {
-                if positions[atom].replace(position).is_some() {
+                if positions[atom].replace(position).is_some()
+                    && !self.restored_atoms.contains(&atom)
+                {
                     let edit = table.cells[run.cell].writes[0].origin.edit;
                     let token = self.inserted_text.get_atom(atom);
                     return Err(InvalidValue::Duplicated(describe_token(token), edit));
@@ -165,7 +189,14 @@ impl TextCells {
                 .for_each(|cell| values[cell] = Value::UNDETERMINED);
             return Ok(());
         }
-        for &Insertion { cell, .. } in list_misordered_insertions(&self.insertions, &positions) {
+        // A restored copy need not be where its original was, among the text of other authors.
+        let mut ordered_positions = Cow::from(&positions);
+        for &atom in &self.restored_atoms {
+            ordered_positions.to_mut()[atom] = None;
+        }
+        for &Insertion { cell, .. } in
+            list_misordered_insertions(&self.insertions, &ordered_positions)
+        {
             let edit = table.cells[cell].writes[0].origin.edit;
             let description = format!("{name} {}", quote_text(body));
             misorderings.push((cell, InvalidValue::MisorderedText(description, edit)));
@@ -183,6 +214,9 @@ impl TextCells {
         }
         for (cell, atoms) in &self.text_deletions {
             values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown(atom)));
+        }
+        for &index in &self.undone_deletions {
+            values[self.text_deletions[index].0] = Value::UNDETERMINED;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use super::list_cells::ListCells;
 use super::text_cells::TextCells;
 use super::tree::describe_parent;
 use crate::contract::schema::{Collection, Field, FieldPolicy, FieldType};
-use crate::model::operation::Operation;
+use crate::model::operation::{AnyChange, Operation};
 use crate::model::record::Record;
 use crate::model::schema::edit::Change;
 use crate::model::view::cell::{CellKind, Value};
@@ -66,7 +66,7 @@ pub(in crate::model) fn record_edit<I: Record>(
 ) {
     let fields = &operation.collection.fields;
     let Some((index, seen)) = operation.field_index.zip(seen) else {
-        let Change::Create { values } = &operation.change else {
+        let Some(Change::Create { values }) = operation.find_plain_change() else {
             return table.record_deletion(seen.is_some());
         };
         let header_cells =
@@ -86,7 +86,15 @@ pub(in crate::model) fn record_edit<I: Record>(
     };
     let field = &fields[index];
     table.select_field(index);
-    match (&mut field_cells[index], &operation.change) {
+    let change = match (&mut field_cells[index], &operation.change) {
+        (_, AnyChange::Plain(change)) => change,
+        (FieldCells::Text(cells), &AnyChange::Undo { undone_edit }) => {
+            return cells.record_undo(table, seen.read_string(field), undone_edit);
+        }
+        // Marks have no cells. The model judges the reads of their authors.
+        _ => return,
+    };
+    match (&mut field_cells[index], change) {
         (&mut FieldCells::Header(cell), Change::Set { value }) => {
             table.record_write(
                 cell,

@@ -4,6 +4,7 @@
 //! An element must occur once if its insertion is present and no present removal covers it, and
 //! never otherwise. An optional edit counts as present if the final state is consistent with that.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::{FailureKind, Report};
@@ -31,8 +32,25 @@ impl Removal {
     }
 }
 
+/// An edit that reverts a removal.
+struct Undo {
+    edit: EditId,
+    /// The elements that the author of the removal saw next to it.
+    neighbors: [Option<ElementIndex>; 2],
+}
+
+#[derive(Default)]
+struct Undos {
+    /// By the edit of the removal.
+    by_removal: BTreeMap<EditId, Undo>,
+    /// The undos that have restored each element.
+    by_element: BTreeMap<ElementIndex, Vec<EditId>>,
+}
+
 #[derive(Default)]
 pub struct ElementSet {
+    /// `None` until the first undo, which only a rich text has.
+    undos: Option<Box<Undos>>,
     insertions: Vec<Insertion>,
     removals: Vec<Removal>,
     /// For each element, the index of its insertion.
@@ -114,6 +132,74 @@ impl ElementSet {
         self.removals.push(Removal { edit, elements });
     }
 
+    fn get_removal_index(&self, edit: EditId) -> usize {
+        let index = self
+            .removals
+            .iter()
+            .rposition(|removal| removal.edit == edit);
+        index.expect("the edit is a removal")
+    }
+
+    /// Records that `edit` undoes `removal`, whose author saw `neighbors`. Returns the restored elements.
+    pub fn record_undo(
+        &mut self,
+        edit: EditId,
+        removal: EditId,
+        neighbors: [Option<ElementIndex>; 2],
+    ) -> &[ElementIndex] {
+        debug_assert!(!self.has_overlapping_removal(removal));
+        let elements = &self.removals[self.get_removal_index(removal)].elements;
+        let undos = self.undos.get_or_insert_default();
+        undos.by_removal.insert(removal, Undo { edit, neighbors });
+        for &element in elements {
+            undos.by_element.entry(element).or_default().push(edit);
+        }
+        elements
+    }
+
+    /// Returns true if another removal, which is not undone, has an element of `removal`. An undo then restores
+    /// that element in some engines only, and two undos may restore it twice.
+    pub fn has_overlapping_removal(&self, removal: EditId) -> bool {
+        let elements =
+            BTreeSet::from_iter(&self.removals[self.get_removal_index(removal)].elements);
+        self.removals.iter().any(|other| {
+            other.edit != removal
+                && self.find_undo(other.edit).is_none()
+                && other
+                    .elements
+                    .iter()
+                    .any(|element| elements.contains(element))
+        })
+    }
+
+    /// Returns, for each element, the number of removals that have it.
+    pub fn count_removals(&self) -> Vec<u32> {
+        self.count_occurrences(
+            self.removals
+                .iter()
+                .flat_map(|removal| removal.elements.iter().copied()),
+        )
+    }
+
+    fn find_undo(&self, removal: EditId) -> Option<&Undo> {
+        self.undos.as_ref()?.by_removal.get(&removal)
+    }
+
+    pub fn is_restored(&self, element: ElementIndex) -> bool {
+        self.undos
+            .as_ref()
+            .is_some_and(|undos| undos.by_element.contains_key(&element))
+    }
+
+    /// Returns true if an edit that refers to `element` may mean the copy from an undo that is lost.
+    fn may_be_lost_copy(&self, element: ElementIndex, report: &Report<'_>) -> bool {
+        let edits = self
+            .undos
+            .as_ref()
+            .and_then(|undos| undos.by_element.get(&element));
+        edits.is_some_and(|edits| edits.iter().any(|&edit| !report.is_required(edit)))
+    }
+
     /// Checks how often each element occurs in the final state.
     pub fn check_occurrences(
         &self,
@@ -165,6 +251,18 @@ impl ElementSet {
         let edit = self.get_origin(element).0;
         let mut removals =
             (self.removals.iter()).filter(|removal| removal.elements.contains(&element));
+        let undone_removal = removals.clone().rev().find_map(|removal| {
+            let undo = self.find_undo(removal.edit)?.edit;
+            (!report.is_rejected(undo)).then_some((undo, removal.edit))
+        });
+        if let Some((undo, removal)) = undone_removal {
+            return report.add(FailureKind::WrongUndo, &[undo, removal], || {
+                format!(
+                    "{} is absent, but {undo} undid its deletion by {removal}",
+                    describe(element)
+                )
+            });
+        }
         let partial_removal = (removals.clone())
             .filter(|removal| !report.is_rejected(removal.edit))
             .find_map(|removal| Some((removal.edit, removal.find_survivor(occurrence_counts)?)));
@@ -245,9 +343,15 @@ impl ElementSet {
         let mut is_unanchored = vec![false; self.get_element_count()];
         for (insertion, status) in self.insertions.iter().zip(statuses) {
             let mut neighbors = insertion.neighbors.iter().flatten();
-            if status.may_be_lost || neighbors.any(|&element| is_unanchored[element as usize]) {
+            let is_unanchored_neighbor = |&element: &ElementIndex| {
+                is_unanchored[element as usize] || self.may_be_lost_copy(element, report)
+            };
+            if status.may_be_lost || neighbors.any(is_unanchored_neighbor) {
                 is_unanchored[to_slice_range(&insertion.elements)].fill(true);
             }
+        }
+        for &element in self.undos.iter().flat_map(|undos| undos.by_element.keys()) {
+            is_unanchored[element as usize] |= self.may_be_lost_copy(element, report);
         }
         is_unanchored
     }
@@ -271,7 +375,7 @@ impl ElementSet {
                     && !statuses[self.get_insertion_index(*element)].may_be_lost
             };
             let has_targets = !elements.is_empty() && elements.iter().all(is_target);
-            if has_targets && report.is_required(*edit) {
+            if has_targets && report.is_required(*edit) && self.find_undo(*edit).is_none() {
                 edits.push(*edit);
             }
             for &element in elements {
@@ -318,8 +422,10 @@ impl ElementSet {
         for insertion in &self.insertions {
             let counts = &occurrence_counts[to_slice_range(&insertion.elements)];
             let has_survivor = counts.iter().any(|&count| count > 0);
-            let has_lost_neighbor = (insertion.neighbors.iter().flatten())
-                .any(|&element| statuses[self.get_insertion_index(element)].may_be_lost);
+            let has_lost_neighbor = (insertion.neighbors.iter().flatten()).any(|&element| {
+                statuses[self.get_insertion_index(element)].may_be_lost
+                    || self.may_be_lost_copy(element, report)
+            });
             statuses.push(InsertionStatus {
                 has_survivor,
                 may_be_lost: !has_survivor
@@ -339,12 +445,30 @@ impl ElementSet {
     ) -> Vec<u32> {
         let mut removal_counts = vec![0; self.get_element_count()];
         let mut applied_removals = Vec::new();
-        let may_be_lost = |element: &u32| statuses[self.get_insertion_index(*element)].may_be_lost;
         for removal in &self.removals {
+            let may_be_lost = |&element: &ElementIndex| {
+                statuses[self.get_insertion_index(element)].may_be_lost
+                    || self.may_be_lost_copy(element, report)
+            };
             let edit = removal.edit;
             let survivor = removal.find_survivor(occurrence_counts);
             if report.is_rejected(edit) || (survivor.is_some() && !report.is_required(edit)) {
                 continue;
+            }
+            if let Some(undo) = self
+                .find_undo(edit)
+                .filter(|undo| !report.is_rejected(undo.edit))
+            {
+                let mut dependencies = removal
+                    .elements
+                    .iter()
+                    .chain(undo.neighbors.iter().flatten());
+                let must_restore = report.is_required(undo.edit)
+                    && report.is_required(edit)
+                    && !dependencies.any(may_be_lost);
+                if must_restore || survivor.is_some() {
+                    continue;
+                }
             }
             if let Some(element) = survivor {
                 // A removal that is lost as a whole explains the absence of none of its elements.

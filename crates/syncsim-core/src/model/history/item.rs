@@ -104,7 +104,7 @@ pub struct ItemHistory<F: FieldHistory> {
     pub(super) existence: Option<Box<Register<bool>>>,
     /// The edits whose authors read it before that.
     pub(super) early_readers: Vec<EditId>,
-    pub(super) is_recreated: bool,
+    pub is_recreated: bool,
 }
 
 impl<F: FieldHistory> ItemHistory<F> {

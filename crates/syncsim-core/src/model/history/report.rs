@@ -1,6 +1,7 @@
 //! Collects the first violation of each of the two oracles for one notebook.
 
 use std::collections::BTreeSet;
+use std::fmt::Arguments;
 
 use crate::excuse::ExcuseReason;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
@@ -25,6 +26,8 @@ pub enum FailureKind {
     MisorderedList,
     InterleavedText,
     ParentCycle,
+    WrongMark,
+    WrongUndo,
 }
 
 impl FailureKind {
@@ -43,6 +46,8 @@ impl FailureKind {
             Self::MisorderedList => "misordered_list",
             Self::InterleavedText => "interleaved_text",
             Self::ParentCycle => "parent_cycle",
+            Self::WrongMark => "wrong_mark",
+            Self::WrongUndo => "wrong_undo",
         }
     }
 }
@@ -252,6 +257,32 @@ impl<'a> Report<'a> {
 
     /// Records a violation, unless its oracle has one. The first of `edits` is the witness.
     pub fn add(&mut self, kind: FailureKind, edits: &[EditId], describe: impl FnOnce() -> String) {
+        self.add_violation(kind, edits, format_args!("All clients agree on"), describe);
+    }
+
+    /// Like [`Self::add`], for the state that the author of `reader` read instead of the final one.
+    pub fn add_wrong_read(
+        &mut self,
+        kind: FailureKind,
+        edits: &[EditId],
+        reader: EditId,
+        describe: impl FnOnce() -> String,
+    ) {
+        self.add_violation(
+            kind,
+            edits,
+            format_args!("The author of {reader} read"),
+            describe,
+        );
+    }
+
+    fn add_violation(
+        &mut self,
+        kind: FailureKind,
+        edits: &[EditId],
+        subject: Arguments<'_>,
+        describe: impl FnOnce() -> String,
+    ) {
         let oracle = match kind {
             FailureKind::MissingEdit => Oracle::Durability,
             _ => Oracle::Model,
@@ -269,7 +300,7 @@ impl<'a> Report<'a> {
             oracle,
             kind: kind.get_name().into(),
             message: format!(
-                "All clients agree on a wrong state of {} {} in {}: {}.",
+                "{subject} a wrong state of {} {} in {}: {}.",
                 self.item_noun,
                 self.item.0,
                 self.notebook,

@@ -52,7 +52,7 @@ impl Record for Note {
 
     fn convert_operation(operation: &Operation) -> NoteEdit {
         let note = operation.item;
-        match operation.change.clone() {
+        match operation.copy_plain_change() {
             Change::Create { mut values } => NoteEdit::CreateNote {
                 note,
                 title: values.remove("title").unwrap_or_default(),

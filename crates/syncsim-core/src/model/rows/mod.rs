@@ -38,7 +38,7 @@ impl Record for Row {
 
     fn convert_operation(operation: &Operation) -> RowEdit {
         let row = operation.item;
-        match (operation.change.clone(), operation.field_index) {
+        match (operation.copy_plain_change(), operation.field_index) {
             (Change::Create { values: columns }, _) => RowEdit::InsertRow { row, columns },
             (Change::Delete {}, _) => RowEdit::DeleteRow { row },
             (Change::Set { value }, Some(index)) => {

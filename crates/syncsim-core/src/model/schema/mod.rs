@@ -27,24 +27,15 @@ impl Record for Item {
     const USES_CONTRACT_SCHEMA: bool = true;
 
     fn create_kind_table(contract: &Contract) -> KindTable {
-        let schema = (contract.schema.as_ref()).expect("`check_contract` requires a schema");
-        let kinds = schema.list_edit_kinds();
-        let meanings = kinds.iter().map(|kind| {
-            let meaning = SchemaEditKind::from_edit_kind(kind).expect("a schema's kinds parse");
-            (kind, meaning)
-        });
-        KindTable::new(schema.get_collections().to_vec(), meanings, contract)
+        KindTable::for_schema(contract, Schema::list_edit_kinds)
     }
 
     fn convert_operation(operation: &Operation) -> Edit {
-        let field = operation
-            .field_index
-            .map(|index| &operation.collection.fields[index]);
         Edit {
             collection: operation.collection.name.clone(),
             item: operation.item,
-            field: field.map(|field| field.name.clone()).unwrap_or_default(),
-            change: operation.change.clone(),
+            field: operation.get_field_name().into(),
+            change: operation.copy_plain_change(),
         }
     }
 

@@ -3,6 +3,7 @@
 mod list;
 mod optional_kinds;
 mod parent;
+mod rich_text;
 mod update;
 
 use std::rc::Rc;
@@ -10,10 +11,11 @@ use std::rc::Rc;
 use super::field::Fields;
 use super::history::{Applicability, History, format_value};
 use super::kind_table::KindTable;
-use super::operation::Operation;
+use super::operation::{AnyChange, Operation};
 use super::queried_register::{QueriedRegister, select_prefix};
 use super::record::Record;
 use super::schema::edit::Change;
+use super::undo_stack::{UndoSession, UndoStacks};
 use super::{Model, StateReader};
 use crate::contract::schema::{Collection, Field, FieldType, SchemaEditKind, SchemaOperation};
 use crate::contract::{EditKind, OptionalEditKind};
@@ -31,6 +33,9 @@ pub(super) struct EditBuilder<'a, I: Record, M: Model<Item = I>> {
     pub reader: &'a mut dyn StateReader<M>,
     /// Receives the version that an update or a deletion applies to.
     pub seen_item: &'a mut Option<I>,
+    /// `None` if the author undoes nothing.
+    pub undo_session: Option<UndoSession>,
+    pub undo_stacks: &'a mut UndoStacks,
 }
 
 /// The item of an update, as its author sees it.
@@ -66,7 +71,7 @@ impl<I> Target<I> {
 }
 
 /// A recorded change of the field with this index.
-type Update = (usize, Change);
+type Update = (usize, AnyChange);
 
 impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
     /// Returns the edit and whether it is a substitute, or `None` for a kind of another model
@@ -80,7 +85,14 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             (Some(meaning), _) if meaning.operation == SchemaOperation::Create => {
                 return Ok(Some((self.create_item(&meaning.collection), false)));
             }
-            (Some(meaning), _) => Some(&meaning.collection),
+            (Some(meaning), _) => {
+                if meaning.operation == SchemaOperation::Undo
+                    && let Some(operation) = self.prepare_undo(meaning)?
+                {
+                    return Ok(Some((operation, false)));
+                }
+                Some(&meaning.collection)
+            }
             (None, Some(kind)) => {
                 if let Some(operation) = self.prepare_absent_item_edit(kind)? {
                     return Ok(Some((operation, false)));
@@ -110,7 +122,10 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             (Some(meaning), _) => {
                 self.prepare_update(meaning.operation, &meaning.field_indexes, &target)?
             }
-            (None, Some(kind)) => self.prepare_optional_update(kind, &target)?,
+            (None, Some(kind)) => {
+                let update = self.prepare_optional_update(kind, &target)?;
+                update.map(|(index, change)| (index, change.into()))
+            }
             (None, None) => None,
         };
         let is_substitute = update.is_none();
@@ -189,9 +204,9 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             item: id,
             collection: collection.clone(),
             field_index: None,
-            change: Change::Create {
+            change: AnyChange::Plain(Change::Create {
                 values: values.collect(),
-            },
+            }),
         };
         let item = I::apply_edit(&I::convert_operation(&operation), None);
         (operation, item.expect("a creation gives an item"))
@@ -209,17 +224,17 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             item: id,
             collection: self.history.get_item_mut(id).collection.clone(),
             field_index: None,
-            change: Change::Delete {},
+            change: Change::Delete {}.into(),
         }
     }
 
     fn finish_update(&mut self, target: Target<I>, (index, change): Update) -> Operation {
         let is_unconditional = match &change {
-            Change::Set { value } => {
+            AnyChange::Plain(Change::Set { value }) => {
                 value != target.seen.read_string(&target.collection.fields[index])
             }
-            Change::AddToSet { value } => value != super::field::set::SHARED_TAG,
-            Change::Increment { .. } => true,
+            AnyChange::Plain(Change::AddToSet { value }) => value != super::field::set::SHARED_TAG,
+            AnyChange::Plain(Change::Increment { .. }) => true,
             _ => false,
         };
         let applicability = if is_unconditional {

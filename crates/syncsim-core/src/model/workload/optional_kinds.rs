@@ -1,7 +1,7 @@
 //! The edits of each [`OptionalEditKind`]. They use only the operations that the contract's other
 //! edit kinds use.
 
-use super::{EditBuilder, Slot, Target, Update};
+use super::{EditBuilder, Slot, Target};
 use crate::contract::OptionalEditKind;
 use crate::contract::schema::{FieldType, SchemaOperation};
 use crate::engine::EngineResult;
@@ -48,7 +48,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         &mut self,
         kind: OptionalEditKind,
         target: &Target<I>,
-    ) -> EngineResult<Option<Update>> {
+    ) -> EngineResult<Option<(usize, Change)>> {
         let edit = self.edit;
         let has_shared_tag = |slot: &Slot<'_, I>| slot.seen.has_set_element(slot.field, SHARED_TAG);
         Ok(match kind {
@@ -94,7 +94,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
 
     /// Writes the parent, the shared tag or a register as the author read it, as the selector
     /// chooses. To write a value that no edit wrote would excuse it.
-    fn rewrite_value(&mut self, target: &Target<I>) -> EngineResult<Option<Update>> {
+    fn rewrite_value(&mut self, target: &Target<I>) -> EngineResult<Option<(usize, Change)>> {
         let choice = self.intent.selector % 3;
         if choice == 2
             && let Some(slot) = &self.select_field(target, SchemaOperation::SetParent)
@@ -127,7 +127,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
     }
 
     /// Writes a register, inserts text or adds to a set, as the selector chooses.
-    fn write_edge_case(&mut self, target: &Target<I>) -> Option<Update> {
+    fn write_edge_case(&mut self, target: &Target<I>) -> Option<(usize, Change)> {
         let fields = &target.collection.fields;
         let list_fields = |field_type: FieldType| {
             (0..fields.len()).filter(move |&index| fields[index].field_type == field_type)

@@ -57,9 +57,12 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             | SchemaOperation::MoveElement
             | SchemaOperation::SetElement
             | SchemaOperation::IncrementElement => self.change_element(operation, slot),
-            SchemaOperation::Create | SchemaOperation::Delete => None,
+            SchemaOperation::MarkText => {
+                return Ok(self.mark_text(slot).map(|change| (slot.index, change)));
+            }
+            SchemaOperation::Create | SchemaOperation::Delete | SchemaOperation::Undo => None,
         };
-        Ok(change.map(|change| (slot.index, change)))
+        Ok(change.map(|change| (slot.index, change.into())))
     }
 
     pub(super) fn write_register(&mut self, slot: &Slot<'_, I>, value: String) -> Change {
@@ -113,9 +116,13 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let body = slot.seen.read_string(slot.field);
         let offset = select_offset(body, self.intent.selector);
         let history = self.get_fields(slot).get_text_mut(slot.index);
+        let text = history.record_insertion(edit, body, offset, size_bytes, alphabet);
+        if I::HAS_RICH_TEXT {
+            self.record_rich_insertion(slot, offset, &text);
+        }
         Change::InsertText {
             offset: TextOffset::default().advance_over(&body[..offset]),
-            text: history.record_insertion(edit, body, offset, size_bytes, alphabet),
+            text,
         }
     }
 
@@ -123,6 +130,9 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let edit = self.edit;
         let body = Some(slot.seen.read_string(slot.field)).filter(|body| !body.is_empty())?;
         let range = select_range(body, self.intent.selector, self.intent.size_bytes);
+        if I::HAS_RICH_TEXT && !self.record_rich_deletion(slot, range.clone()) {
+            return None;
+        }
         let history = self.get_fields(slot).get_text_mut(slot.index);
         history.record_deletion(edit, body, range.clone());
         let start = TextOffset::default().advance_over(&body[..range.start]);
@@ -144,7 +154,7 @@ pub(super) fn select_position(length: usize, selector: u32) -> usize {
 }
 
 /// Returns a boundary of tokens, which may be inside an earlier run.
-fn select_offset(body: &str, selector: u32) -> usize {
+pub(super) fn select_offset(body: &str, selector: u32) -> usize {
     find_previous_boundary(body, select_position(body.len(), selector))
 }
 

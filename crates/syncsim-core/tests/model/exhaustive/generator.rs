@@ -24,13 +24,13 @@ const CANDIDATE_DRAW_COUNT: usize = 12;
 pub struct RandomSource(pub RandomKey);
 
 impl RandomSource {
-    fn draw_index(&mut self, bound: usize) -> usize {
+    pub fn draw_index(&mut self, bound: usize) -> usize {
         self.0 = self.0.derive(1);
         self.0.draw_below(bound as u64) as usize
     }
 
     /// Removes, repeats or moves one of `values`.
-    fn mutate_sequence<T: Clone>(&mut self, mut values: Vec<T>) -> Vec<T> {
+    pub fn mutate_sequence<T: Clone>(&mut self, mut values: Vec<T>) -> Vec<T> {
         if !values.is_empty() {
             let value = values.remove(self.draw_index(values.len()));
             for _ in 0..[0, 1, 1, 2][self.draw_index(4)] {

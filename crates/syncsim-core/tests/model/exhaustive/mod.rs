@@ -2,6 +2,7 @@
 
 mod generator;
 mod history;
+mod rich_text;
 mod specification;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,11 @@ use crate::generated_policies::list_policies;
 const HISTORY_COUNT_VARIABLE: &str = "MODEL_HISTORY_COUNT";
 const DEFAULT_HISTORY_COUNT: u64 = 6_000;
 
+fn get_history_count() -> u64 {
+    std::env::var(HISTORY_COUNT_VARIABLE)
+        .map_or(DEFAULT_HISTORY_COUNT, |text| text.parse().unwrap())
+}
+
 fn assert_checkers_agree(field: &Field) {
     assert_checkers_agree_on_histories(field, |_| BTreeMap::new());
 }
@@ -31,8 +37,7 @@ fn assert_checkers_agree_on_histories(
     field: &Field,
     draw_subscribers: fn(&mut RandomSource) -> BTreeMap<ClientId, Vec<String>>,
 ) {
-    let history_count = std::env::var(HISTORY_COUNT_VARIABLE)
-        .map_or(DEFAULT_HISTORY_COUNT, |text| text.parse().unwrap());
+    let history_count = get_history_count();
     let mut policies = list_policies();
     policies.retain(|policy| policy.scope == ConflictScope::PerField);
     // Only the scope per field has rules for each type, so it gets half of the histories.

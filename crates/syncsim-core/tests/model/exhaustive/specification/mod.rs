@@ -6,8 +6,10 @@
 mod elements;
 mod existence;
 mod list_order;
+mod marks;
 mod parents;
 mod register;
+mod rich_text;
 mod subset;
 mod versions;
 
@@ -17,6 +19,7 @@ use syncsim_core::ledger::Requirement;
 use syncsim_core::model::schema::{Change, FieldType, Item, Value};
 
 use self::register::{Read, Unit, select_winners};
+pub use self::rich_text::allows_rich_text;
 pub use self::subset::allows_subset;
 use super::history::*;
 
