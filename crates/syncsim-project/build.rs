@@ -11,6 +11,7 @@ fn main() {
     for directory in ["src", "bundler", "addon", "write-tracker"] {
         println!("cargo::rerun-if-changed={HOST_DIRECTORY}/{directory}");
     }
+    println!("cargo::rerun-if-changed={HOST_DIRECTORY}/../stdio/src/mailbox.rs");
     let output_directory = PathBuf::from(read_variable("OUT_DIR"));
     let tracker_path = output_directory.join("write-tracker.node");
     compile_addon("write-tracker", "write_tracker", &tracker_path);

@@ -13,6 +13,8 @@ mod exact_json;
 mod exit_signal;
 mod file_times;
 mod late_programs;
+mod mailbox;
+mod mailbox_mapping;
 mod memory;
 mod node;
 mod overlay;

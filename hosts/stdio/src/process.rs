@@ -15,6 +15,8 @@ use syncsim::runner::{ChildForkServer, Task, is_stack_requested};
 
 use crate::exit_signal::is_external_kill;
 use crate::late_programs::LatePrograms;
+use crate::mailbox::MAX_MESSAGE_BYTES;
+use crate::mailbox_mapping::MailboxMapping;
 use crate::memory::{MemoryLimitError, MemoryMonitor};
 use crate::protocol::binary;
 use crate::responders::Responders;
@@ -72,10 +74,11 @@ pub struct ChildProcess {
     /// `None` after its end of file.
     stderr: Option<PipeReader>,
     stderr_tail: Vec<u8>,
+    mailboxes: Option<MailboxMapping>,
     /// The bytes of stdout from the start of the last line that was returned.
     output: Vec<u8>,
     returned_length: usize,
-    read_buffer: Box<[u8]>,
+    read_buffer: Box<[u8; MAX_MESSAGE_BYTES]>,
     line_count: u32,
     read_count: u32,
     pub memory: MemoryMonitor,
@@ -123,9 +126,10 @@ impl ChildProcess {
             stdin: pipes.stdin,
             stdout: pipes.stdout,
             stderr_tail: Vec::new(),
+            mailboxes: pipes.mailboxes,
             output: Vec::new(),
             returned_length: 0,
-            read_buffer: vec![0; 1 << 16].into(),
+            read_buffer: Box::new([0; MAX_MESSAGE_BYTES]),
             line_count: 0,
             read_count: 0,
             has_descendants: false,
@@ -176,7 +180,7 @@ impl ChildProcess {
         while timeout_count < STACK_POLL_COUNT && dump.len() < MAX_DUMP_BYTES {
             match wait_for_descriptors(&mut [PollFd::new(stderr, PollFlags::IN)]) {
                 Ok(0) => timeout_count += 1,
-                _ => match stderr.read(&mut self.read_buffer) {
+                _ => match stderr.read(&mut *self.read_buffer) {
                     Ok(byte_count @ 1..) => dump.extend(&self.read_buffer[..byte_count]),
                     _ => break,
                 },
@@ -206,6 +210,7 @@ impl ChildProcess {
         if self.line_count.is_multiple_of(LINES_PER_MEMORY_CHECK) {
             self.memory.check_between_requests()?;
         }
+        self.use_mailboxes(&mut input)?;
         let mut idle_detector = IdleDetector::default();
         let mut scanned_length = 0;
         let mut has_exited = false;
@@ -255,6 +260,24 @@ impl ChildProcess {
                 }
             }
         }
+    }
+
+    /// Sends `input` or its start, and appends the response to `output` if the child gives it at once.
+    fn use_mailboxes(&mut self, input: &mut &[u8]) -> Result<(), ProcessError> {
+        // Without `input`, the next part of a response is due, which is in the pipe.
+        let Some(mailboxes) = self.mailboxes.as_mut().filter(|_| !input.is_empty()) else {
+            return Ok(());
+        };
+        if mailboxes.endpoint.send_message(input) {
+            *input = &[];
+        }
+        self.write_input(input)?;
+        if let Some(mailboxes) = &mut self.mailboxes
+            && let Some(length) = mailboxes.endpoint.receive_message(&mut self.read_buffer)
+        {
+            self.output.extend(&self.read_buffer[..length]);
+        }
+        Ok(())
     }
 
     /// Kills the child and its descendants, and checks the memory that they have used.
@@ -338,7 +361,7 @@ impl ChildProcess {
     }
 
     fn read_stdout(&mut self) -> Result<(), ProcessError> {
-        match self.stdout.read(&mut self.read_buffer)? {
+        match self.stdout.read(&mut *self.read_buffer)? {
             0 => Err(self.wait_for_exit().unwrap_or_else(|error| error)),
             byte_count => {
                 self.output.extend(&self.read_buffer[..byte_count]);
@@ -348,7 +371,7 @@ impl ChildProcess {
     }
 
     fn read_stderr(&mut self) {
-        match (self.stderr.as_mut()).map(|stderr| stderr.read(&mut self.read_buffer)) {
+        match (self.stderr.as_mut()).map(|stderr| stderr.read(&mut *self.read_buffer)) {
             Some(Ok(byte_count @ 1..)) => {
                 self.stderr_tail.extend(&self.read_buffer[..byte_count]);
                 let excess = self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES);

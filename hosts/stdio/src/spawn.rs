@@ -10,11 +10,15 @@ use syncsim::runner::{
     ChildForkServer, ForkStatus, abandon_execution, read_reaped_peak_bytes, spawn_child_process,
 };
 
+use crate::mailbox_mapping::MailboxMapping;
+
 /// The runner's ends of a child's standard streams.
 pub struct Pipes {
     pub stdin: PipeWriter,
     pub stdout: PipeReader,
     pub stderr: PipeReader,
+    /// Only a fork has them.
+    pub mailboxes: Option<MailboxMapping>,
 }
 
 pub enum ProcessHandle {
@@ -39,16 +43,20 @@ impl ProcessHandle {
         let (child_stdin, stdin) = io::pipe()?;
         let (stdout, child_stdout) = io::pipe()?;
         let (stderr, child_stderr) = io::pipe()?;
-        let pipes = Pipes {
+        let mut pipes = Pipes {
             stdin,
             stdout,
             stderr,
+            mailboxes: None,
         };
         if let Some(server) = server {
+            let (mailboxes, mailbox_file) = MailboxMapping::create()?;
+            pipes.mailboxes = Some(mailboxes);
             let mut streams = vec![
                 child_stdin.as_fd(),
                 child_stdout.as_fd(),
                 child_stderr.as_fd(),
+                mailbox_file.as_fd(),
             ];
             streams.extend(stack_pipe);
             let data_limit_bytes = getrlimit(Resource::Data).maximum.unwrap_or(u64::MAX);

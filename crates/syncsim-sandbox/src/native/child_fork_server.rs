@@ -2,8 +2,8 @@
 //!
 //! Such a server runs no engine code, and its forks start no process. It gets a socket, on which a request is three words: a
 //! [`RequestKind`], and the core and the data limit of a new fork. The last descriptor of a request is
-//! a pipe for the words of a [`Reply`]. The others are the fork's three standard streams and,
-//! optionally, its pipe for stack requests.
+//! a pipe for the words of a [`Reply`]. The others are the fork's three standard streams, the file of
+//! its mailboxes and, optionally, its pipe for stack requests.
 
 use std::io::{self, IoSlice, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -23,7 +23,7 @@ const DESCRIPTOR_VARIABLE: &str = "SYNCSIM_FORK_DESCRIPTOR";
 const REPLY_TIMEOUT_MILLIS: u64 = 30_000;
 /// After this many successive failures to start a server, all tasks spawn their child themselves.
 const MAX_FAILED_START_COUNT: u32 = 3;
-/// Has room for a control message with five descriptors.
+/// Has room for a control message with six descriptors.
 type ControlBuffer = [u64; 8];
 
 #[derive(Clone, Copy)]

@@ -7,8 +7,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd};
 
-use crate::huge_pages;
 use crate::system::{self, Request, Usage};
+use crate::{huge_pages, transport};
 
 const DESCRIPTOR_VARIABLE: &str = "SYNCSIM_FORK_DESCRIPTOR";
 const STACK_DESCRIPTOR_VARIABLE: &str = "SYNCSIM_STACK_DESCRIPTOR";
@@ -56,11 +56,12 @@ pub fn serve_forks() -> io::Result<()> {
     }
 }
 
-/// `descriptors` are the three standard streams and, optionally, the pipe for stack requests.
+/// `descriptors` are the three standard streams, the file of the mailboxes and, optionally, the pipe for stack requests.
 fn adopt_descriptors(descriptors: Vec<OwnedFd>) -> io::Result<()> {
     let streams = descriptors.first_chunk();
     system::replace_standard_streams(streams.ok_or(io::ErrorKind::InvalidData)?)?;
-    if let Some(stack_pipe) = descriptors.into_iter().nth(3) {
+    transport::map_mailboxes(descriptors.get(3).ok_or(io::ErrorKind::InvalidData)?)?;
+    if let Some(stack_pipe) = descriptors.into_iter().nth(4) {
         let number = stack_pipe.into_raw_fd().to_string();
         // SAFETY: a fork has one thread.
         unsafe { std::env::set_var(STACK_DESCRIPTOR_VARIABLE, number) };

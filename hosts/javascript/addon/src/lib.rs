@@ -7,5 +7,8 @@
 
 mod fork_server;
 mod huge_pages;
+#[path = "../../../stdio/src/mailbox.rs"]
+mod mailbox;
 mod node_api;
 mod system;
+mod transport;

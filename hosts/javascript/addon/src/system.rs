@@ -4,12 +4,14 @@ use std::ffi::{CStr, c_char, c_int, c_ulong, c_void};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::ptr;
+use std::ptr::{self, NonNull};
 
 const MADV_DOFORK: c_int = 11;
+const MAP_SHARED: c_int = 1;
 const MSG_CMSG_CLOEXEC: c_int = 0x4000_0000;
 const PR_SET_PDEATHSIG: c_int = 1;
 const PR_SET_CHILD_SUBREAPER: c_int = 36;
+const PROT_READ_WRITE: c_int = 3;
 const RLIMIT_CORE: c_int = 4;
 const RLIMIT_DATA: c_int = 2;
 const RUSAGE_CHILDREN: c_int = -1;
@@ -61,6 +63,14 @@ unsafe extern "C" {
     safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     fn madvise(start: *mut c_void, length: usize, advice: c_int) -> c_int;
     safe fn malloc_trim(padding_bytes: usize) -> c_int;
+    fn mmap(
+        start: *mut c_void,
+        length: usize,
+        protection: c_int,
+        flags: c_int,
+        descriptor: c_int,
+        offset: i64,
+    ) -> *mut c_void;
     fn prctl(option: c_int, ...) -> c_int;
     fn recvmsg(socket: c_int, header: *mut MessageHeader<'_>, flags: c_int) -> isize;
     fn sched_setaffinity(process_id: c_int, byte_count: usize, mask: *const u64) -> c_int;
@@ -170,6 +180,23 @@ pub fn replace_standard_streams(streams: &[OwnedFd; 3]) -> io::Result<()> {
         check_status(unsafe { dup2(stream.as_raw_fd(), target) })?;
     }
     Ok(())
+}
+
+pub fn map_shared_file(file: &OwnedFd, length: usize) -> io::Result<NonNull<c_void>> {
+    let descriptor = file.as_raw_fd();
+    // SAFETY: a new mapping replaces no other.
+    let start = unsafe {
+        mmap(
+            ptr::null_mut(),
+            length,
+            PROT_READ_WRITE,
+            MAP_SHARED,
+            descriptor,
+            0,
+        )
+    };
+    let start = NonNull::new(start).filter(|start| start.addr().get() != usize::MAX);
+    start.ok_or_else(io::Error::last_os_error)
 }
 
 /// Fails at the end of the stream.

@@ -7,6 +7,10 @@ interface Addon {
   serveForks: () => void;
   /** Ends the process without Node's own shutdown. */
   exitProcess: (status: number) => never;
+  /** Sends the first `length` bytes as one message, through shared memory or stdout. */
+  writeMessage: (bytes: Buffer, length: number) => void;
+  /** Blocks like a read of stdin. `bytes` needs 64 KiB after `offset`, which is the size of a mailbox. */
+  readInput: (bytes: Buffer, offset: number) => number;
 }
 
 const ADDON_PATH = `${__dirname}/huge-pages.so`;

@@ -3,42 +3,21 @@
  * others are JSON lines.
  */
 
-import { readSync, writeSync } from "node:fs";
-
+import { addon } from "./addon.js";
 import { decodeMessage, encodeCall, encodeEffect } from "./binary-messages.js";
 import { MessageReader, MessageWriter } from "./message-buffers.js";
 import { END_TAG, HEADER_BYTES, JSON_TAG, MARKER } from "./messages.js";
 import type { Call, CallAnswer, Effect, Response } from "./protocol.js";
+import { formatResponse, readStdin, writeJsonLine, writeStdout } from "./standard-streams.js";
 
-const STDIN = 0;
-const STDOUT = 1;
 const NEWLINE = 0x0a;
 /** The effects of a handler are sent in parts of about this size. */
 const MAX_PENDING_BYTES = 8 << 20;
+/** `MAX_MESSAGE_BYTES` of the runner's mailbox.rs. */
+const MIN_READ_BYTES = 1 << 16;
 
-/** A result that is written as a JSON object in which a key may repeat. */
-export class ObjectEntries {
-  constructor(readonly entries: [key: string, value: unknown][]) {}
-}
-
-function formatResponse(response: Response): string {
-  if (!(response.result instanceof ObjectEntries)) return JSON.stringify(response);
-  const members = response.result.entries.map(
-    (entry) => `${JSON.stringify(entry[0])}:${JSON.stringify(entry[1])}`,
-  );
-  const otherFields = JSON.stringify({ ...response, result: undefined }).slice(1);
-  return `{"result":{${members.join()}},${otherFields}`;
-}
-
-function writeBytes(bytes: Buffer, length: number): void {
-  let offset = 0;
-  while (offset < length) offset += writeSync(STDOUT, bytes, offset, length - offset);
-}
-
-export function writeJsonLine(response: Response): void {
-  const bytes = Buffer.from(formatResponse(response) + "\n");
-  writeBytes(bytes, bytes.length);
-}
+const readInput = addon?.readInput ?? readStdin;
+const writeMessage = addon?.writeMessage ?? writeStdout;
 
 class Channel {
   /** Whether a request waits for its last response. */
@@ -112,7 +91,7 @@ class Channel {
 
   #sendMessage(writer: MessageWriter): void {
     writer.writeHeader();
-    writeBytes(writer.bytes, writer.offset);
+    writeMessage(writer.bytes, writer.offset);
     this.#effectsEnd = HEADER_BYTES;
     this.lastEffect = undefined;
   }
@@ -125,9 +104,9 @@ class Channel {
     const reader = this.#reader;
     reader.offset = 0;
     for (;;) {
-      reader.reserveBytes(1);
+      reader.reserveBytes(MIN_READ_BYTES);
       const { bytes, offset } = reader;
-      const byteCount = readSync(STDIN, bytes, offset, bytes.length - offset, null);
+      const byteCount = readInput(bytes, offset);
       if (byteCount === 0) process.exit(0);
       reader.offset += byteCount;
       if (bytes[0] === MARKER) {

@@ -3,11 +3,11 @@
 import type { Client, CustomClient, Engine } from "../engine.js";
 import type { NotebookId } from "../models.js";
 import type { AccessChange } from "../node.js";
-import { ObjectEntries } from "./channel.js";
 import { copyAsJson } from "./json-copy.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
 import { findDefinition } from "./stack.js";
+import { ObjectEntries } from "./standard-streams.js";
 
 type AnyClient = Client<unknown, unknown> & CustomClient;
 

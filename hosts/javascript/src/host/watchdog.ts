@@ -8,8 +8,8 @@ import { Socket } from "node:net";
 import { workerData } from "node:worker_threads";
 
 import { type Bundle, findBundle } from "./bundle.js";
-import { writeJsonLine } from "./channel.js";
 import { createFrame, describeFrame, type SourceFrame } from "./stack.js";
+import { writeJsonLine } from "./standard-streams.js";
 
 export interface WatchdogSettings {
   /** The pipe on which the runner asks. */
