@@ -45,8 +45,8 @@ const NODE_COMMAND: [&str; 8] = [
     "--max-old-space-size=65536",
     // Nearly all that a node's start allocates stays alive, so early collections free little.
     "--initial-old-space-size=192",
-    // The default of Node 20. A larger one costs memory and saves no time.
-    "--max-semi-space-size=16",
+    // Half the default of Node 20. That saves up to a tenth of the memory, and costs at most 1% of the time.
+    "--max-semi-space-size=8",
     // Its collections follow real time.
     "--no-memory-reducer",
     // With a compiler thread, the depth of a stack overflow would depend on a race.

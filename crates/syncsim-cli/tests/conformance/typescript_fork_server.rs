@@ -11,7 +11,7 @@ use syncsim_executor::Executor;
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::{BuildTarget, build_project};
 
-use crate::project::{create_minimal_scenario, execute_seed, start_executor};
+use crate::project::{assert_contains, create_minimal_scenario, execute_seed, start_executor};
 use crate::typescript::create_project;
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -95,4 +95,36 @@ fn server_is_reused_except_for_a_second_execution_and_is_replaced_after_a_kill()
     wait_until("the servers ended with their runner", || {
         list_server_ids(marker).is_empty()
     });
+}
+
+/// Returns the message of the exception with which `addition` ends both of two executions.
+fn read_exception_message(addition: &str) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let mut executor = start_template(directory.path(), addition);
+    let result = execute_seed(&mut executor, &create_minimal_scenario(), 0);
+    assert_eq!(
+        execute_seed(&mut executor, &create_minimal_scenario(), 0),
+        result
+    );
+    match result.outcome {
+        Outcome::Fail(violation) => violation.message,
+        outcome => panic!("expected a violation, but got {outcome:?}"),
+    }
+}
+
+#[test]
+fn observed_classes_of_webassembly_behave_as_the_originals() {
+    let addition = r#"setTimeout(() => {
+        class LargeMemory extends WebAssembly.Memory {}
+        const memory = new WebAssembly.Memory({ initial: 256 });
+        const shared = new LargeMemory({ initial: 256, maximum: 256, shared: true });
+        const instance = new WebAssembly.Instance(new WebAssembly.Module(Uint8Array.from([0, 0x61, 0x73, 0x6d, 1, 0, 0, 0])));
+        throw new Error([
+            memory.constructor === WebAssembly.Memory, instance.constructor === WebAssembly.Instance,
+            shared instanceof LargeMemory, Object.keys(WebAssembly.Memory.prototype).includes("constructor"),
+            WebAssembly.Memory.name, memory.buffer.byteLength,
+        ].join());
+    }, 1);"#;
+    let expected = "true,true,true,false,Memory,16777216";
+    assert_contains(&read_exception_message(addition), expected);
 }

@@ -17,7 +17,8 @@ type CreateFunction =
     unsafe extern "C" fn(Handle, *const c_char, usize, Callback, Handle, &mut Handle) -> c_int;
 type SetNamedProperty = unsafe extern "C" fn(Handle, Handle, *const c_char, Handle) -> c_int;
 
-const EXPORTS: [(&CStr, Callback); 4] = [
+const EXPORTS: [(&CStr, Callback); 5] = [
+    (c"adjustExternalMemory", adjust_external_memory),
     (c"serveForks", serve_forks),
     (c"exitProcess", exit_process),
     (c"writeMessage", write_message),
@@ -26,6 +27,7 @@ const EXPORTS: [(&CStr, Callback); 4] = [
 
 /// The functions that the exports call.
 struct NodeFunctions {
+    adjust_external_memory: unsafe extern "C" fn(Handle, i64, &mut i64) -> c_int,
     get_arguments:
         unsafe extern "C" fn(Handle, Handle, &mut usize, *mut Handle, Handle, Handle) -> c_int,
     get_buffer: unsafe extern "C" fn(Handle, Handle, &mut *mut u8, &mut usize) -> c_int,
@@ -36,6 +38,7 @@ struct NodeFunctions {
 // SAFETY: the types are those of js_native_api.h and node_api.h.
 static NODE: LazyLock<NodeFunctions> = LazyLock::new(|| unsafe {
     NodeFunctions {
+        adjust_external_memory: find_function(c"napi_adjust_external_memory"),
         get_arguments: find_function(c"napi_get_cb_info"),
         get_buffer: find_function(c"napi_get_buffer_info"),
         get_integer: find_function(c"napi_get_value_int64"),
@@ -137,6 +140,14 @@ extern "C" fn serve_forks(_: Handle, _: Handle) -> Handle {
 
 extern "C" fn exit_process(environment: Handle, info: Handle) -> Handle {
     exit_immediately(Call::<1>::new(environment, info).read_integer(0) as c_int)
+}
+
+extern "C" fn adjust_external_memory(environment: Handle, info: Handle) -> Handle {
+    let byte_count = Call::<1>::new(environment, info).read_integer(0);
+    let adjust_count = NODE.adjust_external_memory;
+    // SAFETY: Node has passed the handle.
+    unsafe { adjust_count(environment, byte_count, &mut 0) };
+    ptr::null_mut()
 }
 
 /// An exception could reach the engine, which might catch it.

@@ -7,6 +7,8 @@ interface Addon {
   serveForks: () => void;
   /** Ends the process without Node's own shutdown. */
   exitProcess: (status: number) => never;
+  /** Adds `byteCount` to V8's count of memory outside its heap. */
+  adjustExternalMemory: (byteCount: number) => void;
   /** Sends the first `length` bytes as one message, through shared memory or stdout. */
   writeMessage: (bytes: Buffer, length: number) => void;
   /** Blocks like a read of stdin. `bytes` needs 64 KiB after `offset`, which is the size of a mailbox. */

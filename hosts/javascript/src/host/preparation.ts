@@ -12,12 +12,13 @@ import { runInNewContext } from "node:vm";
 import { addon } from "./addon.js";
 import { listBundles } from "./bundle.js";
 import { createSpareContexts } from "./contexts.js";
-import { collectHostChanges } from "./isolation/host-objects.js";
+import { changeHostObjects, collectHostChanges } from "./isolation/host-objects.js";
 import * as lazyModules from "./lazy-modules.js";
 import { getGuardedModule } from "./node/modules.js";
 import { Runtime } from "./runtime.js";
 import { getScript } from "./scripts.js";
 import { loadLazyGlobals, prepareStreams } from "./web/shared.js";
+import { precompileWasmModules } from "./web/wasm-costs.js";
 
 /** The runner sets it for a process that is to become a fork server. */
 const FORK_DESCRIPTOR_VARIABLE = "SYNCSIM_FORK_DESCRIPTOR";
@@ -47,6 +48,8 @@ function loadModules(): void {
     if (PRELOADABLE_MODULES.test(name)) getGuardedModule(name);
   loadLazyGlobals(code.includes("FormData"));
   for (const loadModule of Object.values(lazyModules)) loadModule();
+  // Each execution asks whether Node's `performance` has a member, which loads nine modules.
+  changeHostObjects(() => performance);
   getScript("polyfills.js");
   // V8 keeps the subject of the last match, and each fork would copy it.
   /./.test(".");
@@ -77,6 +80,7 @@ export function prepareExecution(): void {
   compileBundles();
   setFlagsFromString("--lazy");
   loadModules();
+  precompileWasmModules();
   createSpareContexts();
   collectGarbage();
   // Node's shutdown joins its other threads, which aborts or blocks a fork.

@@ -1,6 +1,6 @@
 /**
  * Keeps V8's young generation small from the evaluation of this module until the execution starts. Most of what
- * the host allocates until then survives, so it would grow to 16 MiB, which each fork would copy and keep.
+ * the host allocates until then survives, so it would grow to its limit, which each fork would copy and keep.
  */
 
 import { setFlagsFromString } from "node:v8";

@@ -25,6 +25,7 @@ import { replaceWallClock } from "./clocks.js";
 import { patchFile, patchFormData } from "./files.js";
 import { adoptResults } from "./language.js";
 import { prepareRecentBuiltins } from "./recent-builtins.js";
+import { discountInitialMemories } from "./wasm-costs.js";
 
 /** Binary data has no literal syntax, so sharing its classes makes `instanceof` work throughout. */
 const BINARY_CLASSES = [
@@ -252,6 +253,7 @@ function patchSharedGlobals(): void {
   adoptResults(querystring, "parse");
   patchEvent();
   patchTextDecoder();
+  discountInitialMemories();
 }
 
 /** Defines a writable property whose first value is computed on first use. */
