@@ -113,6 +113,32 @@ fn read_exception_message(addition: &str) -> String {
 }
 
 #[test]
+fn fork_optimizes_webassembly_at_the_same_request_in_each_execution() {
+    // `recurse(n)` counts its calls in `depth`. Only its baseline code has 100 unused locals in each frame.
+    let addition = r#"
+        const body = [1, 100, 0x7e, 0x23, 0, 0x41, 1, 0x6a, 0x24, 0, 0x20, 0, 0x04, 0x40, 0x20, 0, 0x41, 1, 0x6b, 0x10, 0, 0x0b, 0x0b];
+        const module = new WebAssembly.Module(Uint8Array.from([
+            0, 0x61, 0x73, 0x6d, 1, 0, 0, 0, 1, 5, 1, 0x60, 1, 0x7f, 0, 3, 2, 1, 0, 6, 6, 1, 0x7f, 1, 0x41, 0, 0x0b,
+            7, 9, 2, 1, 0x72, 0, 0, 1, 0x64, 3, 0, 10, body.length + 2, 1, body.length, ...body,
+        ]));
+        const { r: recurse, d: depth } = new WebAssembly.Instance(module).exports;
+        function measureDepth() {
+            depth.value = 0;
+            try { recurse(1e9); } catch {}
+            return depth.value;
+        }
+        let tickCount = 0;
+        let baselineDepth;
+        setInterval(() => {
+            baselineDepth ??= measureDepth();
+            for (let count = 0; count < 500; count++) recurse(100);
+            if (measureDepth() > 2 * baselineDepth) throw new Error(`optimized at tick ${tickCount}`);
+            if (++tickCount === 1000) throw new Error("never compiled again");
+        }, 1);"#;
+    assert_contains(&read_exception_message(addition), "optimized at tick");
+}
+
+#[test]
 fn observed_classes_of_webassembly_behave_as_the_originals() {
     let addition = r#"setTimeout(() => {
         class LargeMemory extends WebAssembly.Memory {}

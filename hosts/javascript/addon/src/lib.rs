@@ -5,6 +5,7 @@
 ))]
 #![allow(unsafe_code)]
 
+mod background_tasks;
 mod fork_server;
 mod huge_pages;
 #[path = "../../../stdio/src/mailbox.rs"]

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::{io, ptr, slice};
 
 use crate::system::{exit_immediately, find_function};
-use crate::{fork_server, transport};
+use crate::{background_tasks, fork_server, transport};
 
 /// `napi_env`, `napi_value` or `napi_callback_info`.
 type Handle = *mut c_void;
@@ -17,7 +17,9 @@ type CreateFunction =
     unsafe extern "C" fn(Handle, *const c_char, usize, Callback, Handle, &mut Handle) -> c_int;
 type SetNamedProperty = unsafe extern "C" fn(Handle, Handle, *const c_char, Handle) -> c_int;
 
-const EXPORTS: [(&CStr, Callback); 5] = [
+const EXPORTS: [(&CStr, Callback); 7] = [
+    (c"interceptBackgroundTasks", intercept_background_tasks),
+    (c"runBackgroundTasks", run_background_tasks),
     (c"adjustExternalMemory", adjust_external_memory),
     (c"serveForks", serve_forks),
     (c"exitProcess", exit_process),
@@ -147,6 +149,17 @@ extern "C" fn adjust_external_memory(environment: Handle, info: Handle) -> Handl
     let adjust_count = NODE.adjust_external_memory;
     // SAFETY: Node has passed the handle.
     unsafe { adjust_count(environment, byte_count, &mut 0) };
+    ptr::null_mut()
+}
+
+extern "C" fn intercept_background_tasks(_: Handle, _: Handle) -> Handle {
+    // A failure costs only speed.
+    let _ = background_tasks::intercept_tasks();
+    ptr::null_mut()
+}
+
+extern "C" fn run_background_tasks(_: Handle, _: Handle) -> Handle {
+    background_tasks::run_tasks();
     ptr::null_mut()
 }
 

@@ -14,6 +14,7 @@ const PR_SET_CHILD_SUBREAPER: c_int = 36;
 const PROT_READ_WRITE: c_int = 3;
 const RLIMIT_CORE: c_int = 4;
 const RLIMIT_DATA: c_int = 2;
+const RTLD_DL_SYMENT: c_int = 1;
 const RUSAGE_CHILDREN: c_int = -1;
 const RUSAGE_SELF: c_int = 0;
 const SIGKILL: c_int = 9;
@@ -53,8 +54,22 @@ struct ResourceUsage {
     other_counters: [u64; 13],
 }
 
+/// `Elf64_Sym`.
+#[repr(C)]
+struct SymbolEntry {
+    name_and_kind: u64,
+    value: u64,
+    byte_count: usize,
+}
+
 unsafe extern "C" {
     safe fn _exit(status: c_int) -> !;
+    fn dladdr1(
+        address: *const c_void,
+        info: &mut [usize; 4],
+        entry: &mut *const SymbolEntry,
+        flags: c_int,
+    ) -> c_int;
     fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
     fn dup2(source: c_int, target: c_int) -> c_int;
     fn fork() -> c_int;
@@ -122,6 +137,17 @@ pub unsafe fn find_function<Function>(name: &CStr) -> Function {
         let address = dlsym(ptr::null_mut(), name.as_ptr());
         assert!(!address.is_null(), "`node` does not export {name:?}");
         std::mem::transmute_copy(&address)
+    }
+}
+
+/// Returns the address and the size of a symbol, if Node exports it.
+pub fn find_symbol(name: &CStr) -> Option<(*mut c_void, usize)> {
+    let mut entry = ptr::null();
+    // SAFETY: `name` ends with a zero, and the entry is in the symbol table of a program that stays loaded.
+    unsafe {
+        let address = NonNull::new(dlsym(ptr::null_mut(), name.as_ptr()))?.as_ptr();
+        dladdr1(address, &mut [0; 4], &mut entry, RTLD_DL_SYMENT);
+        Some((address, entry.as_ref()?.byte_count))
     }
 }
 

@@ -7,6 +7,9 @@ interface Addon {
   serveForks: () => void;
   /** Ends the process without Node's own shutdown. */
   exitProcess: (status: number) => never;
+  /** Makes V8's background tasks, such as the optimization of WebAssembly, wait for `runBackgroundTasks`. */
+  interceptBackgroundTasks: () => void;
+  runBackgroundTasks: () => void;
   /** Adds `byteCount` to V8's count of memory outside its heap. */
   adjustExternalMemory: (byteCount: number) => void;
   /** Sends the first `length` bytes as one message, through shared memory or stdout. */

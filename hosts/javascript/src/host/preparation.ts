@@ -74,6 +74,7 @@ function collectGarbage(): void {
 /** In a fork server, it returns only in each fork. Without the addon there are no forks, and nothing is prepared. */
 export function prepareExecution(): void {
   if (!addon) return;
+  addon.interceptBackgroundTasks();
   // Such a build starts Node with `--no-lazy --always-sparkplug`, so the whole host has baseline code. For a bundle,
   // that would make each context allocate feedback for every function that it calls once.
   setFlagsFromString("--no-always-sparkplug");
@@ -83,6 +84,8 @@ export function prepareExecution(): void {
   precompileWasmModules();
   createSpareContexts();
   collectGarbage();
+  // A job posts no further task while an earlier one is pending.
+  addon.runBackgroundTasks();
   // Node's shutdown joins its other threads, which aborts or blocks a fork.
   process.on("exit", addon.exitProcess);
   if (process.env[FORK_DESCRIPTOR_VARIABLE] !== undefined) addon.serveForks();
