@@ -7,7 +7,7 @@ import { setFlagsFromString } from "node:v8";
 
 /** Most executions are short, and each context optimizes its own copy of the engine. */
 export function configureTiering(): void {
-  setFlagsFromString("--wasm-tiering-budget=200000000");
+  setFlagsFromString("--wasm-tiering-budget=1000000000");
   // Later versions count calls, and have no such flag.
   if (parseInt(process.versions.node) === 20) setFlagsFromString("--interrupt-budget=2000000");
 }
