@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Opens report.html and compare.html in headless Chromium and Firefox.
+# Opens report.html, compare.html and the page of `history` in headless Chromium and Firefox.
 set -euo pipefail
 
 scripts/require-program "${CHROMIUM:-chromium}" chromium fonts-dejavu-core

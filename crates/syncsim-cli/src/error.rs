@@ -16,6 +16,8 @@ use syncsim_store::StoreError;
 pub enum ExitStatus {
     Success,
     Review,
+    /// During `git bisect`, the commit shows neither a pass nor the saved failure.
+    Untestable,
     Failure,
     InvalidInput,
     HarnessError,
@@ -54,6 +56,7 @@ impl ExitStatus {
             Self::HarnessError => 3,
             Self::Incomplete => 4,
             Self::Review => 5,
+            Self::Untestable => 125,
         }
     }
 
@@ -62,6 +65,7 @@ impl ExitStatus {
         match self {
             Self::Success => "pass",
             Self::Review => "review",
+            Self::Untestable => "untestable",
             Self::Failure => "fail",
             Self::InvalidInput => "invalid_input",
             Self::HarnessError => "harness_error",

@@ -9,6 +9,7 @@ pub mod diagram;
 pub mod excused;
 pub mod explanation;
 pub mod group;
+pub mod history;
 pub mod html;
 pub mod idle_timers;
 pub mod junit;

@@ -1,6 +1,8 @@
-//! Opens both pages, with hostile engine text, in headless Chromium and Firefox.
+//! Opens each page, with hostile engine text, in headless Chromium and Firefox.
 
 mod fixture;
+#[path = "fixture/history.rs"]
+mod history_fixture;
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader};
@@ -88,13 +90,14 @@ fn observe_page(
     launch: BrowserLauncher,
     directory: &Path,
     page: &str,
+    probe_script: &str,
     fragment: &str,
     screen: Screen,
 ) -> Value {
     let profile = tempfile::tempdir().unwrap();
     std::fs::write(
         directory.join("page.html"),
-        format!("{page}<script>{PROBE_SCRIPT}</script>"),
+        format!("{page}<script>{probe_script}</script>"),
     )
     .unwrap();
     let frame = format!(
@@ -163,7 +166,14 @@ fn check_report(launch: BrowserLauncher) {
             json!("Seed 50000 is outside the campaign's range, 0 to 49999.");
         expected["passing_seeds"] = json!(["1"]);
         assert_eq!(
-            observe_page(launch, directory.path(), &page, "group-405", screen),
+            observe_page(
+                launch,
+                directory.path(),
+                &page,
+                PROBE_SCRIPT,
+                "group-405",
+                screen
+            ),
             expected
         );
     }
@@ -182,10 +192,57 @@ fn check_comparison(launch: BrowserLauncher) {
         ]);
         expected["shows_old_count"] = json!(true);
         assert_eq!(
-            observe_page(launch, directory.path(), &page, "problem-5", screen),
+            observe_page(
+                launch,
+                directory.path(),
+                &page,
+                PROBE_SCRIPT,
+                "problem-5",
+                screen
+            ),
             expected
         );
     }
+}
+
+fn check_history(launch: BrowserLauncher) {
+    let page = history_fixture::render_history(&HOSTILE_TEXT.replace('\0', ""));
+    let directory = tempfile::tempdir().unwrap();
+    let probe_script = include_str!("history_probe.js");
+    let expected = json!({
+        "open_ids": ["problem-00000020"],
+        "state": "fixed",
+        "bar_percentages": [20, 70],
+        "command": "syncsim history --problem 00000020 --save-example 00000020.json",
+        "shows_markup_as_text": true,
+        "has_broken_link": false,
+        "accepted_ids": ["campaign-998"],
+        "scrolls_sideways": false,
+        "filtered_ids": ["problem-00000011"],
+        "is_injected": false,
+        "resource_count": 0,
+    });
+    for screen in SCREENS {
+        let observations = observe_page(
+            launch,
+            directory.path(),
+            &page,
+            probe_script,
+            "problem-00000020",
+            screen,
+        );
+        assert_eq!(observations, expected);
+    }
+}
+
+#[test]
+fn history_works_in_chromium() {
+    check_history(create_chromium_command);
+}
+
+#[test]
+fn history_works_in_firefox() {
+    check_history(create_firefox_command);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde::de::IntoDeserializer;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::MAX_SEED_COUNT;
-use syncsim_farm::message::{CodeSharing, Labels};
+use syncsim_farm::message::{CodeSharing, Labels, ProblemId};
 
 use super::value::{parse_duration, parse_engine_option, parse_seed, parse_store_count};
 use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};
@@ -26,9 +26,20 @@ Examples:
 pub const CAMPAIGN_EXAMPLES: &str = "\
 Examples:
   syncsim campaign submit --farm client.toml --engine . --seed-count 50000
-  syncsim campaign submit --farm client.toml --engine . --known-failures known --baseline accepted
+  syncsim campaign submit --farm client.toml --engine . --known-failures known --baseline @accepted
   syncsim campaign status 7402913358 --farm client.toml --watch
-  syncsim campaign export 7402913358 --farm client.toml --wait --output-directory nightly";
+  syncsim campaign export 7402913358 --farm client.toml --wait --output-directory nightly
+  syncsim campaign accept 7402913358 --farm client.toml --known-failures known";
+
+pub const HISTORY_EXAMPLES: &str = "\
+Examples:
+  syncsim history --farm client.toml --label job=nightly
+  syncsim history --farm client.toml --label job=nightly --output history.html
+  syncsim history --farm client.toml --problem 5d0c41f7 --save-example example.json";
+
+/// The value of `--baseline` for the build of the team's last `campaign accept`.
+pub const ACCEPTED_BASELINE_NAME: &str = "@accepted";
+const MAX_LISTED_CAMPAIGN_COUNT: i64 = 100_000;
 
 /// What a campaign runs.
 #[derive(Args)]
@@ -75,7 +86,7 @@ pub struct SpecArguments {
 
 #[derive(Args)]
 pub struct LabelArguments {
-    /// A label of the campaign on a farm, such as branch=main; repeatable
+    /// A label that the campaign has on a farm, such as branch=main; repeatable
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     pub labels: Vec<(String, String)>,
 }
@@ -102,7 +113,7 @@ pub struct GateArguments {
     /// Failure files of known problems; the exit status is 0 if every failure is known
     #[arg(long, value_name = "DIRECTORY")]
     pub known_failures: Option<PathBuf>,
-    /// The last accepted build, or its output directory; a failure that it lacks is a regression
+    /// The last accepted build, its output directory, or @accepted on a farm; a failure that it lacks is a regression
     #[arg(long, value_name = "BUILD", requires = "known_failures")]
     pub baseline: Option<PathBuf>,
     /// An engine option that fixes the known bugs; a failure that passes with it is explained
@@ -184,6 +195,49 @@ pub struct ExportArguments {
     pub overwrite: bool,
 }
 
+#[derive(Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    pub client: ClientArguments,
+    #[command(flatten, next_help_heading = "Selection")]
+    pub labels: LabelArguments,
+    /// List only this many of the newest campaigns [default: all]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=MAX_LISTED_CAMPAIGN_COUNT))]
+    pub limit: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct AcceptArguments {
+    #[command(flatten)]
+    pub target: CampaignArguments,
+    /// Gets a file for each problem that is not known yet; required if there is one
+    #[arg(long, value_name = "DIRECTORY")]
+    pub known_failures: Option<PathBuf>,
+    /// Accept a campaign whose exit status is 1
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Args)]
+pub struct HistoryArguments {
+    #[command(flatten)]
+    pub client: ClientArguments,
+    /// Also write the history as a page
+    #[arg(long, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+    /// Write the failure file of the problem's last campaign, and its build in builds/ beside it
+    #[arg(long, value_name = "FILE", requires = "problem")]
+    pub save_example: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Selection")]
+    pub labels: LabelArguments,
+    /// Read only this many of the newest campaigns
+    #[arg(long, value_name = "COUNT", default_value_t = 2000, value_parser = value_parser!(u32).range(1..=MAX_LISTED_CAMPAIGN_COUNT))]
+    pub limit: u32,
+    /// Show only this problem, with each of its campaigns
+    #[arg(long, value_name = "ID")]
+    pub problem: Option<ProblemId>,
+}
+
 #[derive(Subcommand)]
 pub enum CampaignCommand {
     /// Submit a campaign and print its ID
@@ -207,7 +261,7 @@ pub enum CampaignCommand {
         watch: bool,
     },
     /// List the team's campaigns
-    List(ClientArguments),
+    List(ListArguments),
     /// Wait until a campaign ends, and exit with its status
     Wait {
         #[command(flatten)]
@@ -218,6 +272,8 @@ pub enum CampaignCommand {
     },
     /// Write a campaign's output directory, and exit with the campaign's status
     Export(ExportArguments),
+    /// Write the files of a reviewed campaign's new problems, and make its build the baseline @accepted
+    Accept(AcceptArguments),
     /// Stop a campaign and keep its verdicts
     Cancel(CampaignArguments),
     /// Delete a campaign that has ended, with its verdicts and failures

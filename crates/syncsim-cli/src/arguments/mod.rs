@@ -74,6 +74,9 @@ pub enum Command {
     /// Manage the campaigns of a running farm
     #[command(subcommand, after_help = CAMPAIGN_EXAMPLES)]
     Campaign(CampaignCommand),
+    /// Show each problem across a team's campaigns on a farm, and whether it is fixed
+    #[command(after_help = HISTORY_EXAMPLES)]
+    History(HistoryArguments),
     /// Create, start, inspect and stop a farm
     #[command(subcommand, after_help = FARM_EXAMPLES)]
     Farm(FarmCommand),

@@ -8,6 +8,7 @@ mod progress;
 mod progress_line;
 mod signal;
 mod status;
+mod summary;
 
 pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_farm};
 pub use self::identity::{check_identity, find_campaign};
@@ -20,6 +21,6 @@ pub use self::progress_line::ProgressLine;
 pub use self::signal::{InterruptiblePhase, SignalListener, Watchdog};
 pub use self::status::{
     OverviewJson, StatusJson, describe_duration, find_submitted_gate, format_status,
-    format_submission_time, get_elapsed_seconds, get_exit_status, get_state_name,
-    summarize_shared_code,
+    get_elapsed_seconds, get_exit_status, get_state_name, summarize_shared_code,
 };
+pub use self::summary::{download_example, wait_for_summary};

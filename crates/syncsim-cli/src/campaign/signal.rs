@@ -24,6 +24,16 @@ impl Watchdog {
         grace_period: Duration,
         consequence: &'static str,
     ) -> CliResult<Self> {
+        Self::start_with_status(timeout, grace_period, consequence, ExitStatus::Incomplete)
+    }
+
+    /// Like [`Self::start`], but the process exits with `status`.
+    pub fn start_with_status(
+        timeout: Option<Duration>,
+        grace_period: Duration,
+        consequence: &'static str,
+        status: ExitStatus,
+    ) -> CliResult<Self> {
         let (_sender, receiver) = oneshot::channel();
         let runtime = (Builder::new_current_thread().enable_all().build())
             .map_err(|error| CliError::Incomplete(format!("cannot start a runtime: {error}")))?;
@@ -38,7 +48,7 @@ impl Watchdog {
                 biased;
                 _ = receiver => {}
                 reason = signals.wait_for_interruption(start, timeout) => {
-                    exit_as_incomplete(format!("{reason}; {consequence}"))
+                    exit_as_incomplete(format!("{reason}; {consequence}"), status)
                 }
             }
         };
@@ -54,10 +64,10 @@ fn describe_timeout(timeout: Duration) -> String {
     )
 }
 
-fn exit_as_incomplete(message: String) -> ! {
+fn exit_as_incomplete(message: String, status: ExitStatus) -> ! {
     print_error(&CliError::Incomplete(message));
     syncsim_executor::delete_own_extractions();
-    std::process::exit(ExitStatus::Incomplete.get_code().into());
+    std::process::exit(status.get_code().into());
 }
 
 static RUNNING_PHASE_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -124,7 +134,10 @@ impl SignalListener {
                 ));
                 name = self.wait_for_signal().await;
             }
-            exit_as_incomplete(format!("interrupted by {name} {activity}"));
+            exit_as_incomplete(
+                format!("interrupted by {name} {activity}"),
+                ExitStatus::Incomplete,
+            );
         });
     }
 

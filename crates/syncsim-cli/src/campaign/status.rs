@@ -1,17 +1,15 @@
 //! A campaign's status as text and as JSON.
 
-use std::time::{Duration, SystemTime};
-
 use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
 use syncsim_farm::message::CampaignSpec;
 use syncsim_farm::message::{
     BuildKey, CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
-    FileCheckState, GateCounts, GateState, GateStatus, HarnessErrorGroup, SchedulingStatus,
+    FileCheckState, GateCounts, GateState, GateStatus, HarnessErrorGroup, Labels, SchedulingStatus,
 };
 use syncsim_gate::GateTally;
-use syncsim_history::decide_outcome;
+use syncsim_history::{decide_outcome, format_submission_time, get_submission_time};
 use syncsim_report::shared_code::SharedCode;
 use syncsim_report::summary::describe_min_seed_count;
 use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
@@ -37,6 +35,7 @@ pub struct OverviewJson<'a> {
     campaign_id: String,
     team: &'a str,
     name: &'a str,
+    labels: &'a Labels,
     state: CampaignState,
     complete: bool,
     revision: u64,
@@ -52,6 +51,7 @@ impl<'a> From<&'a CampaignOverview> for OverviewJson<'a> {
             campaign_id: overview.id.to_string(),
             team: overview.team.as_str(),
             name: &overview.name,
+            labels: &overview.labels,
             state: overview.state,
             complete: overview.state == CampaignState::Complete,
             revision: overview.revision,
@@ -198,6 +198,10 @@ pub fn format_status(
     ];
     let shared_code = summarize_shared_code(status).describe();
     lines.extend(shared_code.map(|text| format!("  Shared code: {text}")));
+    if !status.overview.labels.is_empty() {
+        let labels = status.overview.labels.to_string();
+        lines.push(format!("  Labels: {}", escape_control_characters(&labels)));
+    }
     lines.extend(status.gates.iter().map(format_gate));
     if gate_tally.is_some() {
         lines.push(format!("  Result: {}", outcome.get_label()));
@@ -324,14 +328,6 @@ pub fn get_elapsed_seconds(status: &CampaignStatus) -> f64 {
             .as_secs_f64()
     };
     status.total_seconds.unwrap_or_else(get_age)
-}
-
-pub fn format_submission_time(overview: &CampaignOverview) -> String {
-    humantime::format_rfc3339_seconds(get_submission_time(overview)).to_string()
-}
-
-fn get_submission_time(overview: &CampaignOverview) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_millis(overview.submitted_at_unix_millis)
 }
 
 fn parse_engine(status: &CampaignStatus) -> Option<EngineDescription> {

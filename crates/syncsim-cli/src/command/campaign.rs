@@ -9,9 +9,10 @@ use syncsim_farm::message::{CampaignOverview, CampaignState, CampaignStatus};
 use syncsim_gate::GateTally;
 use syncsim_report::text::{escape_control_characters, format_count};
 
+use super::campaign_accept::accept_campaign;
 use crate::arguments::{
     CampaignArguments, CampaignCommand, ClientArguments, ExportArguments, GateArguments,
-    SpecArguments,
+    ListArguments, SpecArguments,
 };
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, ProblemEstimator, SignalListener,
@@ -21,7 +22,7 @@ use crate::campaign::{
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::{
     Gate, check_gate_paths, check_submitted_baseline, check_submitted_gate_paths,
-    download_gate_result, find_first_conclusions,
+    download_accepted_build, download_gate_result, find_first_conclusions,
 };
 use crate::output::{
     Analysis, CampaignFollower, CampaignRecord, GateLocation, OutputDirectory, export_campaign,
@@ -53,7 +54,8 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
             watch: true,
         } => wait_for_campaign(&target, None).await,
         CampaignCommand::Wait { target, timeout } => wait_for_campaign(&target, timeout).await,
-        CampaignCommand::List(client) => list_campaigns(&client).await,
+        CampaignCommand::List(arguments) => list_campaigns(&arguments).await,
+        CampaignCommand::Accept(arguments) => accept_campaign(&arguments).await,
         CampaignCommand::Export(arguments) => export_results(&arguments).await,
         CampaignCommand::Cancel(target) => {
             let client = connect(&target.client)?.client;
@@ -137,8 +139,9 @@ async fn submit_campaign(
     let client = connect(arguments)?.client;
     let idempotency_key =
         idempotency_key.unwrap_or_else(|| format!("{:016x}", generate_random_u64()));
+    let accepted_build = download_accepted_build(gate, Some(&client)).await?;
     let input = CampaignInput::from_arguments(spec)?;
-    let gate = Gate::load(gate, &input, Some(&spec.engine))?;
+    let gate = Gate::load(gate, &input, Some(&spec.engine), accepted_build)?;
     let status = match &gate {
         Some(gate) => {
             gate.submit_campaign(&client, &idempotency_key, &input)
@@ -199,15 +202,28 @@ async fn wait_for_campaign(
     }
 }
 
-async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
-    let campaigns = connect(arguments)?.client.list_campaigns().await?;
+/// Returns the oldest first.
+async fn select_campaigns(arguments: &ListArguments) -> CliResult<Vec<CampaignOverview>> {
+    let labels = arguments.labels.to_labels()?;
+    let client = connect(&arguments.client)?.client;
+    // A farm of protocol version 4 answers only this request.
+    if labels.is_empty() && arguments.limit.is_none() {
+        return Ok(client.list_campaigns().await?);
+    }
+    let max_count = arguments.limit.unwrap_or(u32::MAX);
+    let entries = client.list_history(&labels, max_count, false).await?;
+    Ok(entries.into_iter().rev().map(|it| it.overview).collect())
+}
+
+async fn list_campaigns(arguments: &ListArguments) -> CliResult<ExitStatus> {
+    let campaigns = select_campaigns(arguments).await?;
     let values: Vec<OverviewJson<'_>> = campaigns.iter().map(Into::into).collect();
     let format_row = |[id, state, time, seeds, passed, failed, errors, name]: [&str; 8]| {
         format!(
             "{id:>6}  {state:<8}  {time:<20}  {seeds:>10}  {passed:>10}  {failed:>9}  {errors:>14}  {name}"
         )
     };
-    print_result(arguments.json, &values, || {
+    print_result(arguments.client.json, &values, || {
         let mut rows = vec![format_row([
             "ID",
             "STATE",
@@ -228,7 +244,11 @@ async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
             ]
             .map(format_count);
             let id = campaign.id.to_string();
-            let name = escape_control_characters(&campaign.name);
+            let mut name = campaign.name.clone();
+            if !campaign.labels.is_empty() {
+                name += &format!(" [{}]", campaign.labels);
+            }
+            let name = escape_control_characters(&name);
             rows.push(format_row([
                 &id,
                 get_state_name(campaign.state),
@@ -256,7 +276,8 @@ async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
     let watchdog = Watchdog::start(None, Duration::ZERO, "nothing was exported")?;
     let mut status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec.clone()).await?;
-    let gate = Gate::load(&arguments.gate, &input, None)?;
+    let accepted_build = download_accepted_build(&arguments.gate, Some(&client)).await?;
+    let gate = Gate::load(&arguments.gate, &input, None, accepted_build)?;
     let record = CampaignRecord::new(
         &input.spec,
         &input.scenario,

@@ -2,6 +2,7 @@
 
 mod build;
 mod campaign;
+mod campaign_accept;
 mod check;
 mod compare;
 mod farm;
@@ -9,6 +10,7 @@ mod farm_authority;
 mod farm_discard;
 mod farm_processes;
 mod farm_status;
+mod history;
 mod init;
 mod inspect;
 mod node;
@@ -37,6 +39,9 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Campaign(command) => {
             block_on(CLIENT_THREAD_COUNT, campaign::run_campaign_command(command))
+        }
+        Command::History(arguments) => {
+            block_on(CLIENT_THREAD_COUNT, history::run_history(&arguments))
         }
         Command::Farm(command) => block_on(CLIENT_THREAD_COUNT, farm::run_farm_command(command)),
         Command::Store(arguments) => node::run_store_node(&arguments),

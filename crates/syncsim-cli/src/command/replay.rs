@@ -17,7 +17,7 @@ use crate::output::{
     CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, SavedResults,
 };
 use crate::replay::{
-    Replay, ReplayJson, ReplaySubject, SubjectLoader, format_replay, format_replay_line,
+    Replay, ReplayJson, ReplaySubject, StatusRule, SubjectLoader, format_replay, format_replay_line,
 };
 use crate::terminal::{
     print_diagnostic, print_error, print_line, print_result, print_warning, quote_path,
@@ -40,10 +40,26 @@ struct DirectoryReport {
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
-    let _watchdog = Watchdog::start(
+    let rule = StatusRule::detect(&arguments.plan.engine);
+    let status = replay_plans(arguments, rule).unwrap_or_else(|error| {
+        print_error(&error);
+        rule.convert_error_status(error.get_exit_status())
+    });
+    if status == ExitStatus::Untestable {
+        print_diagnostic(
+            "A git bisection is in progress, and this commit shows neither a pass nor the saved failure. \
+             Exit status 125 skips it.",
+        );
+    }
+    Ok(status)
+}
+
+fn replay_plans(arguments: &ReplayArguments, rule: StatusRule) -> CliResult<ExitStatus> {
+    let _watchdog = Watchdog::start_with_status(
         arguments.plan.timeout,
         Duration::ZERO,
         "the replay is incomplete",
+        rule.convert_error_status(ExitStatus::Incomplete),
     )?;
     if let Some(directory) = arguments
         .plan
@@ -51,7 +67,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
         .as_deref()
         .filter(|path| path.is_dir() && arguments.debug_event.is_none())
     {
-        return replay_directory(directory, arguments);
+        return replay_directory(directory, arguments, rule);
     }
     let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.variant.original)?;
     subject.apply_plan_changes(&arguments.variant)?;
@@ -63,7 +79,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
     print_result(arguments.json, &ReplayJson::from(&replay), || {
         format_replay(&replay)
     })?;
-    Ok(replay.get_exit_status())
+    Ok(rule.get_replay_status(&replay))
 }
 
 fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResult<ExitStatus> {
@@ -92,7 +108,11 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
     Ok(ExitStatus::Success)
 }
 
-fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+fn replay_directory(
+    directory: &Path,
+    arguments: &ReplayArguments,
+    rule: StatusRule,
+) -> CliResult<ExitStatus> {
     if arguments.variant.has_changes() {
         return Err(CliError::InvalidInput(format!(
             "--without-step and --drop-message need one failure file, and {} is a directory",
@@ -119,7 +139,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
         subject.select_failing_variant()?;
         let replay = Replay::execute(&subject, false)?;
         Ok((
-            replay.get_exit_status(),
+            rule.get_replay_status(&replay),
             format_replay_line(&replay),
             ReplayJson::from(&replay),
         ))
@@ -143,7 +163,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
                 Ok((status, line, _)) => print_line(line).map(|()| status)?,
                 Err(error) => {
                     print_error(&error);
-                    error.get_exit_status()
+                    rule.convert_error_status(error.get_exit_status())
                 }
             };
             *match status {
@@ -154,7 +174,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
             worst_status = worst_status.max(status);
         }
     }
-    worst_status = worst_status.max(report_unreplayed_seeds(directory)?);
+    worst_status = worst_status.max(rule.convert_error_status(report_unreplayed_seeds(directory)?));
     report.outcome = worst_status.get_outcome_name();
     print_result(arguments.json, &report, || {
         let passed = format_count(report.pass_count);

@@ -17,7 +17,7 @@ use crate::campaign::{
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::gate::{Gate, check_engine_paths, check_gate_paths};
+use crate::gate::{Gate, check_engine_paths, check_gate_paths, download_accepted_build};
 use crate::local_farm::{LocalFarm, check_free_disk_space, delete_local_farm};
 use crate::output::{
     Analysis, CampaignFollower, CampaignRecord, DEFAULT_PARENT_DIRECTORY, EarlierVerdicts,
@@ -62,9 +62,15 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     }
     let consequence = "the engine was not built and started yet";
     let watchdog = Watchdog::start(arguments.timeout, LOADING_GRACE_PERIOD, consequence)?;
+    let accepted_build = download_accepted_build(&arguments.gate, remote_client.as_ref()).await?;
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     keep_released_cpu_timeout(arguments, &mut input, cluster_id);
-    let gate = Gate::load(&arguments.gate, &input, Some(&arguments.spec.engine))?;
+    let gate = Gate::load(
+        &arguments.gate,
+        &input,
+        Some(&arguments.spec.engine),
+        accepted_build,
+    )?;
     // The campaign and the analysis of saved results replace it with their own listeners.
     let mut signal_watchdog = Some(Watchdog::start(
         None,

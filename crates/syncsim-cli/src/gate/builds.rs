@@ -2,19 +2,20 @@
 
 use std::path::Path;
 
-use syncsim_executor::{Build, ExecutorError};
+use syncsim_executor::{Build, ExecutorError, store_blob};
+use syncsim_farm::client::FarmClient;
 use syncsim_farm::message::BuildKey;
 use syncsim_project::{CargoOptions, build_patched_project};
 use syncsim_runner::{BuildDigest, EngineDescription};
 use syncsim_task::start_executor;
 use syncsim_triage::GateBuild;
 
-use crate::arguments::{EngineArguments, GateArguments};
+use crate::arguments::{ACCEPTED_BASELINE_NAME, EngineArguments, GateArguments};
 use crate::campaign::CampaignInput;
 use crate::engine::{add_engine_options, is_project, open_engine};
 use crate::error::{CliError, CliResult};
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, open_saved_build};
-use crate::terminal::print_warning;
+use crate::terminal::{print_diagnostic, print_warning};
 
 /// A build that has started once on this machine, so that an unusable one is reported before the campaign runs.
 pub struct DescribedBuild {
@@ -49,16 +50,51 @@ impl DescribedBuild {
     }
 }
 
+/// Returns the team's accepted build if that is the value of `--baseline`. The gate then has its digest, so a later
+/// acceptance changes no submitted campaign. `client` is `None` without `--farm`.
+pub async fn download_accepted_build(
+    arguments: &GateArguments,
+    client: Option<&FarmClient>,
+) -> CliResult<Option<Build>> {
+    if arguments.baseline.as_deref().map(Path::as_os_str) != Some(ACCEPTED_BASELINE_NAME.as_ref()) {
+        return Ok(None);
+    }
+    let create_error = |reason| {
+        CliError::InvalidInput(format!(
+            "cannot use --baseline {ACCEPTED_BASELINE_NAME}: {reason}"
+        ))
+    };
+    let client = client.ok_or_else(|| create_error("only a farm has one; pass --farm"))?;
+    let acceptance = client.find_acceptance().await?.ok_or_else(|| {
+        create_error(
+            "the team has accepted no campaign yet; run one without --baseline, and pass its ID to \
+             `syncsim campaign accept`",
+        )
+    })?;
+    print_diagnostic(format_args!(
+        "The baseline is build {} of campaign {}",
+        acceptance.build, acceptance.campaign
+    ));
+    let blobs = client.download_and_store_blobs(acceptance.build, store_blob);
+    Ok(Some(Build::from_blobs(blobs.await?, None)?))
+}
+
 /// The baseline keeps its own engine options, because a changed option can be a regression.
 pub fn load_baseline(
     path: &Path,
+    accepted_build: Option<Build>,
     input: &CampaignInput,
     cargo_options: &CargoOptions,
 ) -> CliResult<DescribedBuild> {
-    let baseline = open_baseline(path, cargo_options)
+    let baseline = accepted_build
+        .map_or_else(|| open_baseline(path, cargo_options), Ok)
         .and_then(|build| DescribedBuild::start(build, input))
         .map_err(|error| add_option_name(error, &format!("--baseline {}", path.display())))?;
-    if baseline.build.get_options().is_empty() && !input.build.get_options().is_empty() {
+    // A campaign has run the accepted build with the options that it has.
+    if path.as_os_str() != ACCEPTED_BASELINE_NAME
+        && baseline.build.get_options().is_empty()
+        && !input.build.get_options().is_empty()
+    {
         print_warning(format_args!(
             "--baseline {} runs without engine options; to give it some, pass an output directory or a file made by syncsim build",
             path.display()

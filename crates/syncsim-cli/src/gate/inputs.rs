@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use syncsim_blob::Blob;
+use syncsim_executor::Build;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::message::{CampaignStatus, GateSpec, GateSubmission, Payload};
@@ -45,10 +46,12 @@ impl From<GateInputsError> for CliError {
 
 impl Gate {
     /// Returns `None` without `--known-failures`. `engine` is `None` for a command that has downloaded the build.
+    /// `accepted_build` is the result of `download_accepted_build`.
     pub fn load(
         arguments: &GateArguments,
         input: &CampaignInput,
         engine: Option<&EngineArguments>,
+        accepted_build: Option<Build>,
     ) -> CliResult<Option<Self>> {
         let Some(directory) = &arguments.known_failures else {
             return Ok(None);
@@ -58,7 +61,7 @@ impl Gate {
         let baseline = arguments
             .baseline
             .as_deref()
-            .map(|path| load_baseline(path, input, &cargo_options))
+            .map(|path| load_baseline(path, accepted_build, input, &cargo_options))
             .transpose()?;
         let fixed = create_fixed_build(arguments, input, engine)?;
         let current = DescribedBuild {

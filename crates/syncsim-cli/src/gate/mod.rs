@@ -12,6 +12,7 @@ mod local_judgements;
 mod progress_file;
 mod result;
 
+pub use self::builds::download_accepted_build;
 pub use self::farm_results::{download_gate_result, find_first_conclusions};
 pub use self::input_paths::{
     check_engine_paths, check_gate_paths, check_submitted_baseline, check_submitted_gate_paths,

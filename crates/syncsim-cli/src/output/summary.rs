@@ -2,11 +2,12 @@
 
 use syncsim_farm::message::{CampaignState, CampaignStatus};
 use syncsim_generator::scenario::Scenario;
+use syncsim_history::format_submission_time;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 use syncsim_report::untested::list_untested_features;
 
 use crate::campaign::summarize_shared_code;
-use crate::campaign::{CampaignInput, format_submission_time, get_elapsed_seconds};
+use crate::campaign::{CampaignInput, get_elapsed_seconds};
 
 /// Returns a summary with the counts of `status`, and without problems, groups or line coverage.
 pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary {

@@ -1,5 +1,6 @@
 //! Executes one plan, for `replay`, `shrink`, `trace`, `check` and the report.
 
+mod bisection;
 mod engine;
 mod filter;
 mod shrink_progress;
@@ -17,6 +18,7 @@ use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_task::TaskQueue;
 
+pub use self::bisection::StatusRule;
 pub use self::filter::TraceFilter;
 pub use self::shrink_progress::{Pause, ShrinkProgress, open_state_file};
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};

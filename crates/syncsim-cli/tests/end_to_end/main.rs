@@ -1,6 +1,7 @@
 //! Tests that run the real `syncsim` executable, with real farm processes on loopback.
 
 mod bad_input;
+mod bisection;
 mod campaign_identity;
 mod certificates;
 mod compare;
@@ -15,6 +16,7 @@ mod fault_tolerance;
 mod fixed_build;
 mod gate;
 mod hangs;
+mod history;
 mod init;
 mod inspect;
 mod local_keys;

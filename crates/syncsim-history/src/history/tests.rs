@@ -1,0 +1,173 @@
+//! The state and the rate of one problem, for sequences of campaigns.
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::{Digest, SeedRange};
+use syncsim_farm::message::{
+    CampaignCounts, CampaignState, CampaignSummary, FileResult, ProblemSummary,
+};
+use syncsim_report::history::ProblemState::{self, Fixed, Open, Unconfirmed};
+use syncsim_runner::BuildDigest;
+
+use super::*;
+
+const PROBLEM: ProblemId = ProblemId(7);
+
+/// A campaign whose build and seeds are its own, unless `change` gives it others.
+#[derive(Clone, Copy)]
+struct Night {
+    failure_count: u64,
+    seed_count: u64,
+    change: fn(&mut CampaignSummary),
+    is_current: bool,
+}
+
+const fn create_night(failure_count: u64, seed_count: u64) -> Night {
+    Night {
+        failure_count,
+        seed_count,
+        change: |_| {},
+        is_current: true,
+    }
+}
+
+const RED: Night = create_night(50, 1000);
+const GREEN: Night = create_night(0, 1000);
+const SMALL: Night = create_night(0, 20);
+
+impl Night {
+    fn with_change(self, change: fn(&mut CampaignSummary)) -> Self {
+        Self { change, ..self }
+    }
+
+    fn to_entry(self, index: u8) -> HistoryEntry {
+        let counts = CampaignCounts {
+            seed_count: self.seed_count,
+            pass_count: self.seed_count - self.failure_count,
+            fail_count: self.failure_count,
+            ..CampaignCounts::default()
+        };
+        let problem = ProblemSummary {
+            id: PROBLEM,
+            title: "title".into(),
+            status: ProblemStatus::New,
+            failure_count: self.failure_count,
+            masked_count: 0,
+            example_seed: Seed(0),
+            example_step_count: Some(1),
+        };
+        let mut summary = CampaignSummary {
+            source: Digest([0; 32]),
+            revision: 0,
+            counts,
+            exit_status: Some(u8::from(self.failure_count > 0)),
+            build: BuildDigest([index; 32]),
+            seeds: SeedRange {
+                first: Seed(u64::from(index) << 32),
+                count: self.seed_count,
+            },
+            engine_name: "engine".into(),
+            workload: Digest([0; 32]),
+            problems: Vec::from_iter((self.failure_count > 0).then_some(problem)),
+            unclassified_count: 0,
+            file_results: Vec::new(),
+        };
+        (self.change)(&mut summary);
+        let overview = serde_json::json!({
+            "id": index, "team": "team", "name": "", "state": CampaignState::Complete, "revision": 0,
+            "counts": counts, "submitted_at_unix_millis": u64::from(index) * 86_400_000,
+        });
+        HistoryEntry {
+            overview: serde_json::from_value(overview).unwrap(),
+            summary: Some(summary),
+            is_current: self.is_current,
+            is_pending: false,
+        }
+    }
+}
+
+fn follow_problem(nights: &[Night]) -> ProblemHistory {
+    let entries = Vec::from_iter((0..).zip(nights).map(|(index, it)| it.to_entry(index)));
+    let mut history = create_history(&entries, Labels::default(), None, false);
+    assert_eq!(history.problems.len(), 1);
+    history.problems.remove(0)
+}
+
+#[track_caller]
+fn assert_state(nights: &[Night], expected: ProblemState) {
+    let problem = follow_problem(nights);
+    assert_eq!(problem.state, expected);
+    assert_eq!(problem.evidence.is_some(), expected == Fixed);
+}
+
+fn use_other_workload(summary: &mut CampaignSummary) {
+    summary.workload = Digest([1; 32]);
+}
+
+#[test]
+fn absence_is_a_fix_only_in_enough_seeds() {
+    assert_state(&[RED], Open);
+    assert_state(&[RED, GREEN], Fixed);
+    assert_state(&[RED, GREEN, RED], Open);
+    assert_state(&[RED, SMALL], Unconfirmed);
+    assert_state(&[&[RED][..], &[SMALL; 8]].concat(), Fixed);
+    let rare = create_night(1, 1000);
+    assert_state(&[&[rare][..], &[GREEN; 100]].concat(), Unconfirmed);
+    // Neither an earlier, higher rate nor a chance hit in a small campaign is the problem's rate.
+    assert_state(&[RED, rare, GREEN], Unconfirmed);
+    let large = create_night(0, 50_000);
+    let chance_hit = create_night(1, 20);
+    assert_state(&[create_night(1, 50_000), chance_hit, large], Unconfirmed);
+}
+
+#[test]
+fn absence_from_a_different_or_doubtful_campaign_is_no_fix() {
+    let assert_change =
+        |change, expected| assert_state(&[RED, GREEN.with_change(change)], expected);
+    assert_change(use_other_workload, Open);
+    assert_change(|it| it.build = BuildDigest([0; 32]), Open);
+    assert_change(|it| it.unclassified_count = 1, Unconfirmed);
+    assert_change(|it| it.exit_status = Some(3), Unconfirmed);
+    assert_change(|it| it.exit_status = Some(4), Unconfirmed);
+    assert_change(|it| it.counts.pass_count = 20, Unconfirmed);
+    let revised = Night {
+        is_current: false,
+        ..GREEN
+    };
+    assert_state(&[RED, revised], Open);
+    let reverted = SMALL.with_change(|it| it.build = BuildDigest([0; 32]));
+    assert_state(&[RED, GREEN, reverted], Open);
+    let repeated = SMALL.with_change(|it| it.seeds.first = Seed(5000));
+    assert_state(&[&[RED][..], &[repeated; 8]].concat(), Unconfirmed);
+}
+
+#[test]
+fn known_failure_decides_what_seeds_cannot() {
+    let pass_file = |it: &mut CampaignSummary| it.file_results.push((PROBLEM, FileResult::Passing));
+    let passing = SMALL.with_change(pass_file);
+    let failing = GREEN.with_change(|it| it.file_results.push((PROBLEM, FileResult::Failing)));
+    let changed = SMALL.with_change(|it| it.file_results.push((PROBLEM, FileResult::Changed)));
+    assert_state(&[RED, passing], Fixed);
+    // The team has moved the file to its regression tests.
+    assert_state(&[RED, failing, passing, SMALL], Fixed);
+    assert_state(&[RED, failing], Open);
+    assert_state(&[RED, passing, failing], Open);
+    assert_state(&[RED, passing, changed], Unconfirmed);
+    assert_state(&[RED.with_change(pass_file), passing], Unconfirmed);
+    let other_engine = SMALL.with_change(|it| {
+        it.engine_name = "other".into();
+        it.file_results.push((PROBLEM, FileResult::Passing));
+    });
+    assert_state(&[RED, other_engine], Open);
+}
+
+#[test]
+fn rate_counts_the_comparable_campaigns_from_the_first_occurrence_to_the_last() {
+    let other = GREEN.with_change(use_other_workload);
+    let problem = follow_problem(&[GREEN, RED, GREEN, other, create_night(10, 1000), GREEN]);
+    assert_eq!((problem.failure_count, problem.seed_count), (60, 3000));
+    assert_eq!(problem.rate, 0.02);
+    assert_eq!(
+        [problem.first_seen_at, problem.last_seen_at],
+        ["1970-01-02T00:00:00Z", "1970-01-05T00:00:00Z"]
+    );
+}
