@@ -7,9 +7,8 @@ use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
 use crate::affinity::{Cluster, Observation, PassingExecutions, Terms, compute_terms};
-use crate::evidence::Evidence;
 use crate::failure_set::{FailureSet, Origin};
-use crate::features::{Feature, count_features, list_plan_features};
+use crate::features::{Evidence, Feature, count_features, list_plan_features};
 use crate::symptom::Symptom;
 
 /// A single observation joins a cluster at once only above this affinity. The doubtful ones wait until the

@@ -16,28 +16,16 @@ use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_task::{PendingTask, TaskOperation, TaskQueue};
 
+use crate::affinity::Weights;
 use crate::failure_set::{FailureSet, Origin};
-use crate::features::{Feature, list_execution_features};
+use crate::features::{Evidence, Feature, Neighbor, list_execution_features};
+use crate::problem::{FoundProblem, cluster_failures};
 use crate::symptom::Symptom;
 
 /// A longer plan gives only evenly spaced steps a neighbor.
 const MAX_NEIGHBOR_COUNT: usize = 12;
 /// What a plan without steps has executed by this time, every plan does.
 const STARTUP_END: VirtualTime = VirtualTime(1_000_000);
-
-pub(crate) struct Evidence {
-    pub features: BTreeSet<Feature>,
-    pub neighbors: Vec<Neighbor>,
-}
-
-/// The execution of a shrunk plan without one of its steps.
-pub(crate) struct Neighbor {
-    /// `None` if it passes.
-    pub symptom: Option<Symptom>,
-    pub features: BTreeSet<Feature>,
-    /// The step created an item, which most plans need whatever their bug.
-    pub lacks_creation: bool,
-}
 
 /// Gathers the evidence for a build's failures, once for each.
 pub struct EvidenceCollector {
@@ -60,6 +48,26 @@ pub struct SavedPlanResult {
 struct Observation {
     plan: Plan,
     task: PendingTask,
+}
+
+/// Like [`estimate_problems`](crate::estimate_problems), with the evidence of `collector` if there is one.
+pub fn find_problems(
+    failures: &FailureSet,
+    collector: Option<&EvidenceCollector>,
+) -> Vec<FoundProblem> {
+    find_weighted_problems(failures, collector, &Weights::FITTED)
+}
+
+/// Like [`find_problems`], with other weights.
+pub fn find_weighted_problems(
+    failures: &FailureSet,
+    collector: Option<&EvidenceCollector>,
+    weights: &Weights,
+) -> Vec<FoundProblem> {
+    match collector {
+        Some(it) => cluster_failures(failures, &it.evidence, it.list_lines(), weights),
+        None => cluster_failures(failures, &BTreeMap::new(), &[], weights),
+    }
 }
 
 impl EvidenceCollector {

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Coverage;
-use syncsim_executor::ExecutedLines;
+use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{get_step_kind_name, list_client_kind_labels};
+
+use crate::symptom::Symptom;
 
 const MAX_KIND_COUNT: usize = 3;
 const EDIT_COUNTS: [usize; 5] = [1, 2, 3, 4, 8];
@@ -30,6 +32,20 @@ pub enum Feature {
     Fault(String),
     SometimesAssertion(String),
     Timer(String),
+}
+
+pub(crate) struct Evidence {
+    pub features: BTreeSet<Feature>,
+    pub neighbors: Vec<Neighbor>,
+}
+
+/// The execution of a shrunk plan without one of its steps.
+pub(crate) struct Neighbor {
+    /// `None` if it passes.
+    pub symptom: Option<Symptom>,
+    pub features: BTreeSet<Feature>,
+    /// The step created an item, which most plans need whatever their bug.
+    pub lacks_creation: bool,
 }
 
 pub(crate) fn count_features<'a>(
@@ -67,10 +83,11 @@ pub fn list_plan_features(plan: &Plan) -> BTreeSet<Feature> {
     features
 }
 
+/// `lines` has the time at which each line first ran.
 pub fn list_execution_features(
     plan: &Plan,
     coverage: &Coverage,
-    lines: &ExecutedLines,
+    lines: &BTreeMap<usize, VirtualTime>,
 ) -> BTreeSet<Feature> {
     let mut features = list_plan_features(plan);
     let mut add_counters = |counts: &BTreeMap<String, u64>, create: fn(String) -> Feature| {

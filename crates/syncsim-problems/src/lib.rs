@@ -4,13 +4,19 @@
 //! neighbors, which are the plan less one step. [`find_problems`] clusters the samples by that evidence. Nothing here
 //! changes a verdict or an exit status. `journal/problems.md` has the measurements behind the method.
 
+// Without executions, nothing creates their features or fits the weights.
+#![cfg_attr(not(feature = "execution"), allow(dead_code))]
+
 mod affinity;
 mod cluster;
+#[cfg(feature = "execution")]
 mod evidence;
 mod exceptions;
 mod failure_set;
 mod features;
+#[cfg(feature = "execution")]
 mod fitting;
+#[cfg(feature = "execution")]
 mod line_coverage;
 mod problem;
 mod suspects;
@@ -18,9 +24,14 @@ mod symptom;
 mod title;
 
 pub use self::affinity::Weights;
-pub use self::evidence::{EvidenceCollector, SavedPlanResult};
+#[cfg(feature = "execution")]
+pub use self::evidence::{
+    EvidenceCollector, SavedPlanResult, find_problems, find_weighted_problems,
+};
 pub use self::failure_set::{FailureSet, Origin};
+#[cfg(feature = "execution")]
 pub use self::fitting::{LabeledCampaign, fit_weights};
+#[cfg(feature = "execution")]
 pub use self::line_coverage::CoverageSampler;
-pub use self::problem::{FoundProblem, find_problems, find_weighted_problems, make_ids_unique};
+pub use self::problem::{FoundProblem, estimate_problems, make_ids_unique};
 pub use self::title::{create_problem_id, create_title};

@@ -7,12 +7,13 @@ use syncsim_report::problem::Suspect;
 use syncsim_runner::failure::{
     FailureGroupKey, FailureSignature, ShrunkFailure, get_step_kind_name,
 };
+use syncsim_runner::source_path::SourceFrame;
 
 use crate::affinity::{Cluster, Terms, Weights};
 use crate::cluster::cluster_samples;
-use crate::evidence::EvidenceCollector;
 use crate::exceptions::{MIN_FAILURE_COUNT, find_exceptions};
 use crate::failure_set::{FailureSet, Origin};
+use crate::features::Evidence;
 use crate::suspects::{add_error_location, rank_suspects};
 use crate::title::{create_problem_id, create_title};
 
@@ -77,23 +78,19 @@ impl Members<'_> {
     }
 }
 
-/// Returns new problems before known ones, variants after the others, and frequent before rare ones. Without an
-/// `collector`, only the findings and the steps decide, which merges more bugs.
-pub fn find_problems(
-    failures: &FailureSet,
-    collector: Option<&EvidenceCollector>,
-) -> Vec<FoundProblem> {
-    find_weighted_problems(failures, collector, &Weights::FITTED)
+/// Returns new problems before known ones, variants after the others, and frequent before rare ones. Only the findings
+/// and the steps decide, which merges more bugs than the evidence of executions does.
+pub fn estimate_problems(failures: &FailureSet) -> Vec<FoundProblem> {
+    cluster_failures(failures, &BTreeMap::new(), &[], &Weights::FITTED)
 }
 
-/// Like [`find_problems`], with other weights.
-pub fn find_weighted_problems(
+/// `lines` are those that the features of `evidence` name.
+pub(crate) fn cluster_failures(
     failures: &FailureSet,
-    collector: Option<&EvidenceCollector>,
+    evidence: &BTreeMap<Origin, Evidence>,
+    lines: &[SourceFrame],
     weights: &Weights,
 ) -> Vec<FoundProblem> {
-    let no_evidence = BTreeMap::new();
-    let evidence = collector.map_or(&no_evidence, |collector| &collector.evidence);
     let compute_score = |terms: &Terms, _: [&Cluster<'_>; 2]| weights.compute_affinity(terms);
     let mut clustering = cluster_samples(failures, evidence, &compute_score);
     let mut members = assign_failures(failures, &clustering.origins);
@@ -118,7 +115,7 @@ pub fn find_weighted_problems(
     let mut problems = Vec::from_iter(
         (members
             .iter()
-            .map(|members| describe_problem(members, collector)))
+            .map(|members| describe_problem(members, evidence, lines)))
         .enumerate(),
     );
     problems.sort_by_cached_key(|(_, problem)| (Reverse(problem.count_seeds()), problem.example.0));
@@ -185,7 +182,11 @@ fn assign_failures<'a>(failures: &'a FailureSet, clusters: &[Vec<Origin>]) -> Ve
     members
 }
 
-fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>) -> FoundProblem {
+fn describe_problem(
+    members: &Members<'_>,
+    evidence: &BTreeMap<Origin, Evidence>,
+    lines: &[SourceFrame],
+) -> FoundProblem {
     let groups = &members.origins_by_group;
     let rank_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
         let group_size = groups[&failure.get_group_key()].len();
@@ -219,11 +220,9 @@ fn describe_problem(members: &Members<'_>, collector: Option<&EvidenceCollector>
         ))
         .filter(is_needed)
         .collect();
-    let mut suspects = collector.map_or_else(Vec::new, |collector| {
-        let samples = members.samples.iter();
-        let evidence = samples.filter_map(|(origin, _)| collector.evidence.get(origin));
-        rank_suspects(&Vec::from_iter(evidence), collector.list_lines())
-    });
+    let samples = members.samples.iter();
+    let evidence = samples.filter_map(|(origin, _)| evidence.get(origin));
+    let mut suspects = rank_suspects(&Vec::from_iter(evidence), lines);
     add_error_location(&mut suspects, &example.1.violation);
     FoundProblem {
         id: create_problem_id(&example.1.violation, &needed_kinds),
@@ -301,7 +300,7 @@ mod tests {
         let rare = create_failure(&[backend_crash, offline]);
         failures.add_failure(Origin::Seed(Seed(1001)), &rare);
 
-        let problems = find_problems(&failures, None);
+        let problems = estimate_problems(&failures);
         let seed_counts = Vec::from_iter(problems.iter().map(FoundProblem::count_seeds));
         assert_eq!(seed_counts, [1001, 1]);
         assert_eq!(problems[1].origins, [Origin::Seed(Seed(1001))]);

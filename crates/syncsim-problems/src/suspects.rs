@@ -6,8 +6,7 @@ use syncsim_core::result::{Oracle, Violation};
 use syncsim_report::problem::Suspect;
 use syncsim_runner::source_path::SourceFrame;
 
-use crate::evidence::Evidence;
-use crate::features::{Feature, count_features};
+use crate::features::{Evidence, Feature, count_features};
 
 const MAX_SUSPECT_COUNT: usize = 5;
 /// A plan has about this many passing neighbors.

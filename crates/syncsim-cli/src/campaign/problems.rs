@@ -14,7 +14,7 @@ use syncsim_farm::message::{
     CampaignStatus, FailureEntry, FailureGroup, Request, Response, ShrinkState,
 };
 use syncsim_farm::record::ShrinkResult;
-use syncsim_problems::{FailureSet, FoundProblem, Origin, find_problems};
+use syncsim_problems::{FailureSet, FoundProblem, Origin, estimate_problems};
 use syncsim_report::group::order_groups;
 use syncsim_runner::failure::{Failure, FailureGroupKey, ShrunkFailure};
 
@@ -94,7 +94,7 @@ impl ProblemEstimator {
                 group_keys: problem.groups,
             })
         };
-        let problems = find_problems(&failures, None).into_iter();
+        let problems = estimate_problems(&failures).into_iter();
         let mut problems = Vec::from_iter(problems.filter_map(convert_problem));
         problems.sort_by_key(|problem| Reverse(problem.failure_count));
         add_unshrunk_groups(&mut problems, &groups);

@@ -17,7 +17,7 @@ use syncsim_core::id::Seed;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::Digest;
 use syncsim_farm::message::{ProblemId, ProblemStatus};
-use syncsim_problems::{FailureSet, Origin, create_problem_id, create_title, find_problems};
+use syncsim_problems::{FailureSet, Origin, create_problem_id, create_title, estimate_problems};
 use syncsim_report::text::truncate_text;
 use syncsim_runner::failure::ShrunkFailure;
 
@@ -127,7 +127,7 @@ impl<'a> ProblemResolver<'a> {
         for (index, candidate) in (0..).zip(candidates) {
             failures.add_failure(Origin::Seed(Seed(index)), candidate.failure);
         }
-        for cluster in find_problems(&failures, None) {
+        for cluster in estimate_problems(&failures) {
             let seeds = cluster
                 .origins
                 .iter()
