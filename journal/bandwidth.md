@@ -43,8 +43,13 @@ Test builds, each figure from one run.
 The 19 failures shrank to 4 to 11 steps, with a median of 5, and each shrunk plan passes without the bug. The rate is low because the bug needs a
 message of 6 kB or more, and only a quarter of the `quick` plans have a large insertion.
 
-The two failing designs share a client that repeats its request every 45 s, whether or not the previous one was answered. With a payload that takes
-longer, its queue must grow. That explanation comes from their code; the failures were not traced. No test declares the fault for them.
+The two failing designs share a client that repeated its request every 45 s, and the designs were wrong, not the simulator. Three failures of `state_reupload` shrank to
+one limit, one creation and one large insertion. In the trace of one, a response of 78,924 bytes takes 63 s at 10,000 bit/s. Each poll gave the request a new ID, so every
+response arrived for a replaced request and was discarded, and the queue grew by 18 s a poll. The client got the note only when the drain stopped its timer, after 29 minutes.
+That is the bug that the fault is for. The first guess, that only the growing queue fails them, missed the discarded responses.
+
+The client now sends an empty ping in place of the repetition, and repeats a request only if the ping's answer arrives first. A doubling interval was rejected: the backend
+ignores a request of a client whose membership it does not know yet, and that client would then wait without a bound. `polling_designs_with_deltas_pass_on_slow_links` keeps the case.
 
 The reference engine has both weaknesses without its option: a fixed heartbeat timeout of 120 s, and a retry after 2 s. With it, the timeout doubles,
 and a request is repeated only after a later heartbeat has been answered.

@@ -98,6 +98,18 @@ fn designs_pass_with_bandwidth_limits() {
     }
 }
 
+/// A response takes longer than the interval at which these designs poll.
+#[test]
+fn polling_designs_with_deltas_pass_on_slow_links() {
+    for design in ["client_reset", "state_reupload"] {
+        TestRunner::start(
+            NOTEBOOK_RUNNER_PATH,
+            &[("design", design), ("bandwidth", "true")],
+        )
+        .assert_seeds_pass("tests/slow_links.toml", 0..20);
+    }
+}
+
 #[test]
 fn subscribers_pass_beside_a_kind_that_replicates_everything() {
     let designs = "partial_replication+shape_refetch+whole_records";

@@ -6,7 +6,7 @@ use syncsim::{
     NodeId, NotebookId, RestorePolicy, SyncScope,
 };
 
-use super::{Cursor, Request, Response};
+use super::{Cursor, PING, Request, Response};
 use crate::encoding::{build_key, decode_value, encode_value, send_message, write_entries};
 use crate::record::{Record, Records};
 
@@ -127,6 +127,13 @@ impl DeltaBackend {
 impl Node for DeltaBackend {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if let Event::Message {
+            connection,
+            payload: PING,
+            ..
+        } = event
+        {
+            context.send(connection, PING);
+        } else if let Event::Message {
             connection,
             peer: NodeId::Client(client),
             payload,

@@ -8,7 +8,7 @@ use syncsim::{
     EngineResult, Event, ItemId, Node, NotebookId, RestorePolicy, SyncScope,
 };
 
-use super::{Cursor, Request, Response};
+use super::{Cursor, PING, Request, Response};
 use crate::encoding::{build_key, decode_value, encode_value, load_table, write_entries};
 use crate::engine::RecordClient;
 use crate::link::{DEFAULT_MAX_BACKOFF, Link};
@@ -39,6 +39,8 @@ pub struct DeltaClient {
     restore_policy: RestorePolicy,
     link: Link,
     replicas: BTreeMap<NotebookId, Replica>,
+    /// The IDs of the requests that were outstanding when the unanswered ping was sent.
+    pinged_requests: Option<Vec<u64>>,
 }
 
 impl Replica {
@@ -122,13 +124,30 @@ impl DeltaClient {
             restore_policy: contract.restore_policy,
             replicas: config.notebooks.iter().map(load_entry).collect(),
             link: Link::open(context, DEFAULT_MAX_BACKOFF),
+            pinged_requests: None,
         }
     }
 
-    fn send_requests(&mut self, context: &mut Context<'_>) {
+    /// Sends a request for each replica that `is_due` selects by the ID of its outstanding request.
+    fn send_requests(&mut self, context: &mut Context<'_>, is_due: impl Fn(Option<u64>) -> bool) {
         for replica in self.replicas.values_mut() {
-            replica.send_request(context, &self.link);
+            if is_due(replica.request.map(|(id, _)| id)) {
+                replica.send_request(context, &self.link);
+            }
         }
+    }
+
+    /// An outstanding request may be slow, or ignored because the backend knew no membership. Replacing a slow
+    /// one would discard each response that takes longer than the interval. The answer to a ping follows the
+    /// response, so it tells the two apart.
+    fn poll_backend(&mut self, context: &mut Context<'_>) {
+        let requests = self.replicas.values().filter_map(|replica| replica.request);
+        let ids: Vec<_> = requests.map(|(id, _)| id).collect();
+        if !ids.is_empty() && self.pinged_requests.is_none() {
+            self.pinged_requests = Some(ids);
+            self.link.send_message(context, &());
+        }
+        self.send_requests(context, |id| id.is_none());
     }
 
     fn handle_response(&mut self, context: &mut Context<'_>, response: Response) {
@@ -170,10 +189,17 @@ impl Node for DeltaClient {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.link.observe_event(context, &event);
         match event {
-            Event::ConnectionOpened { .. } => self.send_requests(context),
+            Event::ConnectionOpened { .. } => {
+                self.pinged_requests = None;
+                self.send_requests(context, |_| true);
+            }
             Event::Timer { name: "poll", .. } => {
-                self.send_requests(context);
+                self.poll_backend(context);
                 context.set_timer("poll", 0, POLL_INTERVAL);
+            }
+            Event::Message { payload: PING, .. } => {
+                let ids = self.pinged_requests.take().unwrap_or_default();
+                self.send_requests(context, |id| id.is_some_and(|id| ids.contains(&id)));
             }
             Event::Message { payload, .. } => self.handle_response(context, decode_value(payload)),
             _ => {}

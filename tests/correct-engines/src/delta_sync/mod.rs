@@ -13,6 +13,9 @@ use crate::record::Records;
 pub use backend::DeltaBackend;
 pub use client::DeltaClient;
 
+/// The payload of a client's ping and of its answer, which is the encoding of `()`. No request or response is empty.
+const PING: &[u8] = &[];
+
 /// A commit of one notebook. A restored backend gives the same index another random tag.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Cursor {
