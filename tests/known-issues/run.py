@@ -4,6 +4,8 @@ Each bugs/NAME/test.py defines `test_behavior(is_control)`, which raises `KnownF
 bug exists. With `is_control`, it omits the trigger and returns. `IS_INTERMITTENT = True` marks a
 test whose outcome depends on real time or on a race. The first paragraph of the module's docstring
 is the bug's entry on that page, in the section of its `CATEGORY`.
+
+Each regressions/NAME/test.py is the test of a fixed bug. Its `test_behavior()` must return.
 """
 
 import argparse
@@ -28,6 +30,7 @@ from support.page import PAGE_PATH, render_page
 from support.processes import become_subreaper, kill_descendants
 
 BUG_DIRECTORY = Path(__file__).resolve().parent / "bugs"
+REGRESSION_DIRECTORY = BUG_DIRECTORY.parent / "regressions"
 PROGRAM_NAMES = [
     "syncsim",
     "syncsim-reference-runner",
@@ -46,8 +49,13 @@ class Outcome(IntEnum):
     ERROR = 13
 
 
+def is_regression(name: str) -> bool:
+    return (REGRESSION_DIRECTORY / name).is_dir()
+
+
 def import_test(name: str) -> ModuleType:
-    return importlib.import_module(f"bugs.{name}.test")
+    package = "regressions" if is_regression(name) else "bugs"
+    return importlib.import_module(f"{package}.{name}.test")
 
 
 def is_intermittent(name: str) -> bool:
@@ -65,7 +73,8 @@ def execute_test(name: str, is_control: bool) -> Outcome:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     signal.alarm(TEST_TIMEOUT_SECONDS)
     try:
-        import_test(name).test_behavior(is_control)
+        arguments = [] if is_regression(name) else [is_control]
+        import_test(name).test_behavior(*arguments)
         print("the test passed")
         return Outcome.PASSED
     except (KnownFailure, TimingError) as error:
@@ -85,6 +94,8 @@ def classify_outcome(name: str, status: int, is_control: bool) -> tuple[str, boo
     if status not in (Outcome.PASSED, Outcome.FAILED):
         return "ERROR", False
     has_passed = status == Outcome.PASSED
+    if is_regression(name):
+        return ("passed" if has_passed else "REGRESSION"), has_passed
     if is_control:
         return ("control passed" if has_passed else "CONTROL FAILED"), has_passed
     if is_intermittent(name):
@@ -155,6 +166,7 @@ def main() -> int:
     is_page_current = PAGE_PATH.read_text() == page
     if not is_page_current:
         print(f"error: {PAGE_PATH} differs from the tests; write it again with --update-page")
+    all_names += sorted(path.parent.name for path in REGRESSION_DIRECTORY.glob("*/test.py"))
     filters = [text.replace("-", "_") for text in options.filters]
     names = [name for name in all_names if not filters or any(text in name for text in filters)]
     if filters and not names:

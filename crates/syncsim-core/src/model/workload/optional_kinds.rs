@@ -155,9 +155,10 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let slot = &target.select_slot(&[index], selector / candidates.len() as u32)?;
         let change = match slot.field.field_type {
             FieldType::Register => {
-                let name = &slot.field.name;
+                // A special value starts with a space, so it has the prefix of a query without matching that.
+                let name = self.add_prefix(slot.field, selector, slot.field.name.clone());
                 let seen = slot.seen.read_string(slot.field);
-                let value = select_edge_case(name, self.edit, seen, slot.selector, size_bytes);
+                let value = select_edge_case(&name, self.edit, seen, slot.selector, size_bytes);
                 self.write_register(slot, value)
             }
             FieldType::Set => self.add_to_set(slot, format_special_value("tag", self.edit)),

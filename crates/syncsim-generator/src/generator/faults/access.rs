@@ -188,15 +188,26 @@ impl Generator<'_> {
         let Some(max_delay) = latest_time.checked_sub(exclusion.start().0) else {
             return;
         };
-        if !contract.hides_revoked_notebooks
-            || !self.features.is_allowed_on(client, FaultKind::ClientCrash)
-            || self.scenario.crashes.client_crash_count.is_zero()
-            || key.derive_named("omitted").draw_below(4) == 0
-        {
+        if !contract.hides_revoked_notebooks || key.derive_named("omitted").draw_below(4) == 0 {
             return;
         }
         let restart_time = *exclusion.start()
             + VirtualDuration(key.derive_named("time").draw_below(max_delay + 1));
+        self.add_offline_restart(restart_time, client, key);
+    }
+
+    /// Restarts `client` offline and reads it, if the scenario has crashes. Returns whether it has.
+    pub(super) fn add_offline_restart(
+        &mut self,
+        restart_time: VirtualTime,
+        client: ClientId,
+        key: RandomKey,
+    ) -> bool {
+        if !self.features.is_allowed_on(client, FaultKind::ClientCrash)
+            || self.scenario.crashes.client_crash_count.is_zero()
+        {
+            return false;
+        }
         if self.features.is_allowed_on(client, FaultKind::Offline) {
             self.add_offline_period(restart_time, client, LOAD_TIME + LOAD_TIME, key);
         }
@@ -208,6 +219,7 @@ impl Generator<'_> {
         };
         self.add_step(restart_time, crash.into());
         self.add_read(restart_time + LOAD_TIME, client, 0);
+        true
     }
 
     fn draw_revocation_duration(

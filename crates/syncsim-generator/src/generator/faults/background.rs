@@ -3,11 +3,13 @@
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::ClientId;
+use syncsim_core::plan::MAX_DURATION;
 use syncsim_core::plan::action::{Background, BackgroundTime, LaunchInBackground};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualDuration;
 
 use super::FaultGenerator;
+use crate::generator::reads::LOAD_TIME;
 use crate::generator::{Generator, choose_value};
 use crate::scenario::Scenario;
 
@@ -19,6 +21,9 @@ pub(super) const BACKGROUND: FaultGenerator = FaultGenerator {
 
 /// One in this many periods of running in the background ends with a kill.
 const PERIODS_PER_KILL: u64 = 3;
+/// In one in this many periods, the app runs on for its `persistence_delay` and is then killed, as after playing
+/// audio. Only then must it have stored what it showed, although its timers ran in the background alone.
+const PERIODS_PER_LONG_RUN: u64 = 4;
 
 fn get_background_count(scenario: &Scenario) -> &Distribution<u32> {
     let devices = &scenario.devices;
@@ -33,12 +38,26 @@ impl Generator<'_> {
         let count = get_background_count(self.scenario);
         let durations = &self.scenario.devices.background_duration;
         for key in self.draw_fault_keys("backgrounds", FaultKind::Background, count) {
-            let duration = durations.sample(key.derive_named("duration"));
+            let mut duration = durations.sample(key.derive_named("duration"));
             let target = self
                 .targeting
                 .draw_period(FaultKind::Background, duration, key);
             let client = target.client;
-            let time = self.draw_background_time(client, key);
+            let mut time = self.draw_background_time(client, key);
+            if key
+                .derive_named("long run")
+                .draw_below(PERIODS_PER_LONG_RUN)
+                == 0
+            {
+                let delay = self
+                    .features
+                    .contracts
+                    .get_contract(client)
+                    .persistence_delay;
+                time.limit = (time.limit + delay + LOAD_TIME).min(MAX_DURATION);
+                time.is_killed = self.features.is_allowed_on(client, FaultKind::ClientCrash);
+                duration = (duration + time.limit).min(MAX_DURATION);
+            }
             self.add_step(
                 target.time,
                 Background {

@@ -8,11 +8,13 @@ use std::collections::BTreeSet;
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, NotebookId};
-use syncsim_core::plan::action::{Subscribe, VALUE_PREFIXES};
+use syncsim_core::plan::action::{Revoke, Subscribe, VALUE_PREFIXES};
+use syncsim_core::plan::{Action, Step};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
+use crate::generator::reads::LOAD_TIME;
 use crate::generator::{Generator, choose_value};
 use crate::scenario::{MAX_ENTRY_COUNT, Scenario};
 
@@ -24,6 +26,12 @@ pub(super) const SUBSCRIPTION: FaultGenerator = FaultGenerator {
 
 /// In one of this many swarm seeds, most members of an edited notebook start with a query, as in a real app.
 const SEEDS_PER_COMMON_QUERY: u64 = 3;
+/// A client may lack an item that is older than its latest change, or that any of its queries excludes. So in one
+/// of this many seeds all queries share a prefix, and all changes happen in the first `1 / EARLY_PERIOD_DIVISOR`
+/// of the plan. The later items with that prefix are stable: nothing excuses their loss.
+const SEEDS_PER_STABLE_ITEMS: u64 = 3;
+const EARLY_PERIOD_DIVISOR: u64 = 16;
+const FINAL_REVOCATION_DURATION: VirtualDuration = VirtualDuration::from_secs(2);
 /// Each is a set of [`VALUE_PREFIXES`], with one bit for each. The full set still excludes edge cases.
 const PREFIX_SETS: [u8; 14] = [0, 1, 1, 2, 2, 4, 4, 3, 3, 5, 5, 6, 6, 7];
 
@@ -34,16 +42,26 @@ fn get_subscriber_count(scenario: &Scenario) -> &Distribution<u32> {
     count.unwrap_or(&scenario.access.grant_count)
 }
 
-fn draw_prefixes(key: RandomKey) -> Vec<String> {
-    let bits = choose_value(key.derive_named("prefixes"), &PREFIX_SETS);
-    let prefixes = VALUE_PREFIXES.iter().enumerate();
-    prefixes
-        .filter(|(index, _)| bits >> index & 1 == 1)
-        .map(|(_, &prefix)| prefix.to_owned())
-        .collect()
-}
-
 impl Generator<'_> {
+    /// Returns the index of the prefix that every query of the seed has, if it has stable items.
+    fn find_stable_prefix(&self) -> Option<u64> {
+        let key = self.key.derive_named("stable items");
+        let index = key
+            .derive_named("prefix")
+            .draw_below(VALUE_PREFIXES.len() as u64);
+        (key.draw_below(SEEDS_PER_STABLE_ITEMS) == 0).then_some(index)
+    }
+
+    fn draw_prefixes(&self, key: RandomKey) -> Vec<String> {
+        let stable_bit = self.find_stable_prefix().map_or(0, |index| 1 << index);
+        let bits = choose_value(key.derive_named("prefixes"), &PREFIX_SETS) | stable_bit;
+        let prefixes = VALUE_PREFIXES.iter().enumerate();
+        prefixes
+            .filter(|(index, _)| bits >> index & 1 == 1)
+            .map(|(_, &prefix)| prefix.to_owned())
+            .collect()
+    }
+
     fn add_subscriptions(&mut self) {
         let count = get_subscriber_count(self.scenario);
         let keys = self.draw_fault_keys("subscriptions", FaultKind::Subscription, count);
@@ -80,11 +98,105 @@ impl Generator<'_> {
                     self.add_query(
                         VirtualTime::default(),
                         (peer, notebook),
-                        Some(draw_prefixes(key)),
+                        Some(self.draw_prefixes(key)),
                     );
                 }
             }
         }
+        if subscribers.is_empty() {
+            return;
+        }
+        let subscribers = Vec::from_iter(subscribers);
+        if !self.scenario.subscriptions.query_change_count.is_zero() {
+            self.add_changes_without_access();
+            self.add_final_change_without_access(&subscribers);
+        }
+        self.add_subscriber_restart(&subscribers);
+    }
+
+    /// In the second half of the plan, reads a subscriber before and after an offline restart. It must then show
+    /// the items that it had stored.
+    fn add_subscriber_restart(&mut self, subscribers: &[Member]) {
+        let key = self.key.derive_named("subscriber restart");
+        let (client, _) = choose_value(key, subscribers);
+        let lead_time = self
+            .features
+            .contracts
+            .get_contract(client)
+            .persistence_delay
+            + LOAD_TIME;
+        let latest_time = self.end.0.saturating_sub(lead_time.0 + LOAD_TIME.0);
+        let read_time =
+            VirtualTime(latest_time - key.derive_named("time").draw_below(latest_time / 2));
+        if latest_time > 0
+            && self.targeting.draw_is_aimed(key)
+            && self.add_offline_restart(read_time + lead_time, client, key)
+        {
+            self.add_read(read_time, client, 0);
+        }
+    }
+
+    /// Aims a change at each period that ends with a grant. The client must use that query once it has access.
+    fn add_changes_without_access(&mut self) {
+        let periods = self.steps.iter().filter_map(|step| {
+            let period = match step.action {
+                Action::Grant(_) => VirtualTime::default()..step.at,
+                Action::Revoke(revoke) => step.at..step.at + revoke.duration?,
+                _ => return None,
+            };
+            Some((step.id, step.action.as_kind().find_membership()?, period))
+        });
+        for (id, member, period) in Vec::from_iter(periods) {
+            let key = self
+                .key
+                .derive_named("change without access")
+                .derive(id.0.into());
+            if self.targeting.draw_is_aimed(key) {
+                let delay = key
+                    .derive_named("time")
+                    .draw_below((period.end - period.start).0);
+                self.add_query(
+                    period.start + VirtualDuration(delay),
+                    member,
+                    Some(self.draw_prefixes(key)),
+                );
+            }
+        }
+    }
+
+    /// Revokes a subscriber just before the barrier, and changes its query meanwhile. After an earlier revocation,
+    /// a restart or a further change mostly repairs a stale query before any oracle demands the new one.
+    fn add_final_change_without_access(&mut self, subscribers: &[Member]) {
+        let key = self.key.derive_named("final change without access");
+        let (client, notebook) = choose_value(key.derive_named("member"), subscribers);
+        let revoke = Revoke {
+            client,
+            notebook,
+            duration: Some(FINAL_REVOCATION_DURATION),
+            is_notification_late: false,
+        };
+        let is_permanently_revoked = |step: &Step| {
+            matches!(step.action, Action::Revoke(other)
+                if other.duration.is_none() && (other.client, other.notebook) == (client, notebook))
+        };
+        let access = &self.scenario.access;
+        if access.revoke_count.is_zero()
+            || access.regrant_probability.is_zero()
+            || !self.features.is_allowed_on(client, FaultKind::Revoke)
+            || !self.features.is_allowed_on(client, FaultKind::Grant)
+            || !self.targeting.draw_is_aimed(key)
+            || key.derive_named("omitted").draw_below(2) == 0
+            || self.end < FINAL_REVOCATION_DURATION.into()
+            || self.steps.iter().any(is_permanently_revoked)
+        {
+            return;
+        }
+        self.add_step(
+            VirtualTime(self.end.0 - FINAL_REVOCATION_DURATION.0),
+            revoke.into(),
+        );
+        let at = VirtualTime(self.end.0 - FINAL_REVOCATION_DURATION.0 / 2);
+        self.add_query(at, (client, notebook), Some(self.draw_prefixes(key)));
     }
 
     /// Three in four new subscribers start with a query. The others start with the whole notebook.
@@ -94,16 +206,24 @@ impl Generator<'_> {
             .sample(key.derive_named("changes"))
             .min(MAX_ENTRY_COUNT);
         if is_new && (change_count == 0 || key.derive_named("initial").draw_below(4) != 0) {
-            self.add_query(VirtualTime::default(), member, Some(draw_prefixes(key)));
+            self.add_query(
+                VirtualTime::default(),
+                member,
+                Some(self.draw_prefixes(key)),
+            );
         }
         for index in 0..change_count {
             let key = key.derive_named("change").derive(index.into());
             let at = self
                 .targeting
                 .draw_client_time(member.0, VirtualTime::default(), key);
-            let at = at.min(self.end);
+            let at = if self.find_stable_prefix().is_some() {
+                VirtualTime(at.0 / EARLY_PERIOD_DIVISOR)
+            } else {
+                at
+            };
             let is_complete = key.derive_named("complete").draw_below(6) == 0;
-            self.add_query(at, member, (!is_complete).then(|| draw_prefixes(key)));
+            self.add_query(at, member, (!is_complete).then(|| self.draw_prefixes(key)));
             self.add_outage_around(at, member.0, key.derive_named("outage"));
             self.targeting.record_return(at, member.0);
         }

@@ -1,15 +1,12 @@
-"""A client with a query that discards its downloaded items at each start rarely fails, and can pass
-a small campaign, because a change of its query excuses the absence of every older item, also after
-a complete download."""
+"""A client that discards its downloaded items at each start fails often, also if its query has
+changed."""
 
-from support.category import Category
 from support.commands import read_json
 from support.engines import TYPESCRIPT_SOURCE, run_engine
 from support.files import insert_after, replace_text, write_file
 from support.outcome import check_symptom
 from support.subscriptions import create_subscribing_engine
 
-CATEGORY = Category.WRONG_PASS
 SEED_COUNT = 30
 MIN_FAILURE_RATE = 0.12
 SCENARIO = """client_count = 3
@@ -17,7 +14,7 @@ edit_count = 40
 duration = "2h"
 crashes.client_crash_count = 10
 connectivity = { online_duration = "3m", offline_duration = "5m" }
-subscriptions = { subscriber_count = 2, query_change_count = QUERY_CHANGE_COUNT }
+subscriptions = { subscriber_count = 2, query_change_count = 4 }
 """
 DEFECT = """
   for (const notebook of node.notebooks) {
@@ -26,7 +23,7 @@ DEFECT = """
   }"""
 
 
-def test_behavior(is_control: bool) -> None:
+def test_behavior() -> None:
     create_subscribing_engine()
     insert_after(TYPESCRIPT_SOURCE, "  const { storage } = node;", DEFECT)
     # A crash that discards writes would excuse the items.
@@ -36,8 +33,7 @@ def test_behavior(is_control: bool) -> None:
     # Another client's update of the register would excuse the item too.
     replace_text(TYPESCRIPT_SOURCE, "editKinds: [", 'editKinds: ["insert_row"], /*')
     replace_text(TYPESCRIPT_SOURCE, '"write_nul",\n    ],', "*/")
-    scenario = SCENARIO.replace("QUERY_CHANGE_COUNT", "0" if is_control else "4")
-    write_file("engine/scenario.toml", scenario)
+    write_file("engine/scenario.toml", SCENARIO)
     run_engine(SEED_COUNT)
     failure_count = read_json("output/summary.json")["fail_count"]
     check_symptom(
