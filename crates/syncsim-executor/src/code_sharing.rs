@@ -3,7 +3,7 @@
 //! The host falls back by failing the execution as `unsupported`. The store decides which results
 //! also need an execution in separate contexts.
 
-use syncsim_core::plan::{Action, Plan};
+use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
 use syncsim_runner::composition::Composition;
 use syncsim_runner::protocol::TaskSettings;
@@ -31,8 +31,9 @@ pub fn can_share_code(build: &Build) -> bool {
 /// Returns whether an execution of `plan` is expected to be cheaper with shared code.
 pub fn gains_from_shared_code(plan: &Plan) -> bool {
     let steps = plan.steps.iter();
-    let edits = steps.filter(|step| matches!(step.action, Action::Edit(_)));
-    edits.count() >= MIN_EDIT_COUNT
+    let edits = steps.filter(|step| step.action.get_edit().is_some());
+    let edit_count: usize = edits.map(|step| step.count_ids() as usize).sum();
+    edit_count >= MIN_EDIT_COUNT
 }
 
 #[derive(Clone, Debug)]

@@ -246,6 +246,10 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.get_host()
     }
 
+    fn has_bulk_steps(&self) -> bool {
+        self.executor.has_bulk_steps()
+    }
+
     fn has_build(&self, build: BuildRole) -> bool {
         self.executor.has_build(build)
     }

@@ -60,6 +60,11 @@ pub trait PlanExecutor {
         EngineHost::Linked
     }
 
+    /// Returns false if the release of the current build has no bulk steps.
+    fn has_bulk_steps(&self) -> bool {
+        true
+    }
+
     fn has_build(&self, build: BuildRole) -> bool;
 
     fn has_baseline(&self) -> bool {

@@ -237,6 +237,7 @@ fn run_shrinker(
 ) -> Result<ShrunkFailure, GateError> {
     let options = ShrinkOptions {
         host: candidates.executor.get_host(),
+        lacks_bulk_steps: !candidates.executor.has_bulk_steps(),
         ..ShrinkOptions::default()
     };
     match resume_shrink(candidates, plan, options, state)? {

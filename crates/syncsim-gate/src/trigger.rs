@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use syncsim_core::id::StepId;
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::Witness;
 use syncsim_runner::failure::get_step_kind_name;
@@ -112,7 +113,9 @@ pub(crate) fn shorten_gaps(plan: &Plan) -> Option<Plan> {
 
 fn find_witness_index(plan: &Plan, witness: &Witness) -> Option<usize> {
     let edit = witness.edit?;
-    plan.steps.iter().position(|step| step.id.0 == edit.0)
+    plan.steps
+        .iter()
+        .position(|step| step.has_id(StepId(edit.0)))
 }
 
 /// Returns true if `step` is a fault of the same kind, or one that the shrinker weakens to it.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::id::Seed;
+use syncsim_core::id::StepId;
 use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure, get_step_kind_name};
 
 use crate::symptom::collect_words;
@@ -62,8 +63,9 @@ impl FailureSet {
             step_count: failure.plan.steps.len(),
             group: failure.get_group_key(),
             words: collect_words(&failure.violation),
-            witness_kind: (steps.find(|step| witness.is_some_and(|edit| edit.0 == step.id.0)))
-                .map(get_step_kind_name),
+            witness_kind: (steps
+                .find(|step| witness.is_some_and(|edit| step.has_id(StepId(edit.0)))))
+            .map(get_step_kind_name),
         };
         let variant = self.variants.entry(key).or_default();
         // The saved failures are first, and displace no seed.

@@ -45,9 +45,10 @@ fn get_failed_oracle(engine: &ReferenceEngine, plan: &Plan) -> Option<Oracle> {
 
 fn get_expected_oracle(bug: Bug) -> Oracle {
     match bug {
-        Bug::BackendAckBeforeWrite | Bug::RestoreNotReuploaded | Bug::RetryAfterClose => {
-            Oracle::EngineError
-        }
+        Bug::BackendAckBeforeWrite
+        | Bug::LargeSnapshotFailsInsert
+        | Bug::RestoreNotReuploaded
+        | Bug::RetryAfterClose => Oracle::EngineError,
         Bug::PortalPageSkipsBackoff | Bug::RefusedEditOvertaken | Bug::RetryLoop => {
             Oracle::Settlement
         }
@@ -57,6 +58,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::CatchUpOmitsRemoval
         | Bug::CloneIgnoresSource
         | Bug::DownloadRestartsForever
+        | Bug::LargeOutboxNeverUploads
         | Bug::WiderQuerySkipsBackfill
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill

@@ -195,6 +195,72 @@ fn each_common_bug_shrinks() {
         .for_each(check_shrinking);
 }
 
+/// Returns the engine with `bug`, and its first failing plan of `bulk` that has at most `max_step_count` expanded steps.
+fn find_bulk_failure(bug: Bug, max_step_count: usize) -> (ReferenceEngine, Plan) {
+    let engine = ReferenceEngine::configure(&[("bug".into(), bug.to_string())].into()).unwrap();
+    let scenario = Scenario::get_preset("bulk").unwrap();
+    let plan = (0..100)
+        .map(|seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
+        .filter(|plan| plan.count_expanded_steps() <= max_step_count)
+        .find(|plan| {
+            let result = execute_plan(&engine, plan, Box::new(NullObserver));
+            matches!(result.outcome, Outcome::Fail(_))
+        });
+    (engine, plan.expect("a seed fails"))
+}
+
+fn shrink_to_plan(engine: &ReferenceEngine, plan: &Plan, options: ShrinkOptions) -> Plan {
+    let Ok(ShrinkOutcome::Shrunk(shrunk)) =
+        shrink_plan(&mut InProcessExecutor(engine), plan, options)
+    else {
+        panic!("seed {} was not shrunk", plan.seed)
+    };
+    shrunk.plan
+}
+
+#[test]
+fn large_outbox_shrinks_to_its_limit_from_a_bulk_step_and_from_ordinary_edits() {
+    let (engine, plan) = find_bulk_failure(Bug::LargeOutboxNeverUploads, 2_000);
+    for plan in [&plan, &*plan.expand_bulk_steps()] {
+        let shrunk_plan = shrink_to_plan(&engine, plan, ShrinkOptions::default());
+        assert!(shrunk_plan.steps.len() <= 12, "{:#?}", shrunk_plan.steps);
+        assert!(
+            (1_000..1_012).contains(&shrunk_plan.count_expanded_steps()),
+            "{:#?}",
+            shrunk_plan.steps
+        );
+        let result = execute_plan(
+            &ReferenceEngine::default(),
+            &shrunk_plan,
+            Box::new(NullObserver),
+        );
+        assert_eq!(result.outcome, Outcome::Pass);
+    }
+}
+
+#[test]
+fn build_without_bulk_steps_gets_none_from_the_shrinker() {
+    let (engine, plan) = find_bulk_failure(Bug::LargeOutboxNeverUploads, 2_000);
+    let options = ShrinkOptions {
+        lacks_bulk_steps: true,
+        ..ShrinkOptions::default()
+    };
+    assert!(!shrink_to_plan(&engine, &plan.expand_bulk_steps(), options).has_bulk_step());
+}
+
+#[test]
+fn preset_finds_the_limit_of_a_snapshot() {
+    let (engine, plan) = find_bulk_failure(Bug::LargeSnapshotFailsInsert, usize::MAX);
+    let Outcome::Fail(violation) = execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+    else {
+        panic!("seed {} has passed", plan.seed)
+    };
+    assert!(
+        violation.message.contains("too many parameters"),
+        "{violation:?}"
+    );
+}
+
 #[test]
 fn shrinking_and_failure_files_keep_a_topology() {
     let options = [("bug".into(), Bug::LongInsertionDropped.to_string())];

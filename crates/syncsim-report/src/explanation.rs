@@ -38,8 +38,10 @@ impl NumberedSteps {
         self.topology.as_ref()?.find_client_kind(node?)
     }
 
+    /// Returns the step `id`, or the bulk step that has that edit.
     pub fn find_step(&self, id: StepId) -> Option<(usize, &Step)> {
-        self.steps.get(&id).map(|(number, step)| (*number, step))
+        let (_, (number, step)) = self.steps.range(..=id).next_back()?;
+        step.has_id(id).then_some((*number, step))
     }
 }
 
@@ -96,19 +98,23 @@ impl StepExplainer {
     pub fn explain_steps(mut self, plan: &Plan, witness: Option<EditId>) -> Vec<ExplainedStep> {
         let numbered_steps = plan.steps.iter().zip(1..);
         numbered_steps
-            .map(|(step, number)| ExplainedStep {
-                number,
-                id: step.id,
-                time: format_timestamp(step.at.0),
-                description: escape_control_characters(
-                    &step.describe_action(plan.topology.as_ref()),
-                )
-                .into_owned(),
-                observations: self
-                    .observations
-                    .remove(&EditId(step.id.0))
-                    .unwrap_or_default(),
-                is_witness: witness == Some(EditId(step.id.0)),
+            .map(|(step, number)| {
+                // A bulk step shows its witness edit, or else its first.
+                let witness = witness.filter(|edit| step.has_id(StepId(edit.0)));
+                ExplainedStep {
+                    number,
+                    id: step.id,
+                    time: format_timestamp(step.at.0),
+                    description: escape_control_characters(
+                        &step.describe_action(plan.topology.as_ref()),
+                    )
+                    .into_owned(),
+                    observations: self
+                        .observations
+                        .remove(&witness.unwrap_or(EditId(step.id.0)))
+                        .unwrap_or_default(),
+                    is_witness: witness.is_some(),
+                }
             })
             .collect()
     }

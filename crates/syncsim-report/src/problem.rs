@@ -8,7 +8,7 @@ use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_gate::Finding;
 pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, SavedPlanStatus, UndecidedReason};
 
-use crate::text::{format_count, format_quantity};
+use crate::text::{format_count, format_quantity, format_step_counts};
 
 /// The estimate of one root cause. The fields from `seed` on describe its simplest typical plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,9 @@ pub struct Problem {
     pub details: Vec<String>,
     /// `None` if no failure of the problem was shrunk.
     pub step_count: Option<usize>,
+    /// The steps of that plan if each bulk step counts as its edits. `None` without such a step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expanded_step_count: Option<usize>,
     /// Relative to the output directory.
     pub failure_file: String,
     pub replay_command: String,
@@ -88,7 +91,7 @@ impl Problem {
     /// Returns the size of the simplest plan.
     pub fn describe_plan(&self) -> String {
         (self.step_count).map_or("not shrunk".to_owned(), |count| {
-            format_quantity(count as u64, "step")
+            format_step_counts(count, self.expanded_step_count)
         })
     }
 }

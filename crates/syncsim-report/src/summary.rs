@@ -17,7 +17,7 @@ use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
 use crate::problem::{FailureStatus, GateOutcome, GateTally, KnownFailures, Problem};
 use crate::shared_code::SharedCode;
-use crate::text::{format_count, format_quantity, format_seconds, join_items};
+use crate::text::{format_count, format_quantity, format_seconds, format_step_counts, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
 pub const SUMMARY_VERSION: u32 = 1;
@@ -116,6 +116,9 @@ pub struct FailureGroup {
     pub seed: Seed,
     /// `None` if the failure was not shrunk.
     pub step_count: Option<usize>,
+    /// The steps of that plan if each bulk step counts as its edits. `None` without such a step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expanded_step_count: Option<usize>,
     pub message: String,
     /// Relative to the output directory.
     pub failure_file: String,
@@ -410,7 +413,7 @@ impl FailureGroup {
             Some(0) => "0 steps".to_owned(),
             Some(step_count) => format!(
                 "{}: {}",
-                format_quantity(step_count as u64, "step"),
+                format_step_counts(step_count, self.expanded_step_count),
                 join_items(&self.step_kinds)
             ),
         }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::plan::Plan;
 
 /// Returns true for characters that control a terminal, reorder text or are illegal in XML.
 fn needs_escape(character: char) -> bool {
@@ -84,6 +85,20 @@ pub fn format_count(count: u64) -> String {
 pub fn format_quantity(count: u64, noun: &str) -> String {
     let suffix = if count == 1 { "" } else { "s" };
     format!("{} {noun}{suffix}", format_count(count))
+}
+
+/// Formats the size of a plan, with its `expanded_step_count` if it has bulk steps.
+pub fn format_step_counts(step_count: usize, expanded_step_count: Option<usize>) -> String {
+    let steps = format_quantity(step_count as u64, "step");
+    match expanded_step_count {
+        Some(count) => format!("{steps} ({} expanded)", format_count(count as u64)),
+        None => steps,
+    }
+}
+
+/// Like [`format_step_counts`], for `plan`.
+pub fn format_plan_size(plan: &Plan) -> String {
+    format_step_counts(plan.steps.len(), plan.find_expanded_step_count())
 }
 
 /// Formats a duration with its two most significant units.

@@ -52,9 +52,12 @@ impl Display for TraceLine<'_> {
             return formatter.write_str(&escape_lines(message, &format!("{prefix}log: ")));
         }
         formatter.write_fmt(prefix)?;
-        if let TraceEvent::Step { step } = record.event
-            && let Some((number, step)) = self.steps.find_step(step)
+        if let TraceEvent::Step { step: id } = record.event
+            && let Some((number, step)) = self.steps.find_step(id)
         {
+            if id != step.id {
+                return write!(formatter, "step {number}: continues with edit {}", id.0);
+            }
             return write!(
                 formatter,
                 "step {number}: {}{}",

@@ -67,6 +67,11 @@ pub struct EngineDescription {
 }
 
 impl EngineDescription {
+    /// Returns false for a build of a release without bulk steps, which gets their edits instead.
+    pub fn has_bulk_steps(&self) -> bool {
+        !self.unknown_members.contains("Action", "bulk_edit")
+    }
+
     /// Returns the kinds of edit of a built-in model, and none for another model.
     pub fn list_model_kinds(&self) -> BTreeSet<EditKind> {
         let mut kinds = EditKind::list_model_kinds(&self.model_name);

@@ -5,6 +5,7 @@
 use syncsim_core::contract::{Contract, EditKind, FaultKind, NodeContracts};
 use syncsim_core::id::{NodeId, StepId};
 use syncsim_core::index::ProcessIndex;
+use syncsim_core::plan::action::BulkEdit;
 use syncsim_core::plan::{Action, Plan, Step, Topology};
 use syncsim_core::result::{HarnessError, HarnessErrorReason};
 
@@ -80,7 +81,7 @@ fn check_process_counts(
 
 fn check_step(step: &Step, contracts: &NodeContracts) -> Result<(), ContractMismatch> {
     match &step.action {
-        Action::Edit(edit)
+        Action::Edit(edit) | Action::BulkEdit(BulkEdit { edit, .. })
             if !contracts
                 .get_contract(edit.client)
                 .edit_kinds

@@ -211,7 +211,12 @@ impl Session {
     }
 
     fn encode_plan(&self, plan: &Plan) -> Result<Vec<u8>, RunnerError> {
-        let bytes = self.runner.get_codec().encode_message(plan);
+        let plan = if self.description.has_bulk_steps() {
+            Cow::Borrowed(plan)
+        } else {
+            plan.expand_bulk_steps()
+        };
+        let bytes = self.runner.get_codec().encode_message(&*plan);
         bytes
             .and_then(Converted::require_complete)
             .map_err(|error| {

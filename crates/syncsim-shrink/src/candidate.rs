@@ -10,7 +10,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_runner::plan_contract::check_plan_contract;
 
 pub(super) fn is_edit(step: &Step) -> bool {
-    matches!(step.action, Action::Edit(_))
+    step.action.get_edit().is_some()
 }
 
 /// Returns true if the author of some edit has write access to its notebook at that time.

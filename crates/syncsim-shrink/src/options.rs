@@ -37,6 +37,8 @@ impl From<ContainmentLevel> for EngineHost {
 pub struct ShrinkOptions {
     pub depth: ShrinkDepth,
     pub host: EngineHost,
+    /// True for a build of a release without bulk steps. It gets none, so that its own release reads the result.
+    pub lacks_bulk_steps: bool,
 }
 
 impl ShrinkOptions {

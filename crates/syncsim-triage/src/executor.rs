@@ -140,6 +140,10 @@ impl PlanExecutor for QueueExecutor {
         self.current.description.containment_level.into()
     }
 
+    fn has_bulk_steps(&self) -> bool {
+        self.current.description.has_bulk_steps()
+    }
+
     fn has_build(&self, role: BuildRole) -> bool {
         match role {
             BuildRole::Current => true,

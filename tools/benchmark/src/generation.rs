@@ -17,16 +17,22 @@ pub fn print_generation_time(arguments: &Arguments, scenario: &Scenario) -> bool
     let measure_seed = |seed| {
         let start = Instant::now();
         let plan = generate_plan(scenario, &contract, Seed(seed)).ok()?;
-        Some((start.elapsed().as_secs_f64() * 1e6, plan.steps.len() as f64))
+        let micros = start.elapsed().as_secs_f64() * 1e6;
+        Some((
+            micros,
+            plan.steps.len() as f64,
+            plan.count_expanded_steps() as f64,
+        ))
     };
     let seeds = first_seed..first_seed + u64::from(arguments.seed_count);
     let Some(samples) = seeds.map(measure_seed).collect::<Option<Vec<_>>>() else {
         return false;
     };
     println!(
-        "median: {:.0} us a plan, {} steps",
+        "median: {:.0} us a plan, {} steps ({} expanded)",
         compute_percentile(samples.iter().map(|sample| sample.0), 50),
         compute_percentile(samples.iter().map(|sample| sample.1), 50),
+        compute_percentile(samples.iter().map(|sample| sample.2), 50),
     );
     true
 }

@@ -59,6 +59,10 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut arguments = Arguments::parse();
     if arguments.bugs.is_empty() {
         arguments.bugs = Bug::ALL.to_vec();
+        // No other preset finds these, and each would use up the search for its failures.
+        arguments
+            .bugs
+            .retain(|bug| !bug.needs_bulk_steps() || arguments.scenario == "bulk");
     }
     let scenario = match Scenario::get_preset(&arguments.scenario) {
         Some(scenario) => scenario,

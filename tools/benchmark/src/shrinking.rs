@@ -62,11 +62,12 @@ fn print_plan(
         .map(|step| format!("\n    {step}"))
         .collect();
     eprintln!(
-        "{bug}, seed {}: {} {}, {} steps, {} clients, barrier {}, {} executions, cost {relative_cost:.1}{steps}",
+        "{bug}, seed {}: {} {}, {} steps ({} expanded), {} clients, barrier {}, {} executions, cost {relative_cost:.1}{steps}",
         plan.seed,
         violation.oracle,
         violation.kind,
         plan.steps.len(),
+        plan.count_expanded_steps(),
         plan.clients.len(),
         plan.barrier,
         shrunk.execution_count,
@@ -82,6 +83,7 @@ fn print_row(label: &str, measurements: &[Measurement]) {
     };
     let [median, p95, max] = [50, 95, 100]
         .map(|percent| get_percentile(|item| item.shrunk.plan.steps.len() as f64, percent));
+    let max_expanded = get_percentile(|item| item.shrunk.plan.count_expanded_steps() as f64, 100);
     let [median_cost, p95_cost] =
         [50, 95].map(|percent| get_percentile(|item| item.relative_cost, percent));
     let groups: BTreeSet<_> = measurements
@@ -89,7 +91,7 @@ fn print_row(label: &str, measurements: &[Measurement]) {
         .map(|item| item.shrunk.get_group_key())
         .collect();
     println!(
-        "| {label} | {} | {median} / {p95} / {max} | {median_cost:.1} / {p95_cost:.1} | {:.2} | {} | {} | {} | {} |",
+        "| {label} | {} | {median} / {p95} / {max} ({max_expanded} expanded) | {median_cost:.1} / {p95_cost:.1} | {:.2} | {} | {} | {} | {} |",
         measurements.len(),
         get_percentile(|item| item.cpu_seconds, 50),
         get_percentile(|item| item.shrunk.execution_count.into(), 50),

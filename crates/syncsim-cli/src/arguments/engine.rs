@@ -119,7 +119,7 @@ impl From<Containment> for ContainmentLevel {
 
 #[derive(Args)]
 pub struct ScenarioArgument {
-    /// A scenario file, or the preset `release`, `quick` or `wide` [default: release]
+    /// A scenario file, or the preset `release`, `quick`, `wide` or `bulk` [default: release]
     #[arg(long, value_name = "FILE|PRESET")]
     scenario: Option<PathBuf>,
 }

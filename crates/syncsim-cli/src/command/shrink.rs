@@ -8,7 +8,7 @@ use syncsim_core::id::TraceHash;
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_executor::{Build, PlanSource};
 use syncsim_gate::is_shrunk_against_baseline;
-use syncsim_report::text::{escape_json, escape_lines, format_quantity};
+use syncsim_report::text::{escape_json, escape_lines, format_plan_size, format_quantity};
 use syncsim_runner::FailedAttempt;
 use syncsim_runner::failure::{
     Failure, FailureSignature, ShrinkStatus, ShrunkFailure, Symptom, is_same_failure,
@@ -92,7 +92,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
             )));
         }
     };
-    let steps = format_quantity(shrunk.plan.steps.len() as u64, "step");
+    let steps = format_plan_size(&shrunk.plan);
     let executions = format_quantity(shrunk.execution_count.into(), "execution");
     let failure = output.save_failure(&subject, shrunk)?;
     let path = output.path;

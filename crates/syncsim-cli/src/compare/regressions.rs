@@ -109,6 +109,7 @@ pub fn find_merged_regressions(
             title: create_title(violation, &step_kinds),
             failure_count: 0,
             step_count: Some(failure.plan.steps.len()),
+            expanded_step_count: failure.plan.find_expanded_step_count(),
             ..create_problem(&new.directory, seed, violation, file)
         });
         problem.failure_count += 1;

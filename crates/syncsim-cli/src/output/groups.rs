@@ -97,6 +97,9 @@ impl<'a> GroupAnalyzer<'a> {
             step_count: shrunk_failure
                 .as_ref()
                 .map(|shrunk| shrunk.plan.steps.len()),
+            expanded_step_count: shrunk_failure
+                .as_ref()
+                .and_then(|shrunk| shrunk.plan.find_expanded_step_count()),
             message: shrunk_failure.map_or(violation.message, |shrunk| shrunk.violation.message),
             failure_file: get_relative_failure_path(seed),
             replay_command: format!(

@@ -89,6 +89,7 @@ impl<'a> LiveReport<'a> {
             failure_count: problem.failure_count,
             estimated_failure_count: None,
             step_count: Some(problem.example.plan.steps.len()),
+            expanded_step_count: problem.example.plan.find_expanded_step_count(),
             ..create_problem(
                 &self.directory.path,
                 problem.seed,

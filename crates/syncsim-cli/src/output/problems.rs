@@ -339,6 +339,7 @@ impl ProblemAnalyzer<'_> {
                 .collect(),
             suspects: problem.suspects.clone(),
             step_count: Some(example.plan.steps.len()),
+            expanded_step_count: example.plan.find_expanded_step_count(),
             ..create_problem(self.directory, seed, &example.violation, failure_file)
         }
     }
@@ -402,6 +403,7 @@ pub fn create_problem(
         message: violation.message.clone(),
         details: violation.details.clone(),
         step_count: None,
+        expanded_step_count: None,
         replay_command: format!("syncsim replay {path}"),
         failure_file,
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
-use syncsim_report::text::format_quantity;
+use syncsim_report::text::{format_plan_size, format_quantity};
 use syncsim_shrink::ShrinkState;
 use syncsim_task::ShrinkStateFile;
 
@@ -110,7 +110,7 @@ impl ShrinkProgress {
         if let Err(error) = self.file.save_state(&state.to_bytes()) {
             print_warning(format_args!("cannot save the state of the search: {error}"));
         }
-        let steps = format_quantity(step_count as u64, "step");
+        let steps = format_plan_size(smallest_plan);
         print_diagnostic(format_args!(
             "Shrinking: {steps} after {}",
             format_executions(state)

@@ -4,7 +4,9 @@ use syncsim_core::id::TraceHash;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_report::explanation::{ExplainedStep, format_step_id};
 use syncsim_report::summary::describe_reduced_checks;
-use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
+use syncsim_report::text::{
+    escape_control_characters, escape_lines, format_plan_size, format_quantity, join_items,
+};
 use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
 use syncsim_runner::failure::ShrinkStatus;
 use syncsim_runner::{Divergence, EngineDescription};
@@ -106,7 +108,7 @@ fn format_heading(replay: &Replay<'_>) -> String {
             } else {
                 "shrunk"
             },
-            format_quantity(plan.steps.len() as u64, "step"),
+            format_plan_size(plan),
             format_quantity(plan.clients.len() as u64, "client"),
         ),
         (None, Some(result)) => format!(

@@ -125,6 +125,27 @@ fn released_build_refuses_a_plan_with_a_later_step_kind() {
 }
 
 #[test]
+fn released_build_executes_a_bulk_step_as_its_edits() {
+    let workspace = create_released_workspace();
+    let edit = json!({"client": 0, "notebook": 0, "kind": "create_note", "target": null, "selector": 0, "size_bytes": 1, "non_ascii": false});
+    let bulk_edit = json!({"edit": edit, "count": 3, "duration": "0s"});
+    let plans = [
+        json!([{"id": 1, "at": "0s", "action": {"bulk_edit": bulk_edit}}]),
+        json!([1, 2, 3].map(|id| json!({"id": id, "at": "0s", "action": {"edit": edit}}))),
+    ];
+    let traces = plans.map(|steps| {
+        let mut failure = workspace.read_json("out/failures/0.json");
+        failure["shrunk_failure"]["clients"] = json!([{"id": 0, "notebooks": [0]}]);
+        failure["shrunk_failure"]["steps"] = steps;
+        workspace.write_file("out/failures/new.json", failure.to_string());
+        let replay = workspace.run_json_command("replay --edited out/failures/new.json", 0);
+        assert_eq!(replay["is_saved_build"], true);
+        replay["trace_hash"].as_str().unwrap().to_owned()
+    });
+    assert_eq!(traces[0], traces[1]);
+}
+
+#[test]
 fn released_build_shrinks_to_a_failure_that_replays() {
     let workspace = create_released_workspace();
     workspace.run_command("shrink out/failures/0.json --output out/new.json", 0);

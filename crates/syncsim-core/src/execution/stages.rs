@@ -24,6 +24,7 @@ pub fn execute_plan<E: Engine>(
     plan: &Plan,
     observer: Box<dyn Observer>,
 ) -> ExecutionResult {
+    let plan = &*plan.expand_bulk_steps();
     let mut execution = Execution::new(engine, plan, observer);
     loop {
         let result = execution.run_through(Stage::LAST);
@@ -69,12 +70,15 @@ struct Progress<'a, E: Engine> {
 }
 
 impl<'a, E: Engine> Execution<'a, E> {
-    /// Returns an execution before its first stage, or one that has ended if `plan` is invalid.
+    /// Returns an execution before its first stage, or one that has ended if `plan` is invalid or has
+    /// not passed through [`Plan::expand_bulk_steps`].
     pub fn new(engine: &'a E, plan: &'a Plan, observer: Box<dyn Observer>) -> Self {
-        if let Err(error) = plan.validate() {
+        let defect = plan.validate().err().map(|error| error.to_string());
+        let describe_bulk_step = || "the plan's bulk steps are not expanded".to_owned();
+        if let Some(message) = defect.or_else(|| plan.has_bulk_step().then(describe_bulk_step)) {
             let error = HarnessError {
                 reason: HarnessErrorReason::InvalidPlan,
-                message: error.to_string(),
+                message,
             };
             return Self {
                 progress: None,

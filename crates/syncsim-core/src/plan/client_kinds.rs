@@ -43,7 +43,11 @@ impl Step {
     /// Returns the kind of the step's fault, or `None` if every engine may get the step.
     pub fn find_fault_kind(&self) -> Option<FaultKind> {
         Some(match &self.action {
-            Action::Edit(_) | Action::FaultPoint(_) | Action::Read(_) | Action::SyncLatency(_) => {
+            Action::Edit(_)
+            | Action::BulkEdit(_)
+            | Action::FaultPoint(_)
+            | Action::Read(_)
+            | Action::SyncLatency(_) => {
                 return None;
             }
             Action::Network(network)

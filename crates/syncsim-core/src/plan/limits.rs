@@ -9,6 +9,8 @@ pub const MAX_CLIENT_COUNT: u32 = 10_000;
 pub const MAX_STEP_COUNT: u32 = 1 << 24;
 /// The limit of a generated plan. The remaining step IDs are for the shrinker.
 pub const MAX_GENERATED_STEP_COUNT: u32 = 4_000_000;
+/// The limit of the edits of one bulk step.
+pub const MAX_BULK_EDIT_COUNT: u32 = 1_000_000;
 /// The limit of the sum of all clients' notebook counts.
 pub const MAX_MEMBERSHIP_COUNT: u64 = 1_000_000;
 /// The limit of the barrier and of every duration: 3,650 days.
@@ -42,6 +44,8 @@ pub enum LimitError {
     Id(&'static str, u32, u32),
     #[error("size_bytes {0} is above {MAX_EDIT_BYTES}")]
     EditSize(u32),
+    #[error("count {0} is not between 1 and {MAX_BULK_EDIT_COUNT}")]
+    BulkEditCount(u32),
     #[error("the trigger's count is 0; it must be at least 1")]
     TriggerCount,
     #[error(transparent)]

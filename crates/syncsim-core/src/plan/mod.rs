@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 pub mod action;
+mod bulk;
 mod client_kinds;
 mod deployment;
 mod limits;
@@ -119,10 +120,21 @@ impl Plan {
     /// Gives each step that is a key of `new_ids` its new ID, also as the target of edits.
     pub fn replace_step_ids(&mut self, new_ids: &BTreeMap<StepId, StepId>) {
         let replace_id = |id| new_ids.get(&id).copied().unwrap_or(id);
+        let bulk_steps = self.steps.iter().filter(|step| step.count_ids() > 1);
+        let bulk_steps: BTreeMap<_, _> = bulk_steps.map(|step| (step.id, step.clone())).collect();
+        // An item that a bulk step creates keeps its distance from the step's ID.
+        let replace_target = |id: StepId| match bulk_steps.range(..id).next_back() {
+            Some((_, step)) if step.has_id(id) && !new_ids.contains_key(&id) => {
+                replace_id(step.id).0.saturating_add(id.0 - step.id.0)
+            }
+            _ => replace_id(id).0,
+        };
         for step in &mut self.steps {
             step.id = replace_id(step.id);
-            if let Action::Edit(edit) = &mut step.action {
-                edit.target = (edit.target).map(|item| ItemId(replace_id(StepId(item.0)).0));
+            if let Some(edit) = step.action.get_edit_mut() {
+                edit.target = edit
+                    .target
+                    .map(|item| ItemId(replace_target(StepId(item.0))));
             }
         }
     }
@@ -133,9 +145,16 @@ impl Plan {
         index.ok().map(|index| &self.clients[index])
     }
 
-    /// Returns the step `id`, by a linear search.
+    /// Returns the step `id`, or the bulk step that has that edit, by a linear search.
     pub fn find_step(&self, id: StepId) -> Option<&Step> {
-        self.steps.iter().find(|step| step.id == id)
+        self.steps.iter().find(|step| step.has_id(id))
+    }
+
+    /// Returns the lowest ID above those of all steps and of their edits.
+    pub fn find_unused_step_id(&self) -> StepId {
+        let ids = self.steps.iter();
+        let ids = ids.map(|step| step.id.0.saturating_add(step.count_ids()));
+        StepId(ids.max().unwrap_or(0))
     }
 
     /// Returns each client with each notebook in which a step gives it a query.

@@ -27,6 +27,19 @@ pub struct Step {
 }
 
 impl Step {
+    /// Returns the number of consecutive IDs that the step has: one for each edit of a bulk step, and otherwise 1.
+    pub fn count_ids(&self) -> u32 {
+        match &self.action {
+            Action::BulkEdit(bulk) => bulk.count,
+            _ => 1,
+        }
+    }
+
+    /// Returns whether `id` is among those IDs.
+    pub fn has_id(&self, id: StepId) -> bool {
+        id >= self.id && id.0 - self.id.0 < self.count_ids()
+    }
+
     /// Returns one line that says what the step does, without its time. It has the name that the plan's
     /// `topology` gives to the step's process, and the kind of its client.
     pub fn describe_action(&self, topology: Option<&Topology>) -> String {

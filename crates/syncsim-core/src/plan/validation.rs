@@ -117,16 +117,24 @@ impl Plan {
     }
 
     fn check_steps(&self) -> Result<(), PlanDefect> {
-        let ids = self.steps.iter().map(|step| step.id);
+        // The count of a bulk step has its own limit, which is the more useful error.
+        for step in self.steps.iter().filter(|step| step.count_ids() != 1) {
+            let result = step.action.check_limits();
+            result.map_err(|error| PlanDefect::StepLimit(step.id, error))?;
+        }
+        let ids = self.steps.iter();
+        let ids = ids.map(|step| step.id.0.saturating_add(step.count_ids() - 1));
         let highest_id = ids.max().unwrap_or_default();
-        check_id("step", highest_id.0)?;
-        let mut used_id_bits = vec![0_u64; highest_id.0 as usize / 64 + 1];
+        check_id("step", highest_id)?;
+        let mut used_id_bits = vec![0_u64; highest_id as usize / 64 + 1];
         let mut previous_time = VirtualTime::default();
         for step @ &Step { id, at, .. } in &self.steps {
-            let word = &mut used_id_bits[id.0 as usize / 64];
-            let bit = 1 << (id.0 % 64);
-            require(*word & bit == 0, PlanDefect::RepeatedStep(id))?;
-            *word |= bit;
+            for id in id.0..id.0 + step.count_ids() {
+                let word = &mut used_id_bits[id as usize / 64];
+                let bit = 1 << (id % 64);
+                require(*word & bit == 0, PlanDefect::RepeatedStep(StepId(id)))?;
+                *word |= bit;
+            }
             require(
                 previous_time <= at,
                 PlanDefect::StepOrder(id, at, previous_time),

@@ -6,7 +6,9 @@
 
 mod absences;
 mod aiming;
+mod bulk_counts;
 mod bulk_import;
+mod bulk_steps;
 mod client_classes;
 mod client_kinds;
 mod clone_pairs;
@@ -118,8 +120,10 @@ pub fn generate_plan(
     generator.add_reads();
     generator.distribute_steps_over_tabs();
     generator.add_service_latency();
+    generator.add_bulk_steps(&notebooks);
+    let timeout = draw_duration("settlement_timeout", &scenario.settlement.timeout, key);
     let settlement = SettlementPlan {
-        timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout, key),
+        timeout: generator.extend_settlement_timeout(timeout),
         quiescence_period: draw_duration(
             "quiescence_period",
             &scenario.settlement.quiescence_period,
@@ -139,6 +143,7 @@ pub fn generate_plan(
     if scenario.swarm {
         edit_ids::group_edit_ids_by_client(&mut plan, key);
     }
+    plan.separate_step_ids();
     Ok(plan)
 }
 

@@ -7,6 +7,7 @@ use syncsim_core::plan::{MAX_CLIENT_COUNT, MAX_DURATION};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualDuration;
 
+use super::bulk_counts::draw_bulk_counts;
 use super::features::FeatureSelection;
 use super::long_session::{LongSession, draw_long_session};
 use super::{notebooks, sessions, workload};
@@ -16,7 +17,7 @@ use crate::scenario::Scenario;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PlanSize {
     pub client_count: u32,
-    /// Without the edits of a bulk import.
+    /// With those of bulk steps.
     pub edit_count: u64,
     /// The expected sum, over all edits, of the members of the edit's notebook.
     pub delivery_count: u64,
@@ -75,7 +76,9 @@ pub fn estimate_plan_size(scenario: &Scenario, seed: Seed) -> PlanSize {
     } = draw_dimensions(scenario, key);
     let contracts = NodeContracts::new(Contract::default(), []);
     let features = FeatureSelection::new(scenario, &contracts, key);
-    let edit_count = workload::draw_edit_count(scenario, key) as u64;
+    let bulk_counts = draw_bulk_counts(&scenario.bulk, key).map(u64::from);
+    let edit_count =
+        workload::draw_edit_count(scenario, key) as u64 + bulk_counts.iter().sum::<u64>();
     PlanSize {
         client_count,
         edit_count,

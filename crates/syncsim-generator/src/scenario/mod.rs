@@ -13,7 +13,7 @@ pub use self::keys::{
     MAX_EDIT_COUNT, MAX_ENTRY_COUNT, MAX_FAULT_COUNT, MAX_NOTEBOOK_COUNT, MAX_WEIGHT,
 };
 pub use self::sections::{
-    Access, ClientClass, Clocks, Connectivity, Crashes, Devices, FaultPoints, Network,
+    Access, Bulk, ClientClass, Clocks, Connectivity, Crashes, Devices, FaultPoints, Network,
     NetworkOverride, NotebookTier, Phase, Scenario, Services, Sessions, Settlement, Storage,
     Upgrades, Workload,
 };
@@ -57,7 +57,7 @@ impl ScenarioError {
 }
 
 impl Scenario {
-    pub const PRESET_NAMES: [&str; 3] = ["release", "quick", "wide"];
+    pub const PRESET_NAMES: [&str; 4] = ["release", "quick", "wide", "bulk"];
 
     /// Parses and validates the text of a scenario file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
@@ -121,6 +121,7 @@ impl Scenario {
             "release" => Some(include_str!("presets/release.toml")),
             "quick" => Some(include_str!("presets/quick.toml")),
             "wide" => Some(include_str!("presets/wide.toml")),
+            "bulk" => Some(include_str!("presets/bulk.toml")),
             _ => None,
         }
     }

@@ -9,8 +9,8 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::distribution::Distribution::{Constant, LogNormal, LogUniform, Uniform};
 use syncsim_core::distribution::Exponent;
 use syncsim_core::plan::{
-    MAX_BITS_PER_SECOND, MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION,
-    MAX_DURATION, MAX_EDIT_BYTES, MAX_MESSAGE_DELAY, MAX_THREAD_PAUSE,
+    MAX_BITS_PER_SECOND, MAX_BULK_EDIT_COUNT, MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET,
+    MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION, MAX_EDIT_BYTES, MAX_MESSAGE_DELAY, MAX_THREAD_PAUSE,
 };
 use syncsim_core::random::Probability;
 use syncsim_core::time::{ClockOffset, VirtualDuration};
@@ -75,6 +75,7 @@ define_section! {
         access: Access = Access::default() => Table,
         client_classes: Vec<ClientClass> = Vec::new() => NoRange,
         subscriptions: Subscriptions = Subscriptions::default() => Table,
+        bulk: Bulk = Bulk::default() => Table,
     }
 }
 
@@ -120,6 +121,20 @@ define_section! {
         .into() => NoRange,
         /// The weights of an engine's own edit kinds. One that is not listed gets the mean weight.
         custom_edit_weights: BTreeMap<String, Count> = BTreeMap::new() => NoRange,
+    }
+}
+
+define_section! {
+    /// Edits of the plan that are repeated many times, each as one bulk step.
+    Bulk {
+        /// The number of items that one client creates at once.
+        creation_count: Count = Constant(0) => 0..=MAX_BULK_EDIT_COUNT,
+        /// The number of times that one client changes one item at once.
+        update_count: Count = Constant(0) => 0..=MAX_BULK_EDIT_COUNT,
+        /// The period over which the edits of one step are spread.
+        duration: Period = LogUniform(MILLISECOND, VirtualDuration::from_secs(120)) => ZERO..=MAX_DURATION,
+        /// What each of those edits adds to the settlement timeout.
+        timeout_per_edit: Period = Constant(VirtualDuration::from_millis(100)) => ZERO..=MAX_MESSAGE_DELAY,
     }
 }
 

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use syncsim::{AcknowledgementLevel, Context, EditId, EngineResult, NotebookId, SyncId};
+use syncsim::{
+    AcknowledgementLevel, Context, EditId, EngineError, EngineResult, NotebookId, SyncId,
+};
 
 use crate::defects::{Bug, Defects};
 use crate::document::Document;
@@ -12,6 +14,9 @@ use crate::log_file::LogFile;
 use crate::operation::{AuthorId, Operation, OperationId, OperationReader};
 use crate::probes::sometimes;
 use crate::protocol::{Page, Snapshot};
+
+/// The most notes that survive [`Bug::LargeSnapshotFailsInsert`].
+const MAX_PARAMETER_COUNT: usize = 65_535;
 
 /// A local operation that has not yet come back in the backend's log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -248,6 +253,11 @@ impl Replica {
         let snapshot: Snapshot = postcard::from_bytes(encoded)?;
         if snapshot.position <= self.cursor {
             return Ok(());
+        }
+        if self.defects.has_bug(Bug::LargeSnapshotFailsInsert)
+            && snapshot.document.list_notes().len() > MAX_PARAMETER_COUNT
+        {
+            return Err(EngineError::new("the statement has too many parameters"));
         }
         (self.cursor, self.state.position) = (snapshot.position, snapshot.position);
         context.log(format_args!("received snapshot at {}", self.cursor));

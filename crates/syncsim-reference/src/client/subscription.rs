@@ -18,6 +18,9 @@ pub const RETRY_TIMER: &str = "retry";
 /// Further pages that arrive early are dropped, and pulled later.
 const MAX_PENDING_PAGE_COUNT: usize = 32;
 
+/// The longest outbox that survives [`Bug::LargeOutboxNeverUploads`].
+const MAX_VARIABLE_COUNT: usize = 999;
+
 /// A broadcast that arrived before one of its predecessors.
 struct PendingPage {
     end: u64,
@@ -88,6 +91,12 @@ impl Subscription {
         connection: &mut Connection,
     ) -> EngineResult<()> {
         if self.retry_timer.is_some() || !connection.is_open() {
+            return Ok(());
+        }
+        if self.defects.has_bug(Bug::LargeOutboxNeverUploads)
+            && self.replica.state.outbox.len() > MAX_VARIABLE_COUNT
+        {
+            context.log(format_args!("too many SQL variables"));
             return Ok(());
         }
         self.request_id = self.request_id.wrapping_add(1);

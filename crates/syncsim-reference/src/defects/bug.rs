@@ -98,6 +98,11 @@ pub enum Bug {
     /// A client takes each broadcast operation of an author that its storage names as its own for an echo, and skips
     /// it. A clone thus ignores the later edits of the device that it was copied from.
     CloneIgnoresSource,
+    /// A client selects its outbox with one SQL variable for each entry. With more than 999 the statement fails,
+    /// so the client never uploads again.
+    LargeOutboxNeverUploads,
+    /// A client stores a snapshot with one parameter for each note, which fails beyond 65,535.
+    LargeSnapshotFailsInsert,
 }
 
 impl Bug {
@@ -130,11 +135,19 @@ impl Bug {
             .into()
     }
 
+    /// Returns true if this bug needs more edits than a plan of `quick` has. The preset `bulk` finds it.
+    pub fn needs_bulk_steps(self) -> bool {
+        matches!(
+            self,
+            Self::LargeOutboxNeverUploads | Self::LargeSnapshotFailsInsert
+        )
+    }
+
     /// Returns true if a few thousand seeds of `quick` may all pass with this bug.
     pub fn is_rare(self) -> bool {
         matches!(
             self,
             Self::LateSnapshotDropsEdit | Self::RepeatedCreationDeletesNote
-        )
+        ) || self.needs_bulk_steps()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::engine::{CloseReason, ConnectionId};
 use syncsim_core::id::{EditId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
-use syncsim_core::plan::{Action, Plan};
+use syncsim_core::plan::Plan;
 use syncsim_core::result::Violation;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
@@ -293,10 +293,13 @@ impl Timeline {
             TraceEvent::Step { step } => {
                 let (number, step) = self.numbered_steps.find_step(*step)?;
                 let text = format!("Step {number}: {}", self.numbered_steps.describe_step(step));
-                (!matches!(step.action, Action::Edit(_))).then_some(EntryKind::Banner {
-                    class: "step",
-                    text,
-                })
+                step.action
+                    .get_edit()
+                    .is_none()
+                    .then_some(EntryKind::Banner {
+                        class: "step",
+                        text,
+                    })
             }
             TraceEvent::Phase { name } => describe_phase(name).map(|text| EntryKind::Banner {
                 class: "phase",

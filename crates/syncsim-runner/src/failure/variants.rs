@@ -3,7 +3,7 @@
 //! A plan says "drop the third message" or "crash after two effects". If a build sends one more message or takes
 //! longer, the same bug needs another count or time. No variant has a new kind of step.
 
-use syncsim_core::id::{Seed, StepId};
+use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan, Step};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::Violation;
@@ -114,7 +114,7 @@ fn repeat_reads(plan: &Plan) -> Plan {
 
 /// The new step follows the others of its time.
 fn insert_step(plan: &mut Plan, at: VirtualTime, action: Action) -> &mut Step {
-    let id = StepId((plan.steps.iter()).fold(0, |id, step| id.max(step.id.0 + 1)));
+    let id = plan.find_unused_step_id();
     let index = plan.steps.partition_point(|step| step.at <= at);
     plan.steps.insert(
         index,

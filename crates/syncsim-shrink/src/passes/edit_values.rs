@@ -2,7 +2,7 @@
 
 use syncsim_core::contract::{EditKind, ItemEffect};
 use syncsim_core::id::{ItemId, StepId};
-use syncsim_core::plan::{Action, EditIntent, Plan, Step};
+use syncsim_core::plan::{EditIntent, Plan, Step};
 
 use crate::candidate::is_edit;
 use crate::reduction::ChunkCounts;
@@ -48,7 +48,7 @@ pub(super) fn simplify_edits(search: &mut Search<'_>) -> SearchResult {
 }
 
 pub(super) fn change_edit(step: &mut Step, change: impl FnOnce(&mut EditIntent)) {
-    if let Action::Edit(edit) = &mut step.action {
+    if let Some(edit) = step.action.get_edit_mut() {
         change(edit);
     }
 }

@@ -4,12 +4,14 @@
 //! passes cut those in few executions, and the passes that need many executions come last.
 
 mod amplification;
+mod bulk_counts;
 mod choices;
 mod client_kinds;
 mod client_merging;
 mod clients;
 mod counted_faults;
 mod edit_merging;
+mod edit_runs;
 mod edit_values;
 mod executed_edits;
 mod explicit_faults;
@@ -65,6 +67,7 @@ pub(super) fn run_passes(search: &mut Search<'_>, options: ShrinkOptions) -> Shr
 }
 
 fn reduce_plan(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult {
+    bulk_counts::reduce_bulk_counts(search)?;
     let whole_plan = search.get_best();
     if whole_plan.plan.steps.len() >= MIN_WINDOWED_STEP_COUNT {
         windows::find_failing_window(search)?;
@@ -168,7 +171,8 @@ fn reduce_large_plan(search: &mut Search<'_>) -> SearchResult {
 /// Replaces many weak steps with a few strong ones.
 fn replace_volume(search: &mut Search<'_>) -> SearchResult {
     edit_merging::merge_edits(search)?;
-    amplification::amplify_steps(search)
+    amplification::amplify_steps(search)?;
+    edit_runs::replace_edit_runs(search)
 }
 
 fn reduce_to_local_minimum(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult {
@@ -239,6 +243,7 @@ fn simplify_steps(search: &mut Search<'_>) -> SearchResult {
     client_kinds::merge_client_kinds(search)?;
     weaker_faults::weaken_faults(search)?;
     edit_values::simplify_edits(search)?;
+    bulk_counts::minimize_bulk_steps(search)?;
     startup::replace_faults_with_startup(search)?;
     fault_values::simplify_faults(search)?;
     time_gaps::round_gaps(search)

@@ -65,15 +65,24 @@ fn renumber_notebooks(plan: &mut Plan) {
 }
 
 fn renumber_steps(plan: &mut Plan) {
-    let numbers: BTreeMap<_, _> = plan.steps.iter().map(|step| step.id.0).zip(1..).collect();
-    for step in &mut plan.steps {
-        step.id = StepId(numbers[&step.id.0]);
-        change_edit(step, |edit| {
-            edit.target = edit
-                .target
-                .and_then(|item| numbers.get(&item.0))
-                .copied()
-                .map(ItemId)
-        });
+    let mut new_ids = BTreeMap::new();
+    let mut next_id = 1;
+    for step in &plan.steps {
+        new_ids.insert(step.id, StepId(next_id));
+        next_id += step.count_ids();
     }
+    // The old number of an item that no step creates might become that of another.
+    let ends: BTreeMap<_, _> = plan
+        .steps
+        .iter()
+        .map(|step| (step.id.0, step.id.0 + step.count_ids()))
+        .collect();
+    let is_planned = |item: &ItemId| {
+        let previous = ends.range(..=item.0).next_back();
+        previous.is_some_and(|(_, &end)| item.0 < end)
+    };
+    for step in &mut plan.steps {
+        change_edit(step, |edit| edit.target = edit.target.filter(is_planned));
+    }
+    plan.replace_step_ids(&new_ids);
 }

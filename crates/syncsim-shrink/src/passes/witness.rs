@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::id::{ClientId, ItemId, NotebookId};
+use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
 use syncsim_core::plan::Plan;
 
 use crate::candidate::{retain_clients, retain_notebooks};
@@ -67,8 +67,9 @@ fn list_authors(plan: &Plan, item: ItemId) -> BTreeSet<ClientId> {
     let edits = plan
         .steps
         .iter()
-        .filter_map(|step| Some((step.id, step.action.get_edit()?)));
-    let edits = edits.filter(|(id, edit)| id.0 == item.0 || edit.target == Some(item));
+        .filter_map(|step| Some((step, step.action.get_edit()?)));
+    let edits =
+        edits.filter(|(step, edit)| step.has_id(StepId(item.0)) || edit.target == Some(item));
     edits.map(|(_, edit)| edit.client).collect()
 }
 
@@ -83,7 +84,7 @@ fn slice_plan(
     }
     if let Some(item) = item {
         plan.steps.retain(|step| {
-            step.id.0 == item.0
+            step.has_id(StepId(item.0))
                 || step
                     .action
                     .get_edit()

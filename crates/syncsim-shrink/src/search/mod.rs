@@ -142,6 +142,8 @@ pub(super) struct Search<'a> {
     source: &'a mut dyn ResultSource,
     pub contract: &'a Contract,
     host: EngineHost,
+    /// See [`ShrinkOptions::lacks_bulk_steps`].
+    pub lacks_bulk_steps: bool,
     best: Rc<FailingPlan>,
     /// The last plan before a pass added steps, unless the best plan has become as small again.
     smaller_plan: Option<Rc<FailingPlan>>,
@@ -184,6 +186,7 @@ impl<'a> Search<'a> {
             source,
             contract: &origin.contract,
             host: origin.options.host,
+            lacks_bulk_steps: origin.options.lacks_bulk_steps,
             best: origin.failing_plan.clone(),
             smaller_plan: None,
             tried_plans: BTreeSet::from([origin.plan_hash]),
@@ -193,7 +196,7 @@ impl<'a> Search<'a> {
             rejected_fault_count: None,
             is_interposing: false,
             event_limit: compute_event_limit(*event_count, 0),
-            next_step_id: find_unused_step_id(plan),
+            next_step_id: plan.find_unused_step_id().0,
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
                 * (BASE_WORK_BUDGET
@@ -217,7 +220,7 @@ impl<'a> Search<'a> {
 
     pub fn get_witness_step(&self) -> Option<&Step> {
         let edit = self.get_witness().edit?;
-        self.best.plan.steps.iter().find(|step| step.id.0 == edit.0)
+        self.best.plan.find_step(StepId(edit.0))
     }
 
     /// Returns the IDs of the best plan's steps that match `predicate`.
@@ -340,6 +343,7 @@ impl<'a> Search<'a> {
     fn prepare_candidate(&self, mut plan: Plan) -> Candidate {
         plan.steps.sort_by_key(|step| step.at);
         sort_edit_ids(&mut plan);
+        plan.separate_step_ids();
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
         let is_valid = has_permitted_edit(&plan)
             && plan.validate().is_ok()
@@ -389,7 +393,7 @@ impl<'a> Search<'a> {
     pub fn replace_best(&mut self, failing_plan: Rc<FailingPlan>) {
         self.next_step_id = self
             .next_step_id
-            .max(find_unused_step_id(&failing_plan.plan));
+            .max(failing_plan.plan.find_unused_step_id().0);
         self.event_limit = compute_event_limit(failing_plan.event_count, self.event_limit);
         let previous = std::mem::replace(&mut self.best, failing_plan);
         self.keep_if_smaller(Some(previous));
@@ -537,11 +541,6 @@ fn compute_event_limit(event_count: u64, previous_limit: u64) -> u64 {
     } else {
         max_limit / 4 * 3
     }
-}
-
-fn find_unused_step_id(plan: &Plan) -> u32 {
-    let ids = plan.steps.iter().map(|step| step.id.0 + 1);
-    ids.max().unwrap_or(0)
 }
 
 impl EngineHost {

@@ -84,7 +84,9 @@ fn expect_shrunk(outcome: Result<ShrinkOutcome, &str>) -> ShrunkFailure {
 }
 
 fn has_steps(plan: &Plan, ids: &[u32]) -> bool {
-    ids.iter().all(|&id| plan.find_step(StepId(id)).is_some())
+    // `find_step` would also accept a bulk step in place of these.
+    ids.iter()
+        .all(|&id| plan.steps.iter().any(|step| step.id == StepId(id)))
 }
 
 fn has_step_kind(plan: &Plan, kind: &str) -> bool {
@@ -418,7 +420,7 @@ fn sampling_adds_no_fault_that_the_plan_or_the_contract_lacks() {
     expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
     assert_eq!(
         Vec::from_iter(step_kinds),
-        ["connection_reset", "edit", "sync_latency"]
+        ["bulk_edit", "connection_reset", "edit", "sync_latency"]
     );
 }
 

@@ -49,7 +49,11 @@ pub fn resume_shrink(
     let queue = queue.with_purpose(TaskPurpose::Shrink);
     let description = queue.describe_engine()?;
     let host = description.containment_level.into();
-    let options = ShrinkOptions { depth, host };
+    let options = ShrinkOptions {
+        depth,
+        host,
+        lacks_bulk_steps: !description.has_bulk_steps(),
+    };
     let mut candidates = Candidates {
         contract: description.contract,
         runner: CandidateRunner::new(&queue, limits),

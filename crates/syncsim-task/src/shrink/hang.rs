@@ -70,6 +70,10 @@ fn shrink_with_growing_timeout(
             && let deadline = *deadline.get_or_insert_with(|| Instant::now() + search_timeout)
             && Instant::now() < deadline
         {
+            let options = ShrinkOptions {
+                lacks_bulk_steps: !executor.get_description().has_bulk_steps(),
+                ..ShrinkOptions::default()
+            };
             let mut candidates = HangCandidates {
                 executor,
                 settings: create_hang_settings(limits, millis),
@@ -77,8 +81,7 @@ fn shrink_with_growing_timeout(
                 deadline,
             };
             // The costly passes try thousands of plans, too many of which would hang.
-            if let ShrinkOutcome::Shrunk(shrunk) =
-                shrink_plan(&mut candidates, plan, ShrinkOptions::default())?
+            if let ShrinkOutcome::Shrunk(shrunk) = shrink_plan(&mut candidates, plan, options)?
                 && let Ok(verified) = require_hang(execute(executor, &shrunk.plan, full_millis)?)
                 && verified.hang.is_same_loop(hang)
             {

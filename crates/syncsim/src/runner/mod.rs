@@ -4,6 +4,7 @@ mod observer;
 #[cfg(unix)]
 mod remote;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::hash::RandomState;
 use std::hint::black_box;
@@ -228,9 +229,14 @@ pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction, has_child_process:
 }
 
 fn decode_task(bytes: TaskBytes<'_>, has_child_process: bool) -> Result<Task, RunnerError> {
+    let configuration = decode_value(bytes.configuration)?;
+    let mut plan: Option<Plan> = bytes.plan.map(decode_value).transpose()?;
+    if let Some(Cow::Owned(expanded_plan)) = plan.as_ref().map(Plan::expand_bulk_steps) {
+        plan = Some(expanded_plan);
+    }
     Ok(Task {
-        configuration: decode_value(bytes.configuration)?,
-        plan: bytes.plan.map(decode_value).transpose()?,
+        configuration,
+        plan,
         settings: bytes.settings,
         has_child_process,
     })

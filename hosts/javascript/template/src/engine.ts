@@ -55,8 +55,11 @@ class EditLog {
   }
 
   #add(edits: RowEdit[]): void {
-    this.edits.push(...edits);
-    for (const edit of edits) this.ids.add(edit.id);
+    // `push(...edits)` would exceed the limit of a call's arguments in a large download.
+    for (const edit of edits) {
+      this.edits.push(edit);
+      this.ids.add(edit.id);
+    }
   }
 }
 

@@ -14,7 +14,7 @@ export function startBackend(node: BackendNode): void {
     logs.set(notebook, (log = []));
     let text;
     while ((text = storage.getText(`${notebook}/${log.length}`)))
-      log.push(...(JSON.parse(text) as RowEdit[]));
+      for (const edit of JSON.parse(text) as RowEdit[]) log.push(edit);
     return log;
   }
 
@@ -24,7 +24,7 @@ export function startBackend(node: BackendNode): void {
     const knownIds = new Set(log.slice(cursor).map((edit) => edit.id));
     const added = edits.filter((edit) => !knownIds.has(edit.id));
     if (added.length > 0) storage.put(`${notebook}/${log.length}`, JSON.stringify(added));
-    log.push(...added);
+    for (const edit of added) log.push(edit);
     return { notebook, edits: log.slice(cursor) };
   }
 

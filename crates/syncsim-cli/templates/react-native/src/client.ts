@@ -142,7 +142,7 @@ export class SyncClient {
     if (added.length === 0) return;
     const addedIds = new Set(added.map((edit) => edit.id));
     for (const edit of notebook.outbox) if (addedIds.has(edit.id)) this.settings.onConfirm(edit);
-    notebook.log.push(...added);
+    for (const edit of added) notebook.log.push(edit);
     notebook.outbox = notebook.outbox.filter((edit) => !addedIds.has(edit.id));
     notebook.rows = undefined;
     await this.#appendEdits("log", id, added);

@@ -26,6 +26,10 @@ use crate::world::scheduler::pending::Cause;
 
 /// How long an edit waits before another read, if its author's state may be about to change.
 const REREAD_DELAY: VirtualDuration = VirtualDuration::from_secs(2);
+/// While no edit has been visible, each of this many is followed by a read of its notebook, and later ones only
+/// when their number has doubled. A subscriber, or an offline client that waits for the backend, may show
+/// no edit of a bulk step, and those reads would cost the square of its count.
+const MAX_CONSECUTIVE_READ_COUNT: u32 = 1_024;
 
 /// Records what the author of an edit reads, for the `view` oracle.
 struct RecordingReader<'a, M: Model, C> {
@@ -286,7 +290,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
         process: ProcessIndex,
         notebook: NotebookId,
     ) -> Result<(), Abort> {
-        if self.has_visible_edit || self.world.is_exiting(process) {
+        let edit_count = self.executed_edit_count;
+        let is_due = edit_count <= MAX_CONSECUTIVE_READ_COUNT || edit_count.is_power_of_two();
+        if self.has_visible_edit || !is_due || self.world.is_exiting(process) {
             return Ok(());
         }
         self.record_reads(process, [notebook].into(), false)

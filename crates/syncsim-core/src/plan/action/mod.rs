@@ -6,6 +6,7 @@
 
 mod access;
 mod backend;
+mod bulk_edit;
 mod device;
 mod edit;
 mod environment;
@@ -104,6 +105,7 @@ define_actions! {
     LimitBandwidth(LimitBandwidth in link::bandwidth_limit),
     PauseThread(PauseThread in device::thread_pause),
     CloneDevice(CloneDevice in device::clone),
+    BulkEdit(BulkEdit in bulk_edit),
 }
 
 impl Action {
@@ -117,12 +119,20 @@ impl Action {
         self.as_kind().find_node()
     }
 
-    /// Returns `None` for a read or a fault.
+    /// Returns the edit, which a bulk step repeats, or `None` for a read or a fault.
     pub fn get_edit(&self) -> Option<&EditIntent> {
-        let Self::Edit(edit) = self else {
-            return None;
-        };
-        Some(edit)
+        match self {
+            Self::Edit(edit) | Self::BulkEdit(BulkEdit { edit, .. }) => Some(edit),
+            _ => None,
+        }
+    }
+
+    /// Like [`Action::get_edit`], for changing it.
+    pub fn get_edit_mut(&mut self) -> Option<&mut EditIntent> {
+        match self {
+            Self::Edit(edit) | Self::BulkEdit(BulkEdit { edit, .. }) => Some(edit),
+            _ => None,
+        }
     }
 
     /// Returns the client whose access or query the action makes differ from that of other members.

@@ -1,5 +1,6 @@
 //! The content of one file, with an undo record for each unsynced change.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::lost_writes::LostWrites;
@@ -34,10 +35,10 @@ impl Change {
 #[derive(Clone, Default)]
 pub(super) struct File {
     pub(super) content: Vec<u8>,
-    /// Ascending by sequence.
-    unsynced_changes: Vec<Change>,
+    /// Ascending by sequence. With many syncs in progress, each commits only a few at the front.
+    unsynced_changes: VecDeque<Change>,
     /// The bytes that `unsynced_changes` overwrote or removed, in their order.
-    replaced_bytes: Vec<u8>,
+    replaced_bytes: VecDeque<u8>,
     lost_writes: LostWrites,
 }
 
@@ -51,11 +52,11 @@ impl File {
     }
 
     pub(super) fn get_first_unsynced_sequence(&self) -> Option<u64> {
-        self.unsynced_changes.first().map(|change| change.sequence)
+        self.unsynced_changes.front().map(|change| change.sequence)
     }
 
     pub(super) fn get_last_unsynced_sequence(&self) -> Option<u64> {
-        self.unsynced_changes.last().map(|change| change.sequence)
+        self.unsynced_changes.back().map(|change| change.sequence)
     }
 
     #[inline]
@@ -81,7 +82,7 @@ impl File {
             .unsynced_changes
             .partition_point(|change| change.sequence < end_sequence);
         if !self.lost_writes.is_empty() {
-            for change in &self.unsynced_changes[..count] {
+            for change in self.unsynced_changes.range(..count) {
                 let written_length = change.atomicity.map(|_| change.written_length);
                 (self.lost_writes).remove_range(get_changed_range(change.offset, written_length));
             }
@@ -102,7 +103,7 @@ impl File {
     pub(super) fn roll_back(&mut self, first_sequence: u64) {
         while let Some(change) = self
             .unsynced_changes
-            .pop_if(|change| change.sequence >= first_sequence)
+            .pop_back_if(|change| change.sequence >= first_sequence)
         {
             self.undo_change(&change);
         }
@@ -179,7 +180,7 @@ impl File {
     /// Returns the unsynced changes in their order.
     fn undo_all_changes(&mut self) -> Vec<RedoRecord> {
         let mut records = Vec::with_capacity(self.unsynced_changes.len());
-        while let Some(change) = self.unsynced_changes.pop() {
+        while let Some(change) = self.unsynced_changes.pop_back() {
             records.push(RedoRecord {
                 sequence: change.sequence,
                 offset: change.offset,
@@ -216,9 +217,10 @@ impl File {
             atomicity: written_length.map(|_| atomicity),
         };
         if offset < change.previous_length {
-            (self.replaced_bytes).extend_from_slice(&self.content[change.get_replaced_range()]);
+            self.replaced_bytes
+                .extend(&self.content[change.get_replaced_range()]);
         }
-        self.unsynced_changes.push(change);
+        self.unsynced_changes.push_back(change);
     }
 
     /// `change` must be the latest one.
@@ -226,7 +228,10 @@ impl File {
         self.content.resize(change.previous_length, 0);
         let range = change.get_replaced_range();
         let start = self.replaced_bytes.len() - range.len();
-        self.content[range].copy_from_slice(&self.replaced_bytes[start..]);
+        let replaced_bytes = self.replaced_bytes.range(start..);
+        for (byte, &replaced_byte) in self.content[range].iter_mut().zip(replaced_bytes) {
+            *byte = replaced_byte;
+        }
         self.replaced_bytes.truncate(start);
     }
 }
