@@ -89,6 +89,14 @@ assert_plans fail loro/regressions/1.16.0
 select_project loro/1.16.2
 assert_plans pass loro/regressions/1.16.0
 
+select_project loro/rich-text
+assert_seeds_pass 6
+assert_plans fail loro/regressions/rich-text
+assert_equal "Loro 1.17.1" "$("$program_directory/examples/undo_of_marks")" "expected cd, actual abcd"
+
+select_project automerge/rich-text
+assert_seeds_pass 6
+
 select_project automerge/0.11.0
 assert_plans fail automerge/regressions/0.11.0
 

@@ -54,6 +54,13 @@ fn saved_yjs_plan_fails_on_13_5_27_only() {
     assert_eq!(oracles, [Some(Oracle::Model), None, None]);
 }
 
+#[test]
+fn undo_of_an_insertion_leaves_restored_text_in_yjs() {
+    let plan = read_shrunk_plan("adapters/yjs/failures/undo_leaves_restored_text.json");
+    let oracle = get_failed_oracle(&mut YJS.start_executor(&[]).unwrap(), &plan);
+    assert_eq!(oracle, Some(Oracle::Model));
+}
+
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 #[test]
 fn server_ordered_engine_passes_unless_its_undo_keeps_a_mark() {

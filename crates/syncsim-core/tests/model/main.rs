@@ -12,5 +12,6 @@ mod notebook_checks;
 mod policies;
 mod policy_replica;
 mod replica;
+mod rich_text;
 mod rows;
 mod schemas;

@@ -88,16 +88,6 @@ pub(in crate::model) fn change_marks(
     replace_range(spans, range, &replacement)
 }
 
-/// Returns the value of the mark `name` at the byte `offset`.
-pub(in crate::model) fn find_mark<'a>(
-    spans: &'a [Span],
-    offset: usize,
-    name: &str,
-) -> Option<&'a str> {
-    let (_, span) = list_ranges(spans).find(|(range, _)| range.contains(&offset))?;
-    span.marks.get(name).map(String::as_str)
-}
-
 /// Describes both texts from the first span that differs, or returns `None` if they are equal.
 pub(in crate::model) fn describe_first_difference(texts: [&[Span]; 2]) -> Option<[String; 2]> {
     const SHOWN_SPAN_COUNT: usize = 3;

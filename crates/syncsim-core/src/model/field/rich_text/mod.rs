@@ -17,7 +17,7 @@ use crate::contract::schema::{Field, FieldPolicy};
 use crate::id::EditId;
 use crate::model::history::{ElementIndex, Report};
 use crate::model::rich_text::span::{
-    MARK_NAMES, Marks, Span, change_marks, find_mark, replace_range,
+    MARK_NAMES, Marks, Span, change_marks, list_ranges, replace_range,
 };
 use crate::model::undo_stack::UndoSession;
 
@@ -38,11 +38,16 @@ impl SeenText<'_> {
     ) -> Vec<(ElementIndex, MarkValues)> {
         let part = &self.body[range.clone()];
         let mut end = range.start;
+        let mut spans = list_ranges(self.spans).peekable();
         let atoms = split_tokens(part).zip(text.resolve_atoms(part));
         let atoms = atoms.filter_map(|(token, element)| {
             end += token.len();
-            let find_value = |name| find_mark(self.spans, end - 1, name).map(String::from);
-            Some((element?, MARK_NAMES.map(find_value)))
+            while spans.next_if(|(range, _)| range.end < end).is_some() {}
+            let (_, span) = spans.peek().expect("the spans concatenate to the body");
+            Some((
+                element?,
+                MARK_NAMES.map(|name| span.marks.get(name).cloned()),
+            ))
         });
         atoms.collect()
     }
@@ -168,7 +173,15 @@ impl RichTextHistory {
                 let elements = text.list_inserted_elements(undone_edit);
                 let visible =
                     Vec::from_iter(visible_atoms.range(elements.clone()).map(|atom| *atom.0));
-                if visible.is_empty() || !self.may_remove(elements, Some(session)) {
+                // An engine removes restored atoms too, even while its reads do not show them yet.
+                let lacks_restored_atom = self
+                    .restorers
+                    .range(elements.clone())
+                    .any(|(element, _)| !visible_atoms.contains_key(element));
+                if visible.is_empty()
+                    || lacks_restored_atom
+                    || !self.may_remove(elements, Some(session))
+                {
                     return false;
                 }
                 text.record_removal(edit, visible);
