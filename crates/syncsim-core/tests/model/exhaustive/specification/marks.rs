@@ -52,13 +52,13 @@ impl TextRules<'_> {
     /// Returns true if no atom that the author saw outside the range of `event` is at `position` or between the two.
     fn reaches_position(&self, event: &TextEvent, position: usize) -> bool {
         let (before, after) = event.split_surroundings();
-        let [before, after] = [before, after].map(|atoms| {
+        let [mut before, after] = [before, after].map(|atoms| {
             atoms
                 .iter()
                 .filter_map(|atom| self.find_position(&atom.text))
         });
         self.is_range_unanchored(event)
-            || (before.last().is_none_or(|other| other < position)
+            || (before.next_back().is_none_or(|other| other < position)
                 && after.take(1).all(|other| position < other))
     }
 
