@@ -22,7 +22,7 @@ use crate::input::load_failure;
 use crate::output::{CampaignRecord, check_output_path, create_directory, write_file_atomically};
 use crate::terminal::{print_result, print_warning, quote_path};
 
-/// The leader summarizes one campaign at a time, and after an upgrade it has all earlier ones to do.
+/// A summary takes seconds, but one of millions of failures may precede it.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Serialize)]

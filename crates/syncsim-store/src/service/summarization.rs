@@ -1,15 +1,19 @@
-//! The leader's background task that summarizes each campaign that has ended.
+//! The leader's background tasks that summarize each campaign that has ended.
 //!
-//! It reads one page at a time and parses it without the lock of the rows, so entries are applied meanwhile.
+//! Each reads one page at a time and parses it without the lock of the rows, so entries are applied meanwhile.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignStatus, JudgementEntry, Page};
 use syncsim_history::{Summarizer, SummaryRecord};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::leadership::Leadership;
 use crate::error::StoreError;
@@ -19,7 +23,9 @@ use crate::state::command::Operation;
 use crate::state::rows::Rows;
 use crate::state::transaction::separate_errors;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Each uses at most one core of the leader, besides the clustering of up to 500 plans.
+const TASK_COUNT: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_PAGE_COUNT: u32 = 1024;
 
 /// Why a campaign got no ordinary summary.
@@ -153,21 +159,43 @@ impl CampaignReader<'_> {
 }
 
 impl Leadership {
-    /// Campaigns are summarized one at a time, because each may add to its team's registry.
+    /// A team's campaigns are summarized one at a time, because each may add to its registry. Those of other teams do
+    /// not wait for a large one.
     pub(super) async fn run_summarization(&self, node: &Node) -> Result<(), StoreError> {
+        let busy_teams = Mutex::default();
+        let run_task = |index| self.run_summary_task(node, &busy_teams, index == 0);
+        try_join_all((0..TASK_COUNT).map(run_task)).await.map(drop)
+    }
+
+    async fn run_summary_task(
+        &self,
+        node: &Node,
+        busy_teams: &Mutex<BTreeSet<TeamName>>,
+        continues_scan: bool,
+    ) -> Result<(), StoreError> {
         loop {
             // A revision of a campaign that stays complete has no event.
             _ = timeout(POLL_INTERVAL, self.summary_due.notified()).await;
-            while node.state.read(Rows::has_history_scan).await?.1
+            while continues_scan
+                && node.state.read(Rows::has_history_scan).await?.1
                 && self
                     .propose(node, Operation::ContinueHistoryScan)
                     .await
                     .is_ok()
             {}
-            while let (_, Some(campaign)) =
-                node.state.read(Rows::find_unsummarized_campaign).await?
-                && self.save_summary(node, &campaign).await?
-            {}
+            loop {
+                let (_, campaigns) = node.state.read(Rows::list_unsummarized_campaigns).await?;
+                let claim_team =
+                    |it: &Campaign| busy_teams.lock().unwrap().insert(it.overview.team.clone());
+                let Some(campaign) = campaigns.into_iter().find(claim_team) else {
+                    break;
+                };
+                let is_saved = self.save_summary(node, &campaign).await?;
+                busy_teams.lock().unwrap().remove(&campaign.overview.team);
+                if !is_saved {
+                    break;
+                }
+            }
         }
     }
 
@@ -178,11 +206,18 @@ impl Leadership {
             id: campaign.get_id(),
             source: campaign.compute_summary_source(),
         };
+        let start = Instant::now();
         let record = match reader.create_record().await {
             Ok(record) => record,
             Err(Interruption::Changed | Interruption::Panicked) => return Ok(false),
             Err(Interruption::Store(error)) => return Err(error),
         };
+        tracing::info!(
+            "summarized {} failures of campaign {} in {:.1?}",
+            record.summary.counts.fail_count,
+            reader.id,
+            start.elapsed()
+        );
         let operation = Operation::SaveSummary {
             campaign: reader.id,
             record: Box::new(record),

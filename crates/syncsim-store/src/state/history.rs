@@ -45,7 +45,10 @@ impl Rows {
     pub(super) fn remove_history_rows(&mut self, campaign: &Campaign) {
         if self.keeps_history() {
             list_index_keys(&campaign.overview).for_each(|key| self.remove(key));
-            self.remove(key::encode_pending_summary(campaign.get_id()));
+            self.remove(key::encode_pending_summary(
+                &campaign.overview.team,
+                campaign.get_id(),
+            ));
         }
     }
 

@@ -44,7 +44,7 @@ pub const TERM_STARTS: &[u8] = &[40];
 pub const LAST_BLANK_ENTRY: &[u8] = &[41];
 /// For each team and label, its campaigns.
 pub const LABELED_CAMPAIGNS: &[u8] = &[48];
-/// The campaigns that the leader must summarize.
+/// For each team, the campaigns that the leader must summarize.
 pub const PENDING_SUMMARIES: &[u8] = &[49];
 /// The first campaign from before version 5 that is not indexed yet.
 pub const HISTORY_SCAN_CURSOR: &[u8] = &[50];
@@ -134,8 +134,9 @@ pub fn encode_acceptance(team: &TeamName) -> Vec<u8> {
     encode_team(ACCEPTANCES, team)
 }
 
-pub fn encode_pending_summary(campaign: CampaignId) -> Vec<u8> {
-    append_number(PENDING_SUMMARIES.to_vec(), campaign.0)
+/// The inverted ID puts the team's newest campaign first.
+pub fn encode_pending_summary(team: &TeamName, campaign: CampaignId) -> Vec<u8> {
+    append_number(encode_team(PENDING_SUMMARIES, team), !campaign.0)
 }
 
 pub fn encode_host_discard(host: &str) -> Vec<u8> {

@@ -3,6 +3,7 @@
 //! The leader computes a summary outside the state machine. These rows say which one is due, and keep the result only
 //! if its campaign has not changed meanwhile.
 
+use std::cmp::Reverse;
 use std::ops::ControlFlow;
 
 use syncsim_farm::document::Document;
@@ -73,7 +74,7 @@ impl Rows {
         if !self.keeps_history() {
             return Ok(());
         }
-        let key = key::encode_pending_summary(campaign.get_id());
+        let key = key::encode_pending_summary(&campaign.overview.team, campaign.get_id());
         if campaign.can_be_summarized() && !self.has_current_summary(campaign)? {
             self.put(key, &());
         } else if self.contains(&key)? {
@@ -82,13 +83,25 @@ impl Rows {
         Ok(())
     }
 
-    /// Returns the oldest campaign whose summary is due.
-    pub fn find_unsummarized_campaign(&self) -> Result<Option<Campaign>, StoreError> {
-        let Some((pending_key, ())) = self.get_first(key::PENDING_SUMMARIES)? else {
-            return Ok(None);
-        };
-        let id = CampaignId(key::read_last_number(&pending_key));
-        self.get_required(&key::encode_campaign(id)).map(Some)
+    /// Returns each team's newest campaign whose summary is due, the newest first. Somebody may wait for that one, and
+    /// nobody for the backlog of an upgrade.
+    pub fn list_unsummarized_campaigns(&self) -> Result<Vec<Campaign>, StoreError> {
+        let mut campaigns = Vec::new();
+        let mut start = key::PENDING_SUMMARIES.to_vec();
+        loop {
+            let mut id = None;
+            self.scan(key::PENDING_SUMMARIES, &start, |row| {
+                id = Some(CampaignId(!key::read_last_number(row.key)));
+                Ok(ControlFlow::Break(()))
+            })?;
+            let Some(id) = id else { break };
+            let campaign: Campaign = self.get_required(&key::encode_campaign(id))?;
+            // No campaign has the ID 0, so this key follows all of the team's.
+            start = key::encode_pending_summary(&campaign.overview.team, CampaignId(0));
+            campaigns.push(campaign);
+        }
+        campaigns.sort_by_key(|campaign| Reverse(campaign.get_id()));
+        Ok(campaigns)
     }
 
     pub fn find_summary(&self, id: CampaignId) -> Result<Option<CampaignSummary>, StoreError> {
@@ -179,8 +192,8 @@ impl Rows {
             self.put(encode_example_key(id, *problem), example);
         }
         self.put(key::encode_data(id, CampaignData::Summary), &record.summary);
-        self.remove(key::encode_pending_summary(id));
         let team = &campaign.overview.team;
+        self.remove(key::encode_pending_summary(team, id));
         for (signature, problem) in &record.registry_additions.problems {
             self.put(
                 key::encode_team_digest(key::SIGNATURES, team, signature),

@@ -271,8 +271,22 @@ async fn history_lists_the_newest_campaigns_that_have_every_label() {
         }
     }
     let other_team = create_client(&farm.get_team_access("second"));
+    other_team.upload_build(b"build").await.unwrap();
+    let status = other_team.submit_campaign("0", &spec).await.unwrap();
+    other_team
+        .cancel_campaign(status.overview.id)
+        .await
+        .unwrap();
+    wait_for_summary(&other_team, status.overview.id).await;
     let history = other_team
-        .list_history(&create_labels("a=1"), 100, true)
-        .await;
-    assert_eq!(history.unwrap(), []);
+        .list_history(&spec.labels, 100, true)
+        .await
+        .unwrap();
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|it| it.overview.id)),
+        [status.overview.id]
+    );
+    for (id, _) in campaigns {
+        wait_for_summary(&farm.client, id).await;
+    }
 }
