@@ -131,9 +131,10 @@ fn fork_optimizes_webassembly_at_the_same_request_in_each_execution() {
         let baselineDepth;
         setInterval(() => {
             baselineDepth ??= measureDepth();
-            for (let count = 0; count < 500; count++) recurse(100);
+            if (++tickCount % 100 !== 0) return;
+            for (let count = 0; count < 5000; count++) recurse(100);
             if (measureDepth() > 2 * baselineDepth) throw new Error(`optimized at tick ${tickCount}`);
-            if (++tickCount === 1000) throw new Error("never compiled again");
+            if (tickCount === 20000) throw new Error("never compiled again");
         }, 1);"#;
     assert_contains(&read_exception_message(addition), "optimized at tick");
 }

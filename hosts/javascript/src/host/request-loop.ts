@@ -3,18 +3,16 @@
  * loop runs in one callback, and returns to Node only where that is necessary.
  */
 
-import { addon } from "./addon.js";
 import { channel } from "./channel.js";
 import { Execution } from "./execution.js";
 import type { Handler } from "./handler.js";
 import { limitHeapGrowth } from "./heap-growth.js";
 import { runMicrotasks } from "./microtasks.js";
 import type { Envelope } from "./protocol.js";
+import { optimizeWasmIfDue } from "./tiering.js";
 
 /** V8 runs finalizers, which free Node's own objects, only in a turn of the event loop. */
 const REQUESTS_PER_TURN = 1024;
-/** The time of those tasks counts towards one handler, so few of them may accumulate. */
-const REQUESTS_PER_BACKGROUND_RUN = 64;
 
 let execution: Execution | undefined;
 let handler: Handler | undefined;
@@ -31,7 +29,7 @@ export function runHostCode<Value>(callback: () => Value): Value {
 
 function startNextHandler(): Handler {
   const request = channel.readRequest() as Envelope;
-  if (request.id % REQUESTS_PER_BACKGROUND_RUN === 0) addon?.runBackgroundTasks();
+  optimizeWasmIfDue(request.id);
   return (execution ??= new Execution()).startHandler(request);
 }
 
