@@ -61,6 +61,8 @@ fn list_fault_kinds(at: VirtualTime, action: &Action) -> Vec<FaultKind> {
         "read_only_member" => vec![FaultKind::ReadOnlyMember],
         "subscription" => vec![FaultKind::Subscription],
         "bandwidth_limit" => vec![FaultKind::BandwidthLimit],
+        "thread_pause" => vec![FaultKind::ThreadPause],
+        "device_clone" => vec![FaultKind::DeviceClone],
         "backend_restore" => vec![FaultKind::BackendRestore],
         "error_response" => vec![FaultKind::ErrorResponse],
         "permanent_error" => vec![FaultKind::PermanentError],

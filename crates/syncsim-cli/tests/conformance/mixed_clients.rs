@@ -118,6 +118,50 @@ fn every_host_tells_its_client_of_the_background() {
     }
 }
 
+/// The Node client runs in the process host, and the browser's client on the JavaScript host.
+#[test]
+fn every_host_starts_a_clone_from_the_disk_of_a_client_of_its_kind() {
+    let workspace = Workspace::new();
+    let read_file = |path: &str| std::fs::read_to_string(resolve_path(path)).unwrap();
+    for name in ["client.mjs", "journal.mjs", "server.mjs", "syncsim.toml"] {
+        let text = read_file(&format!("tests/conformance/process/node/{name}"));
+        let contract = "[contract]\nsurvived_faults = ['offline', 'device_clone']";
+        workspace.write_file(
+            &format!("node/{name}"),
+            text.replace("[contract]", contract),
+        );
+    }
+    for name in ["package.json", "src/client.ts", "src/engine.ts"] {
+        let text = read_file(&format!("{DIRECTORY}/browser/{name}"));
+        workspace.write_file(
+            &format!("browser/{name}"),
+            text.replace("\"background\"", "\"device_clone\""),
+        );
+    }
+    let mut manifest = "version = 1\n[[services]]\nname = 'backend'\nproject = 'node'\n".to_owned();
+    for name in ["node", "browser"] {
+        manifest += &format!("[[clients]]\nname = '{name}'\nproject = '{name}'\n");
+    }
+    workspace.write_file("syncsim.toml", manifest);
+    let build = build_project(
+        &workspace.get_path(""),
+        BuildTarget::Native,
+        &Default::default(),
+    );
+    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let faults = "[devices]\nclone_count = 2\nbackup_age = '5s'\n[connectivity]\noutage_count = 6";
+    let scenario = Scenario::parse(&format!("{SCENARIO}\n{faults}")).unwrap();
+    let mut coverage = Coverage::default();
+    for seed in 0..4 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        coverage.merge(&result.coverage);
+    }
+    let keys = coverage.fault_counts.keys();
+    let kinds = Vec::from_iter(keys.filter_map(|key| key.strip_prefix("device_clone@")));
+    assert_eq!(kinds, ["browser", "node"]);
+}
+
 #[test]
 fn custom_model_runs_the_checks_of_every_kind() {
     let client = r#"model: "custom",
