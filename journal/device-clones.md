@@ -26,3 +26,6 @@ outside the backup. So there is no event and no new field, and no host changed. 
 
 The first version gave the fault to all 29 correct designs that do not poll fast, for 800 `quick` seeds each. Only `coalescing` failed, in 3 seeds: a deletion cancels an unsent creation, which the clone uploads.
 That is a real loss, and the reason for which that design does not declare `restore` either.
+
+The reference engine with `clones=true` passed 20,000 `quick` seeds, each executed twice, with 10,049 clones; and 500 of `wide` and 1,000 of `release`, each executed once, with 424 and 1,729. All began at seed 100,000.
+`clone_ignores_source` failed 13 of the `quick` seeds 5,000 to 5,299. The 5 that were shrunk form one problem, whose smallest plan has 3 steps.

@@ -35,3 +35,19 @@ The wrong guess was that aiming would matter most: it gained nothing that these 
 again after a restart. Pauses excuse no edit, so more of them hide no other bug.
 
 With 120 pauses in each plan of 20 edits, the Kotlin, Swift and Rust templates, the Dart example and the PostgreSQL example each passed 20 seeds, executed twice. About 1,600 pauses fired in each campaign.
+
+## Windows without a system call
+
+With `window=none`, the thread unlocks and locks again at once. A pause must then begin between two instructions, and at the same one on every machine.
+
+| Option | Result |
+| --- | --- |
+| Step from a counted system call to a counted atomic instruction | Not built. It must guess the call and then one of about 12 instructions, which we estimated as 70 times rarer than a pause at the log line. |
+| Breakpoints at a share of a program's atomic instructions | Not built. It needs a table of them from the build, and changes of code pages that forked processes share. It is probably the cheapest at run time. |
+| Step after each call on the disk or a socket, to a third atomic instruction on one address | Chosen. It needs no knowledge of a runtime's mutexes, and only a few instructions of a round of syncing qualify. |
+
+The first version made it a seventh kind among the default pauses. `window=none` then failed in 2 of 186 `quick` seeds, which pass with `fixed=true`, and each second execution had the same hash.
+But an execution cost 2.4 s of CPU time instead of 0.22 s; one campaign each, on a busy virtual machine. We had expected a trap to take 3 µs, and the whole to cost half as much again. The search traps twice
+for each instruction, because it decodes outside the signal handler; one trap would still leave a factor of about 5. So `relock_pause_count` is 0 unless a scenario sets it.
+
+With about 4 such pauses in each plan, the Python, Node, Swift and Kotlin clients each passed 6 seeds, executed twice.

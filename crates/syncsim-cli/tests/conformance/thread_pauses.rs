@@ -2,7 +2,7 @@
 
 use syncsim_core::contract::EditKind;
 use syncsim_core::id::{ClientId, Seed, StepId};
-use syncsim_core::plan::{Action, Plan, Step, SystemCallKind, SystemCallPoint, action};
+use syncsim_core::plan::{Action, PausePoint, PausePointKind, Plan, Step, action};
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_executor::{Executor, PlanSource};
@@ -25,7 +25,7 @@ fn count_pauses(result: &ExecutionResult) -> u64 {
 }
 
 /// Client 0 inserts rows at 1 s and at 2 s. The pause is armed with the first.
-fn create_plan(executor: &mut Executor, point: SystemCallPoint, duration: VirtualDuration) -> Plan {
+fn create_plan(executor: &mut Executor, point: PausePoint, duration: VirtualDuration) -> Plan {
     let scenario = "client_count = 2\nedit_count = 2";
     let mut plan = executor
         .generate_plan(&Scenario::parse(scenario).unwrap(), Seed(0))
@@ -61,12 +61,12 @@ fn create_plan(executor: &mut Executor, point: SystemCallPoint, duration: Virtua
 fn edit_is_lost_only_if_it_arrives_while_the_thread_is_paused_between_its_critical_sections() {
     let mut executor = start_engine(false);
     for (kind, is_before, millis, is_lost) in [
-        (SystemCallKind::Output, true, 1_500, true),
-        (SystemCallKind::Output, false, 1_500, true),
-        (SystemCallKind::Output, false, 500, false),
-        (SystemCallKind::Socket, true, 1_500, false),
+        (PausePointKind::Output, true, 1_500, true),
+        (PausePointKind::Output, false, 1_500, true),
+        (PausePointKind::Output, false, 500, false),
+        (PausePointKind::Socket, true, 1_500, false),
     ] {
-        let point = SystemCallPoint { kind, is_before };
+        let point = PausePoint { kind, is_before };
         let plan = create_plan(&mut executor, point, VirtualDuration::from_millis(millis));
         let result = execute_source(&mut executor, PlanSource::Plan(&plan));
         assert_eq!(count_pauses(&result), 1, "{point:?}");
@@ -82,8 +82,8 @@ fn edit_is_lost_only_if_it_arrives_while_the_thread_is_paused_between_its_critic
 #[test]
 fn deadlines_allow_for_a_pause_that_outlasts_the_barrier() {
     let mut executor = start_engine(true);
-    let point = SystemCallPoint {
-        kind: SystemCallKind::Output,
+    let point = PausePoint {
+        kind: PausePointKind::Output,
         is_before: true,
     };
     let plan = create_plan(&mut executor, point, VirtualDuration::from_secs(60));
@@ -103,4 +103,35 @@ fn quick_finds_the_race_repeatably_and_passes_its_fix() {
     let fixed_result = execute_seed(&mut start_engine(true), &scenario, seed.0);
     assert!(count_pauses(&fixed_result) > 0);
     assert_eq!(fixed_result.outcome, Outcome::Pass);
+}
+
+#[test]
+fn pause_at_a_relock_finds_the_race_without_a_system_call_repeatably() {
+    let point = PausePoint {
+        kind: PausePointKind::Relock,
+        is_before: true,
+    };
+    let execute_skip_counts = |is_fixed| {
+        let mut executor = THREAD_RACE
+            .start_executor(&[("window", "none"), ("fixed", is_fixed)])
+            .unwrap();
+        let mut plan = create_plan(&mut executor, point, VirtualDuration::from_millis(1_500));
+        Vec::from_iter((0..8).map(|skip_count| {
+            plan.steps[0]
+                .action
+                .as_kind_mut()
+                .set_skip_count(skip_count);
+            execute_source(&mut executor, PlanSource::Plan(&plan))
+        }))
+    };
+    let results = execute_skip_counts("false");
+    assert!(
+        results
+            .iter()
+            .any(|result| matches!(result.outcome, Outcome::Fail(_)))
+    );
+    assert_eq!(results, execute_skip_counts("false"));
+    for result in execute_skip_counts("true") {
+        assert_eq!(result.outcome, Outcome::Pass);
+    }
 }

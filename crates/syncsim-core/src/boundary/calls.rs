@@ -34,7 +34,7 @@ pub mod types {
         ConnectionId, DeviceSession, FileId, Query, SyncId, SyncScope, SyncStatus, TimerId,
     };
     pub use crate::id::{ClientId, EditId, NodeId, NotebookId};
-    pub use crate::plan::SystemCallPoint;
+    pub use crate::plan::PausePoint;
 }
 
 /// Invokes the macro `$generator` with `$input`, followed by the sections of declarations.
@@ -153,9 +153,12 @@ macro_rules! with_declared_calls {
                 /// Returns whether a `pause_thread` step waits for a system call of this node.
                 #[doc(hidden)]
                 fn is_thread_pause_armed(&self) -> bool;
+                /// Returns whether such a step waits for a `PausePointKind::Relock`, and counts one search for that.
+                #[doc(hidden)]
+                fn begin_relock_search(&mut self) -> bool;
                 /// Counts that a thread has reached `point`, and returns for how long the host must pause it there.
                 #[doc(hidden)]
-                fn take_thread_pause(&mut self, point: SystemCallPoint, thread_id: u32, call_name: &str) -> Option<Duration>;
+                fn take_thread_pause(&mut self, point: PausePoint, thread_id: u32, call_name: &str) -> Option<Duration>;
                 /// Returns how often the backend has been restored, and 0 on a client.
                 ///
                 /// It stands for an epoch that an operator raises with each restore. An engine whose backend gets no

@@ -150,11 +150,11 @@ pub struct StorageCondition {
     pub is_transient: bool,
 }
 
-/// A group of system calls. A pause counts only those of one group, so the many calls of a
+/// A group of system calls, or of instructions. A pause counts only those of one group, so the many calls of a
 /// language's runtime neither hide a rare one nor change its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum SystemCallKind {
+pub enum PausePointKind {
     /// Reads, writes and syncs of the device's files, and changes of its directories.
     Disk,
     /// Calls on sockets.
@@ -167,14 +167,17 @@ pub enum SystemCallKind {
     Clock,
     /// All other calls, such as polls, sleeps and mappings.
     Other,
+    /// An atomic instruction on a word on which the thread has just executed two, as when it locks a mutex that it
+    /// has locked and unlocked. It is found only shortly after a call on the disk or on a socket.
+    Relock,
 }
 
-/// The beginning or the end of a system call.
+/// The beginning or the end of a system call, or the beginning of an instruction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SystemCallPoint {
+pub struct PausePoint {
     /// The group of the call.
-    pub kind: SystemCallKind,
-    /// Whether the call has had no effect yet. Otherwise it is about to return.
+    pub kind: PausePointKind,
+    /// Whether the call has had no effect yet. Otherwise it is about to return. A `Relock` is always before.
     pub is_before: bool,
 }

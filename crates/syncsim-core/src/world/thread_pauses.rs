@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use crate::id::NodeId;
-use crate::plan::SystemCallPoint;
+use crate::plan::{PausePoint, PausePointKind};
 use crate::time::{VirtualDuration, VirtualTime};
 
+/// A pause at a `Relock` is disarmed after this many searches, because each traps every instruction.
+const MAX_SEARCH_COUNT: u32 = 16;
+
 struct ArmedPause {
-    point: SystemCallPoint,
+    point: PausePoint,
     remaining_skip_count: u32,
+    search_count: u32,
     duration: VirtualDuration,
 }
 
@@ -23,13 +27,14 @@ impl ThreadPauses {
     pub(crate) fn arm_pause(
         &mut self,
         node: NodeId,
-        point: SystemCallPoint,
+        point: PausePoint,
         skip_count: u32,
         duration: VirtualDuration,
     ) {
         self.armed_pauses.entry(node).or_default().push(ArmedPause {
             point,
             remaining_skip_count: skip_count,
+            search_count: 0,
             duration,
         });
     }
@@ -43,12 +48,28 @@ impl ThreadPauses {
         self.armed_pauses.contains_key(&node)
     }
 
+    /// Counts a search for each pause of `node` that waits for a `Relock`. Returns false if none remains.
+    pub(super) fn count_search(&mut self, node: NodeId) -> bool {
+        let Some(pauses) = self.armed_pauses.get_mut(&node) else {
+            return false;
+        };
+        pauses.retain_mut(|pause| {
+            pause.search_count += u32::from(pause.point.kind == PausePointKind::Relock);
+            pause.search_count <= MAX_SEARCH_COUNT
+        });
+        let is_needed = pauses.iter().any(|pause| pause.search_count > 0);
+        if pauses.is_empty() {
+            self.armed_pauses.remove(&node);
+        }
+        is_needed
+    }
+
     /// Counts that a thread of `node` has reached `point`. Returns the longest of the pauses that begin there.
     /// Each pause counts for itself, so the deletion of one step does not move another to a later call.
     pub(super) fn count_point(
         &mut self,
         node: NodeId,
-        point: SystemCallPoint,
+        point: PausePoint,
         now: VirtualTime,
     ) -> Option<VirtualDuration> {
         let pauses = self.armed_pauses.get_mut(&node)?;

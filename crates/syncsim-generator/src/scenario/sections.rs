@@ -294,6 +294,10 @@ define_section! {
         /// `None` means 4 times `crashes.client_crash_count`.
         thread_pause_count: Option<Count> = None => 0..=MAX_FAULT_COUNT,
         thread_pause_duration: Period = LogUniform(VirtualDuration::from_millis(10), VirtualDuration::from_secs(3)) => ZERO..=MAX_THREAD_PAUSE,
+        /// These pauses find a race whose window has no system call. They are off by default, because they trap each
+        /// instruction of their search, which made executions 10 times as slow. Turn them on for a separate campaign
+        /// of a program with shared state (journal/thread-pauses.md).
+        relock_pause_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
     }
 }
 

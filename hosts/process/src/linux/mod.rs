@@ -14,6 +14,7 @@ mod machine;
 mod node;
 mod output;
 mod refusal;
+mod relock_search;
 mod scheduler;
 mod thread_pause;
 

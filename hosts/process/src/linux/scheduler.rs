@@ -17,6 +17,7 @@ use crate::linux::machine::call_site::CALL_BYTES;
 use crate::linux::machine::cpu::Exit;
 use crate::linux::machine::monitor::{enforce_memory_limit, has_exceeded_memory_limit};
 use crate::linux::refusal::{record_refusal, report_refusals};
+use crate::linux::relock_search::SearchResult;
 
 /// The virtual time that each system call takes. It ends loops that poll a clock.
 const CALL_NANOS: u64 = 100;
@@ -123,7 +124,14 @@ impl Call<'_, '_> {
             if self.get_thread().loading.skip_step() {
                 return Ok(());
             }
-            match self.run_guest_code() {
+            let search_result = std::mem::take(&mut self.get_thread().searches_relock)
+                .then(|| self.search_relock());
+            let exit = match search_result {
+                Some(SearchResult::Paused) => return Ok(()),
+                Some(SearchResult::Stopped(exit)) => exit,
+                Some(SearchResult::Exhausted) | None => self.run_guest_code(),
+            };
+            match exit {
                 Exit::SystemCall => {}
                 Exit::Fault {
                     signal,
@@ -169,7 +177,7 @@ impl Call<'_, '_> {
                 .record_loader_call(self.context, self.thread_id, number);
         }
         if let Some(call) = pausable_call {
-            self.pause_thread(call, false);
+            self.pause_after_call(call);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Pauses a thread at a system call, where a `pause_thread` step of the plan asks for it.
 
-use syncsim_core::plan::{SystemCallKind, SystemCallPoint};
+use syncsim_core::plan::{PausePoint, PausePointKind};
 use syscalls::Sysno;
 
 use crate::linux::calls::call::Call;
@@ -13,7 +13,7 @@ use crate::linux::kernel::state::TimerOwner;
 #[derive(Clone, Copy)]
 pub struct PausableCall {
     number: Sysno,
-    kind: SystemCallKind,
+    kind: PausePointKind,
 }
 
 impl Call<'_, '_> {
@@ -35,24 +35,24 @@ impl Call<'_, '_> {
                 self.classify_descriptor(registers.rdi as i32)?
             }
             open | openat | rename | renameat | renameat2 | unlink | unlinkat | msync => {
-                SystemCallKind::Disk
+                PausePointKind::Disk
             }
-            futex => SystemCallKind::Synchronization,
-            clock_gettime | gettimeofday | time => SystemCallKind::Clock,
-            _ => SystemCallKind::Other,
+            futex => PausePointKind::Synchronization,
+            clock_gettime | gettimeofday | time => PausePointKind::Clock,
+            _ => PausePointKind::Other,
         };
         Some(PausableCall { number, kind })
     }
 
     /// Returns `None` for the driver's socket, which no real app has.
-    fn classify_descriptor(&mut self, descriptor: i32) -> Option<SystemCallKind> {
+    fn classify_descriptor(&mut self, descriptor: i32) -> Option<PausePointKind> {
         Some(match &self.find_description(descriptor).ok()?.object {
-            Object::DiskFile(_) | Object::Directory(_) => SystemCallKind::Disk,
+            Object::DiskFile(_) | Object::Directory(_) => PausePointKind::Disk,
             Object::Socket(socket) if socket.channel.peer == Peer::Driver => return None,
-            Object::Socket(_) => SystemCallKind::Socket,
-            Object::Pipe(channel) if channel.peer == Peer::Output => SystemCallKind::Output,
-            Object::Pipe(_) | Object::EventCounter { .. } => SystemCallKind::Synchronization,
-            _ => SystemCallKind::Other,
+            Object::Socket(_) => PausePointKind::Socket,
+            Object::Pipe(channel) if channel.peer == Peer::Output => PausePointKind::Output,
+            Object::Pipe(_) | Object::EventCounter { .. } => PausePointKind::Synchronization,
+            _ => PausePointKind::Other,
         })
     }
 
@@ -60,29 +60,41 @@ impl Call<'_, '_> {
     #[cold]
     pub fn pause_before_call(&mut self) -> bool {
         self.classify_call()
-            .is_some_and(|call| self.pause_thread(call, true))
+            .is_some_and(|call| self.pause_at_call(call, true))
     }
 
-    /// Counts the beginning or the end of `call`. Returns true if the thread is paused there.
+    /// Call it once `call` has its result.
     #[cold]
-    pub fn pause_thread(&mut self, call: PausableCall, is_before: bool) -> bool {
-        let kernel = &mut *self.kernel;
-        let thread_id = self.thread_id;
-        // The oracles assume that an edit is applied to the state that was read for it. A pause in between
-        // would let another thread apply a remote change, which no driver could prevent.
-        if kernel.driver_output.is_serving_request()
-            || !kernel.runnable_threads.contains(&thread_id)
+    pub fn pause_after_call(&mut self, call: PausableCall) {
+        self.pause_at_call(call, false);
+        // The code that follows an input or an output of the engine is the likeliest to update shared state.
+        if matches!(call.kind, PausePointKind::Disk | PausePointKind::Socket)
+            && self.may_pause_thread()
         {
+            self.get_thread().searches_relock = self.context.begin_relock_search();
+        }
+    }
+
+    fn pause_at_call(&mut self, call: PausableCall, is_before: bool) -> bool {
+        let kind = call.kind;
+        self.pause_thread(PausePoint { kind, is_before }, call.number.name())
+    }
+
+    /// The oracles assume that an edit is applied to the state that was read for it. A pause in between
+    /// would let another thread apply a remote change, which no driver could prevent.
+    fn may_pause_thread(&self) -> bool {
+        !self.kernel.driver_output.is_serving_request()
+            && self.kernel.runnable_threads.contains(&self.thread_id)
+    }
+
+    /// Counts that the thread has reached `point`, which the trace calls `name`. Returns true if it is paused there.
+    pub fn pause_thread(&mut self, point: PausePoint, name: &str) -> bool {
+        if !self.may_pause_thread() {
             return false;
         }
-        let point = SystemCallPoint {
-            kind: call.kind,
-            is_before,
-        };
-        let Some(duration) = self
-            .context
-            .take_thread_pause(point, thread_id, call.number.name())
-        else {
+        let kernel = &mut *self.kernel;
+        let thread_id = self.thread_id;
+        let Some(duration) = self.context.take_thread_pause(point, thread_id, name) else {
             return false;
         };
         // The oracles allow for the pause in the simulator's time, which includes suspensions.

@@ -9,8 +9,8 @@ use crate::index::ProcessIndex;
 use crate::observation::Observation;
 use crate::plan::action::Environment;
 use crate::plan::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Plan, Step, StorageCondition,
-    SystemCallPoint, UnsyncedWrites,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, PausePoint, Plan, Step,
+    StorageCondition, UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -142,12 +142,7 @@ impl Environment for StepEnvironment<'_> {
         self.world.leave_background(self.get_process(), self.cause);
     }
 
-    fn arm_thread_pause(
-        &mut self,
-        point: SystemCallPoint,
-        skip_count: u32,
-        duration: VirtualDuration,
-    ) {
+    fn arm_thread_pause(&mut self, point: PausePoint, skip_count: u32, duration: VirtualDuration) {
         let node = self.world.get_node_id(self.get_process());
         let pauses = &mut self.world.faults.thread_pauses;
         pauses.arm_pause(node, point, skip_count, duration);

@@ -5,8 +5,8 @@ use crate::distribution::Distribution;
 use crate::engine::error_response::ErrorStatus;
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::plan::parameters::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, StorageCondition,
-    SystemCallPoint, UnsyncedWrites,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, PausePoint, StorageCondition,
+    UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -62,12 +62,7 @@ pub trait Environment {
     fn copy_disk(&mut self, source: ClientId) -> bool;
 
     /// Makes the thread of the node that reaches `point` after `skip_count` others pause for `duration`.
-    fn arm_thread_pause(
-        &mut self,
-        point: SystemCallPoint,
-        skip_count: u32,
-        duration: VirtualDuration,
-    );
+    fn arm_thread_pause(&mut self, point: PausePoint, skip_count: u32, duration: VirtualDuration);
 
     /// Keeps the processes of the device, which must be stopped, from starting.
     fn begin_downtime(&mut self);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::WorldContext;
 use crate::contract::FaultKind;
 use crate::observation::Observation;
-use crate::plan::SystemCallPoint;
+use crate::plan::PausePoint;
 use crate::trace::TraceEvent;
 
 impl WorldContext<'_> {
@@ -14,9 +14,14 @@ impl WorldContext<'_> {
         self.world.faults.thread_pauses.is_armed(self.get_node_id())
     }
 
+    pub fn begin_relock_search(&mut self) -> bool {
+        let node = self.get_node_id();
+        self.world.faults.thread_pauses.count_search(node)
+    }
+
     pub fn take_thread_pause(
         &mut self,
-        point: SystemCallPoint,
+        point: PausePoint,
         thread_id: u32,
         call_name: &str,
     ) -> Option<Duration> {

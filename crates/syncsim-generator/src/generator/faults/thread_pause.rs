@@ -4,7 +4,7 @@ use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, NodeId};
 use syncsim_core::plan::action::PauseThread;
-use syncsim_core::plan::{SystemCallKind, SystemCallPoint};
+use syncsim_core::plan::{PausePoint, PausePointKind};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -13,7 +13,9 @@ use crate::generator::{Generator, choose_value};
 use crate::scenario::Scenario;
 
 pub(super) const THREAD_PAUSE: FaultGenerator = FaultGenerator {
-    is_stated: |scenario| !get_pause_count(scenario).is_zero(),
+    is_stated: |scenario| {
+        !get_pause_count(scenario).is_zero() || !scenario.devices.relock_pause_count.is_zero()
+    },
     add_initial_steps: None,
     add_aimed_steps: Some(|generator, _| generator.add_thread_pauses()),
 };
@@ -23,14 +25,15 @@ const PAUSES_PER_CRASH: u32 = 4;
 /// One in this many pauses is of a thread of the backend.
 const PAUSES_PER_BACKEND_PAUSE: u64 = 4;
 /// Each kind with the most calls of it that a pause skips: about those of a few rounds of syncing.
-const MAX_SKIP_COUNTS: [(SystemCallKind, u64); 6] = [
-    (SystemCallKind::Disk, 32),
-    (SystemCallKind::Socket, 16),
-    (SystemCallKind::Output, 4),
-    (SystemCallKind::Synchronization, 64),
-    (SystemCallKind::Clock, 128),
-    (SystemCallKind::Other, 64),
+const MAX_SKIP_COUNTS: [(PausePointKind, u64); 6] = [
+    (PausePointKind::Disk, 32),
+    (PausePointKind::Socket, 16),
+    (PausePointKind::Output, 4),
+    (PausePointKind::Synchronization, 64),
+    (PausePointKind::Clock, 128),
+    (PausePointKind::Other, 64),
 ];
+const MAX_RELOCK_SKIP_COUNT: u64 = 8;
 
 fn get_pause_count(scenario: &Scenario) -> Distribution<u32> {
     let crash_count = &scenario.crashes.client_crash_count;
@@ -47,33 +50,44 @@ fn draw_skip_count(max_count: u64, key: RandomKey) -> u32 {
 impl Generator<'_> {
     fn add_thread_pauses(&mut self) {
         let count = get_pause_count(self.scenario);
-        let durations = &self.scenario.devices.thread_pause_duration;
         for key in self.draw_fault_keys("thread_pauses", FaultKind::ThreadPause, &count) {
-            let duration = durations.sample(key.derive_named("duration"));
-            let (at, client) = self.draw_pause_target(duration, key);
-            let is_backend = key
-                .derive_named("node")
-                .draw_below(PAUSES_PER_BACKEND_PAUSE)
-                == 0
-                && self
-                    .features
-                    .is_allowed_on(NodeId::Backend, FaultKind::ThreadPause);
-            let (kind, max_skip_count) = choose_value(key.derive_named("call"), &MAX_SKIP_COUNTS);
-            let pause = PauseThread {
-                node: if is_backend {
-                    NodeId::Backend
-                } else {
-                    client.into()
-                },
-                point: SystemCallPoint {
-                    kind,
-                    is_before: key.derive_named("position").draw_below(2) == 0,
-                },
-                skip_count: draw_skip_count(max_skip_count, key.derive_named("skip_count")),
-                duration,
-            };
-            self.add_step(at, pause.into());
+            self.add_thread_pause(
+                choose_value(key.derive_named("call"), &MAX_SKIP_COUNTS),
+                key,
+            );
         }
+        let count = &self.scenario.devices.relock_pause_count;
+        for key in self.draw_fault_keys("relock_pauses", FaultKind::ThreadPause, count) {
+            self.add_thread_pause((PausePointKind::Relock, MAX_RELOCK_SKIP_COUNT), key);
+        }
+    }
+
+    fn add_thread_pause(&mut self, (kind, max_skip_count): (PausePointKind, u64), key: RandomKey) {
+        let durations = &self.scenario.devices.thread_pause_duration;
+        let duration = durations.sample(key.derive_named("duration"));
+        let (at, client) = self.draw_pause_target(duration, key);
+        let is_backend = key
+            .derive_named("node")
+            .draw_below(PAUSES_PER_BACKEND_PAUSE)
+            == 0
+            && self
+                .features
+                .is_allowed_on(NodeId::Backend, FaultKind::ThreadPause);
+        let pause = PauseThread {
+            node: if is_backend {
+                NodeId::Backend
+            } else {
+                client.into()
+            },
+            point: PausePoint {
+                kind,
+                is_before: kind == PausePointKind::Relock
+                    || key.derive_named("position").draw_below(2) == 0,
+            },
+            skip_count: draw_skip_count(max_skip_count, key.derive_named("skip_count")),
+            duration,
+        };
+        self.add_step(at, pause.into());
     }
 
     /// A pause finds a race only if other work arrives during it. So half of the aimed ones wait for the calls that

@@ -118,6 +118,8 @@ pub struct Thread {
     pub is_blocked: bool,
     /// Set while the thread spins. From this time on, its loop counts as a hang.
     pub spin_deadline: Option<Deadline>,
+    /// Whether it is to be stepped to a relock when it next runs.
+    pub searches_relock: bool,
     /// How many of its latest calls in sequence have read a clock.
     pub clock_read_count: u32,
     /// Whether a `pause` has trapped since its latest call.
@@ -155,6 +157,7 @@ impl Thread {
             call: None,
             is_blocked: false,
             spin_deadline: None,
+            searches_relock: false,
             clock_read_count: 0,
             is_pausing: false,
             lone_pause_counts: BTreeMap::new(),

@@ -106,6 +106,11 @@ impl AddressSpace {
         }
     }
 
+    /// Runs one instruction of the thread. `Exit::Interrupt` means that it can simply go on.
+    pub fn run_instruction(&self, state: &mut ThreadState) -> Exit {
+        self.step_thread(state, |_| false)
+    }
+
     fn step_thread(
         &self,
         state: &mut ThreadState,

@@ -10,7 +10,7 @@ use crate::plan::action::environment::Environment;
 use crate::plan::action::kind::{ActionKind, Fields, WeakerFault, declare_properties};
 use crate::plan::action::values::{describe_node, format_ordinal};
 use crate::plan::limits::{LimitError, MAX_THREAD_PAUSE};
-use crate::plan::parameters::{SystemCallKind, SystemCallPoint};
+use crate::plan::parameters::{PausePoint, PausePointKind};
 use crate::time::{VirtualDuration, VirtualTime, list_round_durations};
 
 /// The thread that next reaches `point` on the node is paused there, while its other threads and its
@@ -21,11 +21,20 @@ pub struct PauseThread {
     /// The client or the backend. The calls of all its processes count.
     pub node: NodeId,
     /// Where the thread is paused.
-    pub point: SystemCallPoint,
+    pub point: PausePoint,
     /// The number of such points that pass first.
     pub skip_count: u32,
     /// It is no period of the step, because it begins at an unknown time, and must not be stretched.
     pub duration: VirtualDuration,
+}
+
+impl PauseThread {
+    fn get_point(&self) -> PausePoint {
+        PausePoint {
+            is_before: self.point.is_before || self.point.kind == PausePointKind::Relock,
+            ..self.point
+        }
+    }
 }
 
 impl ActionKind for PauseThread {
@@ -41,19 +50,20 @@ impl ActionKind for PauseThread {
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
         let call = match self.point.kind {
-            SystemCallKind::Disk => "call on the disk",
-            SystemCallKind::Socket => "call on a socket",
-            SystemCallKind::Output => "write to stdout or stderr",
-            SystemCallKind::Synchronization => "call on a futex, a pipe or an event counter",
-            SystemCallKind::Clock => "read of a clock",
-            SystemCallKind::Other => "poll, sleep or other system call",
+            PausePointKind::Disk => "call on the disk",
+            PausePointKind::Socket => "call on a socket",
+            PausePointKind::Output => "write to stdout or stderr",
+            PausePointKind::Synchronization => "call on a futex, a pipe or an event counter",
+            PausePointKind::Clock => "read of a clock",
+            PausePointKind::Other => "poll, sleep or other system call",
+            PausePointKind::Relock => "repeated locking of a mutex",
         };
         write!(
             output,
             "a thread of {} is paused for {} {} the {} {call}",
             describe_node(self.node),
             self.duration,
-            if self.point.is_before {
+            if self.get_point().is_before {
                 "before"
             } else {
                 "after"
@@ -70,7 +80,7 @@ impl ActionKind for PauseThread {
     }
 
     fn begin(&self, environment: &mut dyn Environment) {
-        environment.arm_thread_pause(self.point, self.skip_count, self.duration);
+        environment.arm_thread_pause(self.get_point(), self.skip_count, self.duration);
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {
