@@ -1,0 +1,68 @@
+# Summaries, and problems across nights
+
+A team could not see since when a problem occurs, and its CI carried the baseline in a cache. A history must answer within a second on a farm
+with 225 million verdicts, and must outlast them. So it needs a small record of each campaign, with problems that have the same identity each night.
+
+## Who computes the summary
+
+| Option | Result |
+| --- | --- |
+| The client, at its export | It has the best problems, because it executes neighbors. But a detached campaign may never be exported, and a discard revises a campaign when no client runs. |
+| The state machine | Clustering is neither bounded nor fixed between versions, and all nodes must apply an entry alike. |
+| A worker's task | It could execute plans. It needs a new kind of lease, the right to read all failures of a campaign, and a worker for every campaign of an upgraded store. Not built. |
+| The store keeps groups, and `history` clusters them | An example for each of up to 1,000 groups a night, and IDs that depend on the selected nights. Not built. |
+| **The leader, in the background** | It reads pages as an export does, and proposes one entry with a digest of what it has read. The entry is void if the campaign has changed. |
+
+The leader summarized 1,248 shrunk failures of three bugs in 0.46 s (one run, a debug build, a loaded machine). Its memory is bounded by 4,096 groups with 64 MiB of examples.
+The conclusions are read twice, because a sample decides the status of other seeds and they need not fit into memory.
+
+Two first attempts were wrong:
+
+- The store depended on all of `syncsim-problems`, and so on the executor. That added 940 lines to the fuzz targets' lock file, with wasmtime. The feature `execution` leaves 80.
+- One queue in the order of IDs let an upgrade's backlog, or one campaign with millions of failures, delay every team's `accept`. Each team now has a queue, the newest first, and three teams run at once.
+
+## The identity of a problem
+
+A report's ID is a hash of the symptom of a problem's example and of the steps that three quarters of its failures need. Both vary with the sample.
+Six reference bugs ran alone for five nights of 30 new `quick` seeds each, in one team and without a gate, which gives the clustering the least help:
+
+| | The ID of each night's own clustering | A registry of signatures |
+| --- | --- | --- |
+| IDs, counted for each bug | 30 | 14 |
+| Bugs with one ID in all five nights | 3 of 6 | 6 of 6 |
+| IDs that two bugs share | 1, in three nights of one bug and two of the other | 1, with 9 of the 377 failures |
+
+The registry maps a signature to a problem once, and never changes that. Matching whole clusters each night would adapt better. But if one night merges two problems, the
+other one is absent, and looks fixed. A permanent wrong merge only keeps a problem open, which is the safe error.
+
+A rare bug has another signature each night, and so no registered one in its cluster. The registry therefore keeps one plan for each symptom of a problem, which is clustered too.
+A regression is compared with none of those, because the gate has shown that the baseline lacks it.
+
+## When a problem is fixed
+
+Absence is no evidence: a problem of 1 seed in 50,000 is absent from a third of the nights. Executing each example on each later build would be exact, but needs workers for a read.
+The gate already does that for known failures, so the summary keeps those results. For other problems we use the exact test that k failures all fall into the n earlier seeds, at 0.001.
+
+| Simpler rule | Counterexample, which is now a test |
+| --- | --- |
+| The rate of all its campaigns | A frequent bug is fixed, and a rare one with its signature stays. |
+| The rate of its last campaign | One of many campaigns of 20 seeds hits a rare bug, whose rate then seems to be 5%. |
+| Count all later seeds | The fixed seeds of a job for each commit count again each time. A seed that fails otherwise masks the problem. |
+| Any pass of its file | The file passed while the problem still occurred, so it was not the whole problem. |
+
+Engine options are no part of a workload. An option is a usual way to fix a bug, and the store does not know a build's options. Labels must separate such campaigns.
+
+## Accepting
+
+`accept` writes the summary's examples, not those of an export. An export of a red night takes minutes and needs workers, and an expired night has none. A rough cluster is safe here:
+a file covers symptoms, each seed still needs the baseline's evidence, and a file that passes covers nothing.
+
+The files are written before the baseline changes. After the other order, an interruption would leave a baseline with a bug that no file covers.
+The accepted campaign cannot be deleted, so the baseline needs no reference of its own to the build.
+
+`--baseline @accepted` without an acceptance is an error. Running without a baseline would be safe, but would hide a wrong team in the client's configuration.
+
+## Bisection
+
+Git takes the exit status 2 of a commit that does not build for a bad commit, and blamed such a one. An option would leave the obvious command wrong, and 125 for every failed
+build would break scripts that expect 2. Git sets no variable for the command, so `replay --engine` looks for `BISECT_START`. It also skips a commit with another failure or a harness error.
