@@ -5,6 +5,7 @@ use syncsim_gate::{
     FailingSeed, FileChecks, GateError, Judgement, KnownFailure, SavedFailure, check_saved_failure,
     judge_seed,
 };
+use syncsim_generator::estimate_plan_size;
 use syncsim_runner::failure::Failure;
 use syncsim_task::map_concurrently;
 
@@ -47,6 +48,7 @@ pub fn judge_failure(
         violation: &failure.violation,
         shrunk_failure: failure.shrunk_failure.as_ref(),
         generate_plan: &generate_plan,
+        estimate_size: &|seed| estimate_plan_size(&failure.scenario, seed).delivery_count,
         is_thorough,
     };
     judge_seed(executor, &seed, known_failures)

@@ -10,7 +10,8 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::result::Outcome;
 use syncsim_runner::failure::Symptom;
 
-use super::{Interruption, Judge, list_actions};
+use super::extra_seeds::SeedSelector;
+use super::{Interruption, Judge, is_long_plan, list_actions};
 use crate::execution::{BuildRole, GateError, PlanExecutor};
 use crate::trigger::{
     has_enough_edits, remove_named_kinds, remove_step_kinds, shorten_exposed_gaps,
@@ -80,7 +81,7 @@ impl Judge<'_, '_> {
         let avoidance =
             AVOIDANCES[((key.draw_below(generator_count) + index) % generator_count) as usize];
         let key = key.derive(index);
-        let whole_plan = (self.seed.generate_plan)(Seed(key.draw_below(u64::MAX)))?;
+        let whole_plan = (self.seed.generate_plan)(self.select_extra_seed(key, index))?;
         let mut plan = whole_plan.clone();
         match avoidance {
             Avoidance::Nothing => return Ok(plan),
@@ -93,6 +94,16 @@ impl Judge<'_, '_> {
         let plan = shorten_exposed_gaps(&plan, &whole_plan).unwrap_or(plan);
         let is_usable = has_enough_edits(&plan, &whole_plan) && plan.validate().is_ok();
         Ok(if is_usable { plan } else { whole_plan })
+    }
+
+    fn select_extra_seed(&self, key: RandomKey, index: u64) -> Seed {
+        // No plan of such a scenario delays a night, so each may have any size.
+        if !is_long_plan(self.seed.plan) {
+            return Seed(key.draw_below(u64::MAX));
+        }
+        // A known bug may fail every large plan, so the later ones are small.
+        let selector = SeedSelector::new(self.seed.estimate_size, self.seed.key.0);
+        selector.select_seed(key, index < MIN_PLAN_COUNT)
     }
 
     /// The edits of a trigger with faults are interchangeable, so they stay even if `plan` has none of those faults.

@@ -13,6 +13,7 @@
 
 mod evidence;
 mod extra_plans;
+mod extra_seeds;
 mod fixed_build;
 mod remainders;
 
@@ -21,6 +22,7 @@ use syncsim_core::result::{ExecutionResult, Violation};
 use syncsim_runner::failure::{ShrunkFailure, Symptom};
 
 use self::extra_plans::PlanGenerator;
+use self::extra_seeds::SizeEstimator;
 use crate::conclusion::{Conclusion, FailureStatus, Finding, MaskedFailure, SampleKey};
 use crate::crash_samples::CrashRecorder;
 use crate::execution::{BuildRole, GateError, PlanExecutor, restore_texts};
@@ -42,6 +44,7 @@ pub struct FailingSeed<'a> {
     pub shrunk_failure: Option<&'a ShrunkFailure>,
     /// Generates the plans of other seeds of the same scenario.
     pub generate_plan: PlanGenerator<'a>,
+    pub estimate_size: SizeEstimator<'a>,
     /// Whether the seed is a sample, which runs variants and remainders.
     pub is_thorough: bool,
 }

@@ -1,5 +1,7 @@
 //! The search for masked failures of a seed that is no sample.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 const OWN_ACTIONS: [Action; 2] = [EDIT, RESET];
@@ -74,6 +76,33 @@ fn known_seed_runs_its_plan_once_on_the_baseline_and_two_other_seeds() {
             .iter()
             .all(|(_, plan)| plan.seed != first.seed)
     );
+}
+
+#[test]
+fn only_a_large_seed_gets_large_extra_plans_and_none_beyond_its_own_size() {
+    let mut actions = vec![EDIT; 1_000];
+    actions.push(RESET);
+    let seed_plan = create_plan(&actions);
+    let mut small_sizes = BTreeSet::new();
+    for seed in (0..256).step_by(5).map(Seed) {
+        let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
+        executor.generate_plan = Some(|seed| create_seed_plan(seed, &[EDIT, CLOCK_DRIFT]));
+        executor.seed_key = SeedKey(seed, [0; 32]);
+        executor.run_judgement(&seed_plan, create_plan(&OWN_ACTIONS), false);
+        let plans = executor.executions.iter().map(|(_, plan)| plan);
+        let extra_plans = plans.filter(|plan| has_action(plan, &CLOCK_DRIFT));
+        let sizes = Vec::from_iter(extra_plans.map(|plan| estimate_size(plan.seed)));
+        assert_eq!(sizes.len(), 2);
+        // The largest eighth of the sizes begins at 224.
+        if seed.0 < 224 {
+            small_sizes.extend(sizes);
+        } else {
+            let is_expected = |size: &u64| (224..=seed.0).contains(size);
+            assert!(sizes.iter().all(is_expected), "seed {seed}: {sizes:?}");
+        }
+    }
+    assert!(small_sizes.len() > 50, "{small_sizes:?}");
+    assert!((200..224).contains(small_sizes.last().unwrap()));
 }
 
 #[test]

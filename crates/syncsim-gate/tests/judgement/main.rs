@@ -201,11 +201,16 @@ impl ScriptedExecutor {
             violation: &create_violation(seed_kind, seed_plan.seed.0),
             shrunk_failure: Some(&failure),
             generate_plan: &|seed| Ok(generate_plan.map_or(seed_plan.clone(), |it| it(seed))),
+            estimate_size: &estimate_size,
             is_thorough,
         };
         let known_failures = self.known_failures.clone();
         judge_seed(self, &seed, &known_failures).unwrap()
     }
+}
+
+fn estimate_size(seed: Seed) -> u64 {
+    seed.0 % 256
 }
 
 /// Returns the finding of the seed's own failure, after checking that it masks no other.

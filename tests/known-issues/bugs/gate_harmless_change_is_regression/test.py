@@ -20,8 +20,10 @@ def test_behavior(is_control: bool) -> None:
         "--first-seed 860649231939 --seed-count 4 --known-failures baseline --baseline baseline",
         shrinks_failures=True,
     )
+    # Without the change, the build is the baseline, so nothing may need review.
+    expected_statuses = [0] if is_control else [0, REVIEW_STATUS]
     check_outcome(
-        f"exit status {result.status}, expected 0 or {REVIEW_STATUS}",
-        is_correct=result.status in (0, REVIEW_STATUS),
+        f"exit status {result.status}, expected one of {expected_statuses}",
+        is_correct=result.status in expected_statuses,
         has_symptom=bool(result.find_line("^Regression 1: ")),
     )
