@@ -11,7 +11,7 @@ The target is that no seed's triage lasts longer than 15 executions of a seed, o
 | --- | --- |
 | The search's worker opens a task queue, as a client does | Chosen. Shares, confinement, discards and leader changes apply unchanged. |
 | Workers send candidates to each other | Not built. A worker need not listen, and the leader would still have to lease each helper. |
-| A helper repeats the search from its state, and derives the candidates itself | Not built. It does not serve the gate, and each helper would repeat thousands of attempts. It is the way beyond the limit below. |
+| A helper repeats the search from its state, and derives the candidates itself | Not built. It does not serve the gate, and each helper would repeat thousands of attempts. [Subsearches](subsearches.md) later did that for samples alone. |
 
 ## Design
 
@@ -67,5 +67,6 @@ An independent test found that a later campaign resumed a worker's state file, w
 The file now belongs to one campaign. Two related gaps were closed with it:
 
 - A state starts from the verdict's result, whose machines it does not list. A discard now removes the leader's states, and a worker ignores a file that starts from another result than its input.
-  A search that still runs after the discard can send such a state again. That needs a verdict from faulty machines alone, and remains open.
+  A search that still runs after the discard can send such a state again. That needs a verdict from faulty machines alone. It was closed later: the leader now sends the current verdict's result
+  with every state, and the worker drops a state that starts from another. Accepting states only from leases that began after the discard would not survive a leader change.
 - A machine that had sent only a state had no saved name, so `discard-results` did not find it. The leader now saves the name before it takes the state.

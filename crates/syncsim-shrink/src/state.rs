@@ -75,6 +75,11 @@ impl ShrinkState {
         self.executions.0.first() == other.executions.0.first()
     }
 
+    /// Returns the events of the original plan's result, if the state has one.
+    pub fn find_original_event_count(&self) -> Option<u64> {
+        self.executions.0.first()?.1.event_count
+    }
+
     pub fn get_execution_count(&self) -> usize {
         let subsearches = self.subsearches.iter();
         let sample_count: usize = subsearches.map(|it| it.1.execution_count as usize).sum();

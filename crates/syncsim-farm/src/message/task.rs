@@ -47,6 +47,37 @@ pub enum PayloadError {
     Invalid(String),
 }
 
+/// The entry of a shrink in `task_inputs`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShrinkInput {
+    /// The `ResultRecord` behind the seed's current verdict.
+    pub failure: Payload,
+    /// That of an interrupted search, or empty. It may start from a verdict that a discard has replaced.
+    pub state: Payload,
+}
+
+impl ShrinkInput {
+    /// Returns the length of `failure` in four bytes, `failure` and `state`.
+    pub fn to_payload(&self) -> Payload {
+        let length = (self.failure.count_bytes() as u32).to_le_bytes();
+        Payload(
+            [&length[..], &self.failure.0, &self.state.0]
+                .concat()
+                .into(),
+        )
+    }
+
+    /// Returns `None` if `payload` is shorter than its length field says.
+    pub fn from_payload(payload: &Payload) -> Option<Self> {
+        let (length, rest) = payload.0.split_first_chunk()?;
+        let (failure, state) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(Self {
+            failure: Payload(payload.0.slice_ref(failure)),
+            state: Payload(payload.0.slice_ref(state)),
+        })
+    }
+}
+
 impl Payload {
     /// Returns whether a worker's `message` is that of [`PayloadError::TooLarge`].
     pub fn is_size_error(message: &str) -> bool {

@@ -305,8 +305,8 @@ impl RequestContext<'_> {
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
         gate::attach_gate_inputs(&self.node.state, &mut response).await;
-        let new_shrinks = leadership.lock_shrink_states().attach_states(&mut response);
-        shrink_states::attach_failures(&self.node.state, new_shrinks, &mut response).await;
+        let shrinks = leadership.lock_shrink_states().list_states(&response);
+        shrink_states::attach_inputs(&self.node.state, shrinks, &mut response).await;
         timeline.record_response(worker_id, sequence, &response);
         Ok(Response::Exchange(response))
     }

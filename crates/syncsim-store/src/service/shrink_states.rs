@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, LeaseId};
 use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
-use syncsim_farm::message::{ExchangeResponse, FarmError, Lease, Payload, Task, WorkerState};
+use syncsim_farm::message::{
+    ExchangeResponse, FarmError, Lease, Payload, ShrinkInput, Task, WorkerState,
+};
 use syncsim_farm::record::RecordBatch;
 
 use super::RequestContext;
@@ -53,20 +55,20 @@ impl ShrinkStates {
         }
     }
 
-    /// Adds the state of each shrink of `response`, as far as they fit. Returns the shrinks without one.
-    pub(super) fn attach_states(&self, response: &mut ExchangeResponse) -> Vec<(LeaseId, TaskKey)> {
-        let leases = response.leases.iter();
-        let shrinks = leases.filter_map(|lease| Some((lease.id, find_task_key(lease)?)));
-        let mut shrinks = Vec::from_iter(shrinks);
-        shrinks.retain(|(lease, key)| {
-            let state = self.states.get(key);
-            !state.is_some_and(|(_, state)| response.add_task_input(*lease, state))
-        });
-        shrinks
+    /// Returns each shrink of `response` with its state, which is empty for a new one.
+    pub(super) fn list_states(
+        &self,
+        response: &ExchangeResponse,
+    ) -> Vec<(LeaseId, TaskKey, Payload)> {
+        let find_state = |lease: &Lease| {
+            let key = find_task_key(lease)?;
+            let state = self.states.get(&key).map(|(_, state)| state.clone());
+            Some((lease.id, key, state.unwrap_or_default()))
+        };
+        response.leases.iter().filter_map(find_state).collect()
     }
 
-    /// A state does not name the machines of the verdict that it has started from, so a discard
-    /// removes every state.
+    /// A search that continued from a discarded machine's state would have to run again.
     pub(super) fn remove_all_states(&mut self) {
         *self = Self::default();
     }
@@ -121,28 +123,33 @@ impl RequestContext<'_> {
     }
 }
 
-/// Gives each of `shrinks` the result that its verdict rests on, so that the worker does not execute
-/// the whole plan again. A worker of version 4 takes that input for a damaged state, and ignores it.
-pub(super) async fn attach_failures(
+/// Gives each of `shrinks` its state and the result that its verdict rests on. The worker then does not
+/// execute the whole plan again, and can tell a state that starts from a discarded result.
+/// A worker of version 4 takes that input for a damaged state, and ignores it.
+pub(super) async fn attach_inputs(
     state: &State,
-    shrinks: Vec<(LeaseId, TaskKey)>,
+    shrinks: Vec<(LeaseId, TaskKey, Payload)>,
     response: &mut ExchangeResponse,
 ) {
     if shrinks.is_empty() {
         return;
     }
-    let encode_failures = state.read(move |rows| {
+    let create_inputs = state.read(move |rows| {
         let mut inputs = Vec::new();
-        for (lease, (campaign, seed)) in shrinks {
+        for (lease, (campaign, seed), state) in shrinks {
             let failure = rows.find_failure(campaign, seed)?;
-            inputs.extend(failure.and_then(|it| Some((lease, Payload::encode(&it).ok()?))));
+            let failure = failure.and_then(|it| Payload::encode(&it).ok());
+            inputs.extend(failure.map(|failure| (lease, ShrinkInput { failure, state })));
         }
         Ok(inputs)
     });
-    // A shrink without its input only takes longer.
-    if let Ok((_, inputs)) = encode_failures.await {
-        for (lease, input) in inputs {
-            response.add_task_input(lease, &input);
+    // A shrink without its state or its input only takes longer.
+    if let Ok((_, inputs)) = create_inputs.await {
+        for (lease, mut input) in inputs {
+            if !response.add_task_input(lease, &input.to_payload()) {
+                input.state = Payload::default();
+                response.add_task_input(lease, &input.to_payload());
+            }
         }
     }
 }

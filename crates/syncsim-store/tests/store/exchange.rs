@@ -6,7 +6,7 @@ use syncsim_farm::id::{CampaignId, MachineId, WorkerId};
 use syncsim_farm::limits::{MAX_DOCUMENT_BYTES, MAX_PAYLOAD_BYTES};
 use syncsim_farm::message::{
     BuildKey, BuildState, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldBuild, HeldLease,
-    Payload, Request, Response, TaskRequest, WorkerState,
+    Payload, Request, Response, ShrinkInput, TaskRequest, WorkerState,
 };
 use syncsim_farm::record::ResultRecord;
 
@@ -118,7 +118,8 @@ async fn a_shrink_without_a_saved_state_gets_the_result_behind_its_verdict() {
         !worker.leases.is_empty()
     })
     .await;
-    let record: ResultRecord = inputs[0].1.decode().unwrap();
+    let input = ShrinkInput::from_payload(&inputs[0].1).unwrap();
+    let record: ResultRecord = input.failure.decode().unwrap();
     assert_eq!((record.outcome, record.event_count), expected);
 }
 

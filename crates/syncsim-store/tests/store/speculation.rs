@@ -5,8 +5,8 @@ use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::{CampaignId, ExecutionId, LeaseId, MachineId};
 use syncsim_farm::limits::{MAX_SPECULATIVE_JOB_COUNT, MAX_SPECULATIVE_PAYLOAD_BYTES};
 use syncsim_farm::message::{
-    CampaignSpec, ExchangeRequest, FarmError, Payload, QueueOwner, Request, Response, ShrinkState,
-    TaskRequest, TaskResponse, WorkerState,
+    CampaignSpec, ExchangeRequest, FarmError, Payload, QueueOwner, Request, Response, ShrinkInput,
+    ShrinkState, TaskRequest, TaskResponse, WorkerState,
 };
 use syncsim_farm::record::{ResultRecord, ShrinkRecord};
 
@@ -56,13 +56,17 @@ async fn release_leases(farm: &TestFarm, worker: &mut WorkerState) {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with_results_of("first").await
+    }
+
+    async fn start_with_results_of(machine: &str) -> Self {
         let mut farm = TestFarm::create(1);
         farm.configs[0].scheduler.lease_timeout *= 100;
         farm.start_node(1);
         let spec = farm.create_spec(0, 1).await;
         let campaign = farm.submit_campaign("key", 0, 1).await;
         let failures = [1, 2].map(|execution_id| create_failure(0, execution_id));
-        farm.save_results(campaign, failures).await;
+        save_machine_records(&farm, campaign, machine, |it| it.results.extend(failures)).await;
         let mut owner_state = create_worker("owner", &spec, 1);
         let owner = take_first_lease(&farm, &mut owner_state).await;
         Self {
@@ -133,7 +137,7 @@ impl Fixture {
     }
 
     /// Returns the input that the worker `name` gets with the shrink, whose lease it returns.
-    async fn read_shrink_input(&self, name: &str) -> Payload {
+    async fn read_shrink_input(&self, name: &str) -> ShrinkInput {
         let mut worker = create_worker(name, &self.spec, 1);
         let mut inputs = Vec::new();
         wait_until(async || {
@@ -142,7 +146,7 @@ impl Fixture {
         })
         .await;
         release_leases(&self.farm, &mut worker).await;
-        inputs.remove(0).1
+        ShrinkInput::from_payload(&inputs[0].1).unwrap()
     }
 
     async fn is_shrink_pending(&self) -> bool {
@@ -295,9 +299,38 @@ async fn shrink_starts_from_the_verdict_after_a_discard() {
     let mut fixture = Fixture::start().await;
     let state = Payload(vec![1].into());
     fixture.interrupt_shrink(&state).await;
-    assert_eq!(fixture.read_shrink_input("second").await, state);
+    let second_input = fixture.read_shrink_input("second").await;
+    assert_eq!(second_input.state, state);
     let operator = fixture.farm.create_operator_client();
     operator.discard_results("key", "owner").await.unwrap();
     let input = fixture.read_shrink_input("third").await;
-    assert_eq!(input.decode::<ResultRecord>().unwrap().seed, Seed(0));
+    assert_eq!(input.state, Payload::default());
+    assert_eq!(
+        input.failure.decode::<ResultRecord>().unwrap().seed,
+        Seed(0)
+    );
+    assert_eq!(input.failure, second_input.failure);
+}
+
+#[tokio::test]
+async fn state_that_is_sent_across_a_discard_comes_with_the_new_verdict() {
+    let mut fixture = Fixture::start_with_results_of("faulty").await;
+    let (farm, campaign) = (&fixture.farm, fixture.campaign);
+    let operator = farm.create_operator_client();
+    operator.discard_results("key", "faulty").await.unwrap();
+    for execution_id in [3, 4] {
+        let failure = ResultRecord {
+            event_count: 777,
+            ..create_failure(0, execution_id)
+        };
+        save_machine_records(farm, campaign, "healthy", |it| it.results.push(failure)).await;
+    }
+    let stale_state = Payload(vec![1].into());
+    fixture.interrupt_shrink(&stale_state).await;
+    let input = fixture.read_shrink_input("second").await;
+    assert_eq!(input.state, stale_state);
+    assert_eq!(
+        input.failure.decode::<ResultRecord>().unwrap().event_count,
+        777
+    );
 }

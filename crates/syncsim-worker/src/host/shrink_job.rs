@@ -14,7 +14,7 @@ use syncsim_core::result::Outcome;
 use syncsim_executor::PlanSource;
 use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::limits::MAX_HELPER_MACHINE_COUNT;
-use syncsim_farm::message::Payload;
+use syncsim_farm::message::{Payload, ShrinkInput};
 use syncsim_farm::record::ResultRecord;
 use syncsim_runner::failure::TRUNCATION_MARKER;
 use syncsim_shrink::{OriginalFailure, ShrinkDepth, ShrinkOutcome, ShrinkState};
@@ -160,7 +160,8 @@ impl ShrinkHost {
     }
 }
 
-/// Returns the file of `campaign`, and the longer one of its state and the leader's, which is in `input`.
+/// Returns the file of `campaign`, and the longest state that starts from the verdict in `input`:
+/// the file's, the leader's or a new one.
 fn load_state(
     file: ShrinkStateFile,
     campaign: CampaignId,
@@ -168,27 +169,28 @@ fn load_state(
     plan: &Plan,
 ) -> (ShrinkStateFile, ShrinkState) {
     let file = file.restrict_to_campaign(campaign);
-    let leader_state = input.and_then(|input| decode_state(input, plan));
-    // A discard may have replaced the result from which the file's search has started.
-    let file_state = file.load_state().filter(|state| {
-        leader_state
-            .as_ref()
-            .is_none_or(|leader_state| leader_state.has_same_original_result(state))
-    });
-    let state = leader_state
+    let input = input
+        .and_then(ShrinkInput::from_payload)
+        .unwrap_or_default();
+    let record = input.failure.decode::<ResultRecord>().ok();
+    let new_state = record.as_ref().and_then(|it| create_state(it, plan));
+    // A discard may have replaced the result from which a saved search has started, even while that ran.
+    let starts_from_verdict = |state: &ShrinkState| match (&new_state, &record) {
+        (Some(new_state), _) => new_state.has_same_original_result(state),
+        (None, Some(record)) => state.find_original_event_count() == Some(record.event_count),
+        (None, None) => true,
+    };
+    let saved_states = [ShrinkState::from_bytes(&input.state.0), file.load_state()];
+    let state = saved_states
         .into_iter()
-        .chain(file_state)
-        .filter(|state| state.machine_ids.len() <= MAX_HELPER_MACHINE_COUNT)
+        .flatten()
+        .filter(|it| starts_from_verdict(it) && it.machine_ids.len() <= MAX_HELPER_MACHINE_COUNT)
         .max_by_key(ShrinkState::get_execution_count);
-    (file, state.unwrap_or_default())
+    (file, state.or(new_state).unwrap_or_default())
 }
 
-/// `input` is the state of an interrupted search, or else the result behind the seed's verdict.
-fn decode_state(input: &Payload, plan: &Plan) -> Option<ShrinkState> {
-    if let Some(state) = ShrinkState::from_bytes(&input.0) {
-        return Some(state);
-    }
-    let record: ResultRecord = input.decode().ok()?;
+/// Returns the state after the result behind the seed's verdict, unless a text of it is truncated.
+fn create_state(record: &ResultRecord, plan: &Plan) -> Option<ShrinkState> {
     let Outcome::Fail(violation) = &record.outcome else {
         return None;
     };
@@ -274,8 +276,25 @@ mod tests {
         }
     }
 
-    fn create_state() -> ShrinkState {
+    fn create_saved_state() -> ShrinkState {
         ShrinkState::from_original_result(&create_plan(), &create_result(Outcome::Pass))
+    }
+
+    fn create_failure(kind: &str, message: &str) -> ExecutionResult {
+        create_result(Outcome::Fail(Violation::new(Oracle::Model, kind, message)))
+    }
+
+    fn create_record(result: &ExecutionResult) -> ResultRecord {
+        ResultRecord {
+            seed: Seed(0),
+            execution_id: ExecutionId(1),
+            outcome: result.outcome.clone(),
+            trace_hash: result.trace_hash,
+            client_count: result.client_count,
+            edit_count: result.edit_count,
+            event_count: result.event_count,
+            checkpoints: Default::default(),
+        }
     }
 
     #[test]
@@ -287,59 +306,63 @@ mod tests {
             (&truncated, "text", false),
             ("kind", &truncated, false),
         ] {
-            let result = create_result(Outcome::Fail(Violation::new(Oracle::Model, kind, message)));
-            let record = ResultRecord {
-                seed: plan.seed,
-                execution_id: ExecutionId(1),
-                outcome: result.outcome.clone(),
-                trace_hash: result.trace_hash,
-                client_count: result.client_count,
-                edit_count: result.edit_count,
-                event_count: result.event_count,
-                checkpoints: Default::default(),
-            };
+            let result = create_failure(kind, message);
             let expected = is_used.then(|| ShrinkState::from_original_result(&plan, &result));
-            assert_eq!(
-                decode_state(&Payload::encode(&record).unwrap(), &plan),
-                expected
-            );
+            assert_eq!(create_state(&create_record(&result), &plan), expected);
         }
-        let input = Payload(create_state().to_bytes().into());
-        assert_eq!(decode_state(&input, &plan), Some(create_state()));
     }
 
     #[test]
-    fn file_is_resumed_only_by_its_campaign_and_from_its_original_result() {
-        let directory = tempfile::tempdir().unwrap();
+    fn state_is_resumed_only_by_its_campaign_and_from_the_current_verdict() {
         let plan = create_plan();
-        let load_campaign_state = |campaign, leader_state: Option<&ShrinkState>| {
-            let build = "0".repeat(64).parse().unwrap();
-            let file = ShrinkStateFile::new(directory.path(), build, &plan, Default::default());
-            let input = leader_state.map(|state| Payload(state.to_bytes().into()));
-            load_state(file, CampaignId(campaign), input.as_ref(), &plan)
+        let same = create_failure("kind", "text");
+        let other = create_failure("other kind", "text");
+        let truncated = create_failure("kind", &format!("text{TRUNCATION_MARKER}"));
+        let other_truncated = ExecutionResult {
+            event_count: 4,
+            ..truncated.clone()
         };
-        let mut saved_state = create_state();
+        let [same_state, other_state] =
+            [&same, &other].map(|result| ShrinkState::from_original_result(&plan, result));
+        let mut saved_state = same_state.clone();
         saved_state.machine_ids = vec![3];
-        let (file, _) = load_campaign_state(1, None);
-        file.save_state(&saved_state.to_bytes()).unwrap();
-        let same_result = create_state();
-        let failure = Outcome::Fail(Violation::new(Oracle::Model, "kind", "text"));
-        let other_result = ShrinkState::from_original_result(&plan, &create_result(failure));
-        for (campaign, leader_state, expected) in [
-            (1, None, &saved_state),
-            (1, Some(&same_result), &saved_state),
-            (1, Some(&other_result), &other_result),
-            (2, None, &ShrinkState::default()),
-            (2, Some(&same_result), &same_result),
+        let (saved_bytes, empty_state) = (saved_state.to_bytes(), ShrinkState::default());
+        // The campaign, its verdict, whether the leader has the state instead of the file, and the expected state.
+        for (campaign, verdict, is_on_leader, expected) in [
+            (1, None, false, &saved_state),
+            (1, Some(&same), false, &saved_state),
+            (1, Some(&same), true, &saved_state),
+            (1, Some(&other), false, &other_state),
+            (1, Some(&other), true, &other_state),
+            (1, Some(&truncated), true, &saved_state),
+            (1, Some(&other_truncated), true, &empty_state),
+            (2, None, false, &empty_state),
+            (2, Some(&same), false, &same_state),
         ] {
-            assert_eq!(&load_campaign_state(campaign, leader_state).1, expected);
+            let directory = tempfile::tempdir().unwrap();
+            let build = "0".repeat(64).parse().unwrap();
+            let open_file =
+                || ShrinkStateFile::new(directory.path(), build, &plan, Default::default());
+            let mut input = ShrinkInput::default();
+            if is_on_leader {
+                input.state = Payload(saved_bytes.clone().into());
+            } else {
+                let file = open_file().restrict_to_campaign(CampaignId(1));
+                file.save_state(&saved_bytes).unwrap();
+            }
+            let input = verdict.map(|result| {
+                input.failure = Payload::encode(&create_record(result)).unwrap();
+                input.to_payload()
+            });
+            let (_, state) = load_state(open_file(), CampaignId(campaign), input.as_ref(), &plan);
+            assert_eq!(&state, expected, "{campaign} {verdict:?} {is_on_leader}");
         }
     }
 
     #[test]
     fn mismatch_is_reported_only_by_a_search_from_an_empty_state_without_helpers() {
         for (state, has_helper, expected_searches) in [
-            (create_state(), false, &[(1, true), (0, false)][..]),
+            (create_saved_state(), false, &[(1, true), (0, false)][..]),
             (ShrinkState::default(), true, &[(0, true), (0, false)]),
             (ShrinkState::default(), false, &[(0, true)]),
         ] {
@@ -363,9 +386,9 @@ mod tests {
 
     #[test]
     fn resumed_search_rests_on_the_machines_of_its_state() {
-        let mut state = create_state();
+        let mut state = create_saved_state();
         state.machine_ids = vec![3, 5];
-        let state = decode_state(&Payload(state.to_bytes().into()), &create_plan()).unwrap();
+        let state = ShrinkState::from_bytes(&state.to_bytes()).unwrap();
         let helpers = HelperMachines::default();
         let error = syncsim_executor::ExecutorError::Host("the search has ended".to_owned());
         resume_or_restart_search(state, &helpers, |_, _| Err(error.clone())).unwrap_err();
