@@ -1,7 +1,7 @@
 //! Executes shrunk plans and their neighbors, and records what each execution did.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
@@ -14,6 +14,7 @@ use syncsim_runner::failure::is_same_failure;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_shrink::hash_plan;
 use syncsim_task::{PendingTask, TaskOperation, TaskQueue};
 
 use crate::affinity::Weights;
@@ -27,11 +28,25 @@ const MAX_NEIGHBOR_COUNT: usize = 12;
 /// What a plan without steps has executed by this time, every plan does.
 const STARTUP_END: VirtualTime = VirtualTime(1_000_000);
 
+/// The evidence that earlier collectors have gathered, on one build and with equal limits. Clones share it.
+#[derive(Clone, Default)]
+pub struct EvidenceCache(Arc<Mutex<CachedEvidence>>);
+
+/// By the excluded startup lines, and then by the hash of the plan.
+type CachedEvidence = BTreeMap<Vec<usize>, BTreeMap<u128, Evidence>>;
+
+impl EvidenceCache {
+    fn lock_evidence(&self) -> MutexGuard<'_, CachedEvidence> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
 /// Gathers the evidence for a build's failures, once for each.
 pub struct EvidenceCollector {
     queue: TaskQueue,
     limits: ExecutionLimits,
     pub(crate) evidence: BTreeMap<Origin, Evidence>,
+    cache: Option<EvidenceCache>,
     coverage_map: Arc<CoverageMap>,
     /// The lines of an engine's start, whose breakpoints would cost most of the time.
     startup_lines: Option<Vec<usize>>,
@@ -77,8 +92,18 @@ impl EvidenceCollector {
             queue,
             limits,
             evidence: BTreeMap::new(),
+            cache: None,
             coverage_map: Arc::default(),
             startup_lines: None,
+        }
+    }
+
+    /// Returns a collector that executes no sample whose evidence `cache` has, and adds the others to it.
+    #[must_use]
+    pub fn with_cache(self, cache: EvidenceCache) -> Self {
+        Self {
+            cache: Some(cache),
+            ..self
         }
     }
 
@@ -101,12 +126,30 @@ impl EvidenceCollector {
             self.coverage_map = map.clone();
             self.startup_lines = Some(self.list_startup_lines(&first_failure.plan));
         }
+        let startup_lines = self.startup_lines.clone().unwrap_or_default();
+        if let Some(cache) = &self.cache
+            && let Some(cached) = cache.lock_evidence().get(&startup_lines)
+        {
+            let find_cached = |(origin, failure): &&(Origin, ShrunkFailure)| {
+                Some((*origin, cached.get(&hash_plan(&failure.plan))?.clone()))
+            };
+            self.evidence.extend(samples.iter().filter_map(find_cached));
+            samples.retain(|(origin, _)| !self.evidence.contains_key(origin));
+        }
         let start_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
             let observation = self.start_observation(failure.plan.clone());
             (*origin, observation, self.start_neighbors(&failure.plan))
         };
         for (origin, observation, neighbors) in Vec::from_iter(samples.iter().map(start_sample)) {
+            let plan_hash = hash_plan(&observation.plan);
             if let Ok(Some(evidence)) = wait_for_evidence(observation, neighbors) {
+                if let Some(cache) = &self.cache {
+                    let mut cached = cache.lock_evidence();
+                    cached
+                        .entry(startup_lines.clone())
+                        .or_default()
+                        .insert(plan_hash, evidence.clone());
+                }
                 self.evidence.insert(origin, evidence);
             }
         }

@@ -34,12 +34,14 @@ pub enum Feature {
     Timer(String),
 }
 
+#[derive(Clone)]
 pub(crate) struct Evidence {
     pub features: BTreeSet<Feature>,
     pub neighbors: Vec<Neighbor>,
 }
 
 /// The execution of a shrunk plan without one of its steps.
+#[derive(Clone)]
 pub(crate) struct Neighbor {
     /// `None` if it passes.
     pub symptom: Option<Symptom>,

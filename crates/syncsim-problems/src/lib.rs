@@ -26,7 +26,7 @@ mod title;
 pub use self::affinity::Weights;
 #[cfg(feature = "execution")]
 pub use self::evidence::{
-    EvidenceCollector, SavedPlanResult, find_problems, find_weighted_problems,
+    EvidenceCache, EvidenceCollector, SavedPlanResult, find_problems, find_weighted_problems,
 };
 pub use self::failure_set::{FailureSet, Origin};
 #[cfg(feature = "execution")]

@@ -68,6 +68,7 @@ impl SavedCampaign {
             let mut failures = FailureSet::default();
             self.add_shrunk_failures(&mut failures, |_| true)?;
             let analyzer = ProblemAnalyzer {
+                evidence_cache: Default::default(),
                 queue: self.find_queue()?,
                 limits: self.record.limits,
                 seed_count: self.summary.seed_count,

@@ -26,7 +26,7 @@ use super::results::ResultWriter;
 use super::summary::create_summary;
 use super::timeline::CampaignEvents;
 use super::verdicts::write_verdicts;
-use crate::campaign::check_identity;
+use crate::campaign::{InterruptiblePhase, check_identity};
 use crate::error::{CliError, CliResult};
 use crate::gate::download_gate_result;
 use crate::task::select_dispatch_options;
@@ -50,6 +50,7 @@ pub async fn export_campaign(
     } = *analysis;
     let CampaignFollower {
         coverage_sampler,
+        evidence_prefetch,
         client_tasks,
         mut exporter,
         mut gate_duration,
@@ -142,10 +143,15 @@ pub async fn export_campaign(
         files.push(harness_errors_file);
         spool.rewind().map_err(spool_error())?;
         let verdicts = BufReader::new(spool.get_ref());
+        // A signal during this wait must not lose the results.
+        let _phase = InterruptiblePhase::start();
+        let evidence_cache =
+            evidence_prefetch.map(|it| it.wait_for_cache(status.overview.revision));
         let writer = ResultWriter {
             input,
             directory,
             queue: &queue,
+            evidence_cache: &evidence_cache.unwrap_or_default(),
         };
         return writer.write_results(summary, failures, gate, verdicts, files, Some(events));
     }

@@ -26,6 +26,11 @@ pub struct FailureCache {
 }
 
 impl FailureCache {
+    /// Ascending by seed.
+    pub fn list_failures(&self) -> impl ExactSizeIterator<Item = &Failure> {
+        self.failures.values()
+    }
+
     /// Replaces the earlier failure of the same seed, also if the cache is full.
     pub fn add_failure(&mut self, failure: Failure) {
         self.failures.remove(&failure.seed);

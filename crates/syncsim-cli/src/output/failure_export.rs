@@ -140,6 +140,10 @@ impl<'a> FailureExporter<'a> {
         Ok(())
     }
 
+    pub fn get_cache(&self) -> &FailureCache {
+        &self.cache
+    }
+
     pub fn into_cache(self) -> FailureCache {
         self.cache
     }

@@ -11,6 +11,7 @@ use syncsim_report::text::escape_control_characters;
 use syncsim_task::OwnedQueue;
 
 use super::analysis::{Analysis, GateLocation};
+use super::evidence_prefetch::EvidencePrefetch;
 use super::failure_export::{FailureExporter, export_single_failure};
 use super::integrity::load_summary;
 use super::live_report::LiveReport;
@@ -30,6 +31,7 @@ const MISSING_FLEET_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct CampaignFollower<'a> {
     pub(super) analysis: Analysis<'a>,
     pub(super) coverage_sampler: Option<(CoverageSampler, OwnedQueue)>,
+    pub(super) evidence_prefetch: Option<EvidencePrefetch>,
     pub(super) client_tasks: ClientTasks,
     pub(super) exporter: FailureExporter<'a>,
     /// How long a gate that was added later has outlasted the campaign.
@@ -41,6 +43,7 @@ impl<'a> CampaignFollower<'a> {
         Self {
             analysis,
             coverage_sampler: None,
+            evidence_prefetch: None,
             client_tasks: ClientTasks::default(),
             exporter: FailureExporter::new(analysis.input, analysis.directory),
             gate_duration: Duration::ZERO,
@@ -89,6 +92,12 @@ impl<'a> CampaignFollower<'a> {
             }
             if !directory.record.is_recomputing && !has_complete_results {
                 self.exporter.write_new_failures(client, &status).await?;
+                if self.evidence_prefetch.is_none() {
+                    let (failures, tasks) = (self.exporter.get_cache(), &self.client_tasks);
+                    self.evidence_prefetch =
+                        EvidencePrefetch::start(&self.analysis, client, &status, failures, tasks)
+                            .await;
+                }
             }
             status = watcher.poll_status(&status).await?;
             if has_campaign_ended {

@@ -4,6 +4,7 @@ mod analysis;
 mod deletion;
 mod directory;
 mod earlier_verdicts;
+mod evidence_prefetch;
 mod export;
 mod exported_failures;
 mod failure_export;

@@ -8,8 +8,8 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Violation;
 use syncsim_gate::Conclusion;
 use syncsim_problems::{
-    EvidenceCollector, FailureSet, FoundProblem, Origin, create_problem_id, create_title,
-    find_problems, make_ids_unique,
+    EvidenceCache, EvidenceCollector, FailureSet, FoundProblem, Origin, create_problem_id,
+    create_title, find_problems, make_ids_unique,
 };
 use syncsim_report::problem::{
     FailureStatus, KnownFailures, MaskedHarnessError, Problem, ReviewReason, UndecidedFailure,
@@ -33,6 +33,11 @@ use crate::terminal::quote_path;
 const SEEDS_PER_SAMPLE: u64 = 25;
 const MIN_SAMPLE_COUNT: u64 = 64;
 const MAX_SAMPLE_COUNT: u64 = 400;
+
+/// Returns how many failures of each status are executed for their evidence.
+pub(super) fn compute_sample_count(seed_count: u64) -> usize {
+    (seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT) as usize
+}
 
 pub struct ProblemAnalysis {
     pub problems: Vec<Problem>,
@@ -222,6 +227,7 @@ pub struct ProblemAnalyzer<'a> {
     /// `None` if the build does not run.
     pub queue: Option<&'a TaskQueue>,
     pub limits: ExecutionLimits,
+    pub evidence_cache: EvidenceCache,
     pub seed_count: u64,
     /// The output directory.
     pub directory: &'a Path,
@@ -259,15 +265,15 @@ impl ProblemAnalyzer<'_> {
         &self,
         sets: &BTreeMap<FailureStatus, FailureSet>,
     ) -> CliResult<ProblemAnalysis> {
-        let sample_count =
-            (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+        let sample_count = compute_sample_count(self.seed_count);
         // Each status has its own evidence, so one is clustered while the plans of another still run.
         let find_status_problems = |&(&status, failures): &(&FailureStatus, &FailureSet)| {
-            let mut collector = self
-                .queue
-                .map(|queue| EvidenceCollector::new(queue.clone(), self.limits));
+            let mut collector = self.queue.map(|queue| {
+                EvidenceCollector::new(queue.clone(), self.limits)
+                    .with_cache(self.evidence_cache.clone())
+            });
             if let Some(collector) = &mut collector {
-                collector.gather_evidence(failures, sample_count as usize);
+                collector.gather_evidence(failures, sample_count);
             }
             let mut problems = find_problems(failures, collector.as_ref());
             problems.retain(|problem| problem.count_seeds() > 0);

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::time::Instant;
 
+use syncsim_problems::EvidenceCache;
 use syncsim_report::group::FailureGrouper;
 use syncsim_report::html::{ReportDetails, VerdictIndex, write_html_report};
 use syncsim_report::junit::write_junit_report;
@@ -57,6 +58,7 @@ pub async fn rewrite_results(
         input,
         directory,
         queue: &analysis.create_queue(options),
+        evidence_cache: &EvidenceCache::default(),
     };
     writer.write_results(summary, failures, gate, verdicts, Vec::new(), None)
 }
@@ -66,6 +68,7 @@ pub struct ResultWriter<'a> {
     pub directory: &'a OutputDirectory,
     /// Executes the campaign's build for the analysis.
     pub queue: &'a TaskQueue,
+    pub evidence_cache: &'a EvidenceCache,
 }
 
 impl ResultWriter<'_> {
@@ -84,6 +87,7 @@ impl ResultWriter<'_> {
             input,
             directory,
             queue,
+            evidence_cache,
         } = *self;
         let _phase = InterruptiblePhase::start();
         let analysis_start = Instant::now();
@@ -115,6 +119,7 @@ impl ResultWriter<'_> {
             .analyze_failure_groups(grouper.into_ordered_groups());
         let analyzer = ProblemAnalyzer {
             queue: Some(queue),
+            evidence_cache: evidence_cache.clone(),
             limits: input.spec.limits,
             seed_count: summary.seed_count,
             directory: &directory.path,

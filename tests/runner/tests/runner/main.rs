@@ -9,6 +9,7 @@ mod containers;
 mod containment;
 mod crashes;
 mod diagnosis;
+mod evidence;
 mod fixture;
 mod hangs;
 mod leaks;
