@@ -8,3 +8,6 @@ pub(crate) const MAX_READABLE_STEP_COUNT: usize = 12;
 pub(crate) const MAX_UNAMPLIFIED_STEP_COUNT: usize = 24;
 /// Above this size the passes run that may turn the failure into another one of the same kind.
 pub(crate) const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
+/// A smaller plan starts with slices. Windows would save it little, and gave worse problems
+/// (journal/window-shrinking.md).
+pub(crate) const MIN_WINDOWED_STEP_COUNT: usize = 500;

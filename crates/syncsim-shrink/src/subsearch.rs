@@ -15,7 +15,7 @@ use crate::options::EngineHost;
 
 /// Rises when a subsearch may get another result: with any change of `passes::sampling` or of the
 /// windows. A machine with another version does not run it.
-pub(crate) const SAMPLING_VERSION: u32 = 1;
+pub(crate) const SAMPLING_VERSION: u32 = 2;
 /// The budgets of a series grow by this part of the largest one, so that a frequent failure is found
 /// after a few candidates on each core, and a rare one needs few round trips.
 const BUDGET_GROWTH_DIVISOR: u64 = 64;

@@ -11,7 +11,7 @@ use syncsim_core::trace::FiredFault;
 use crate::candidate::{is_keyed_fault, remove_steps};
 use crate::reduction::ChunkCounts;
 use crate::search::{Search, SearchResult};
-use crate::sizes::MAX_ACCEPTABLE_STEP_COUNT;
+use crate::sizes::{MAX_ACCEPTABLE_STEP_COUNT, MIN_WINDOWED_STEP_COUNT};
 
 /// With more fired faults than this, the other passes must shrink the plan first.
 const MAX_FIRED_FAULT_COUNT: usize = 200_000;
@@ -49,7 +49,8 @@ pub(super) fn create_fault_step(search: &mut Search<'_>, fired: &FiredFault) -> 
 
 pub(super) fn make_faults_explicit(search: &mut Search<'_>) -> SearchResult {
     let plan = search.get_plan().clone();
-    if !plan.steps.iter().any(is_random_condition) {
+    // A large plan would gain tens of thousands of steps, and each removal of them follows the last.
+    if plan.steps.len() >= MIN_WINDOWED_STEP_COUNT || !plan.steps.iter().any(is_random_condition) {
         return Ok(());
     }
     let has_random_latency = plan.steps.iter().any(is_random_latency);

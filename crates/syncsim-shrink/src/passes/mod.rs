@@ -46,12 +46,8 @@ use super::reduction::ChunkCounts;
 use super::search::{FailingPlan, Search, SearchResult};
 use super::sizes::{
     MAX_ACCEPTABLE_STEP_COUNT, MAX_READABLE_STEP_COUNT, MAX_SMALL_STEP_COUNT,
-    MAX_UNAMPLIFIED_STEP_COUNT,
+    MAX_UNAMPLIFIED_STEP_COUNT, MIN_WINDOWED_STEP_COUNT,
 };
-
-/// A smaller plan starts with slices. Windows would save it little, and gave worse problems
-/// (journal/window-shrinking.md).
-const MIN_WINDOWED_STEP_COUNT: usize = 500;
 
 /// The shares of the available budget that removal may use before sampling gets its turn.
 const COARSE_BUDGET_PERCENT: u64 = 30;
@@ -82,6 +78,14 @@ fn reduce_plan(search: &mut Search<'_>, options: ShrinkOptions) -> SearchResult 
             && sampling::find_smaller_sample(search)
         {
             reduce_coarsely(search, ChunkCounts::new(1, 4))?;
+        }
+        // The fine passes follow one another, and cost more than these samples where the failure is a race.
+        if (MAX_ACCEPTABLE_STEP_COUNT + 1..=MAX_SMALL_STEP_COUNT)
+            .contains(&search.get_plan().steps.len())
+            && sampling::try_more_samples(search)?
+        {
+            reduce_coarsely(search, ChunkCounts::new(1, 4))?;
+            continue;
         }
         let is_complete = search.run_with_budget(FINE_BUDGET_PERCENT, |search| {
             reduce_to_local_minimum(search, options)

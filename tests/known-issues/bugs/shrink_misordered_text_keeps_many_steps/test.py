@@ -1,4 +1,4 @@
-"""A failure that needs both a narrow race and a chain of dependent edits can keep hundreds or
+"""A failure that needs both a narrow race and a chain of dependent edits can keep
 thousands of steps, after its shrink has used the whole budget."""
 
 from support.category import Category
@@ -12,9 +12,10 @@ MAX_STEP_COUNT = 36
 
 
 def test_behavior(is_control: bool) -> None:
-    seed = 9040945 if is_control else 9044014
+    seed = 9040945 if is_control else 9100781
     run_campaign(
-        "--scenario release --engine-option bug=backend_ack_before_write",
+        "--scenario release --engine-option bug=backend_ack_before_write,"
+        "compaction_deletes_snapshot,read_error_overwrites",
         f"--engine-option protocol_change=longer_backoff --first-seed {seed} --seed-count 1",
         shrinks_failures=True,
         expected=[1],

@@ -248,8 +248,9 @@ impl DensePlan<'_, '_> {
     fn add_faults(&mut self, edit_times: &[(VirtualTime, ClientId)], max_step_count: usize) {
         let mut classes = BTreeMap::<_, Vec<&Step>>::new();
         for step in &self.search.get_plan().steps {
-            // These mean something only for their own client.
+            // These mean something only for their own clients.
             let is_transferable = step.action.as_kind().find_membership().is_none()
+                && step.action.list_clients().count() <= 1
                 && !matches!(step.action, Action::Tab(_) | Action::Upgrade(_));
             if !(is_edit(step) || is_keyed_fault(step) || is_permanent(step))
                 && (is_transferable || self.has_clients_of(step))
@@ -264,13 +265,12 @@ impl DensePlan<'_, '_> {
         let mut faults = Vec::new();
         for steps in classes.values() {
             // A client joins once, and repeated changes of a clock would add up to more than the seed had.
-            let is_single = matches!(
-                steps[0].action,
-                Action::JoinLate(_)
-                    | Action::ShiftClock(_)
-                    | Action::DriftClock(_)
-                    | Action::Upgrade(_)
-            );
+            let action = &steps[0].action;
+            let is_single = action.as_kind().delays_first_start()
+                || matches!(
+                    action,
+                    Action::ShiftClock(_) | Action::DriftClock(_) | Action::Upgrade(_)
+                );
             let counts = Distribution::Uniform(1, if is_single { 1 } else { max_count });
             if self.choices.draw_bool(class_percent) {
                 for _ in 0..self.choices.draw_value(&counts) {

@@ -30,10 +30,12 @@ const SMALL_SAMPLE_STEP_COUNT: usize = 150;
 /// Of the remaining budget. The rest is for reducing the sample.
 const BUDGET_PERCENT: u64 = 75;
 /// An early series may use its base, plus its factor times the best plan's work.
-const SMALL_SAMPLES_BASE_WORK: u64 = 3_000_000;
-const SMALL_SAMPLES_FACTOR: u64 = 8;
+const SMALL_SAMPLES_BASE_WORK: u64 = 6_000_000;
+const SMALL_SAMPLES_FACTOR: u64 = 16;
 const FEW_SAMPLES_BASE_WORK: u64 = 300_000;
 const FEW_SAMPLES_FACTOR: u64 = 16;
+/// That of the series which precedes the fine passes.
+const MORE_SAMPLES_WORK: u64 = 1_000_000;
 /// A subsearch ends if this many samples in a row were invalid or had been tried.
 const MAX_SKIPPED_SAMPLE_COUNT: u32 = 100;
 /// A subsearch continues so many near misses, and then one in 64 samples.
@@ -60,6 +62,11 @@ pub(super) fn find_smaller_sample(search: &mut Search<'_>) -> bool {
 pub(super) fn try_few_samples(search: &mut Search<'_>) -> SearchResult<bool> {
     let max_work = FEW_SAMPLES_BASE_WORK + FEW_SAMPLES_FACTOR * search.compute_best_work();
     search.run_subsearches(SampleMix::All, max_work)
+}
+
+/// Like [`try_few_samples`], for a plan that the volume stage has not made small.
+pub(super) fn try_more_samples(search: &mut Search<'_>) -> SearchResult<bool> {
+    search.run_subsearches(SampleMix::All, MORE_SAMPLES_WORK)
 }
 
 /// Tries only dense plans and windows, because a subset of a large plan has hundreds of steps and
