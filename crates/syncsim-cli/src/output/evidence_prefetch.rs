@@ -12,6 +12,7 @@ use syncsim_task::{OwnedQueue, TaskQueue, map_concurrently};
 
 use super::analysis::{Analysis, GateLocation};
 use super::exported_failures::FailureCache;
+use super::failure_export::MIN_NEW_SHRINK_COUNT;
 use super::problems::{FailureSets, compute_sample_count};
 use super::timeline::ClientTasks;
 use crate::gate::download_gate_result;
@@ -19,7 +20,7 @@ use crate::task::create_dispatch_options;
 
 /// The tail has begun once at most one failure in so many waits for its shrink or its judgement.
 const TAIL_DIVISOR: u64 = 200;
-/// At most one failure in so many may be missing from this process's cache.
+/// At most one failure in so many may be missing from this process's cache, besides those that wait for the exporter's next pass.
 const MISSING_DIVISOR: u64 = 20;
 
 /// Dropping it cancels the tasks.
@@ -54,7 +55,7 @@ impl EvidencePrefetch {
         if analysis.farm.is_none()
             || counts.pending_count > 0
             || !(1..=counts.fail_count / TAIL_DIVISOR).contains(&waiting_count)
-            || missing_count > counts.fail_count / MISSING_DIVISOR
+            || missing_count > MIN_NEW_SHRINK_COUNT + counts.fail_count / MISSING_DIVISOR
         {
             return None;
         }

@@ -30,7 +30,7 @@ const MAX_GAP_ENTRY_COUNT: usize = 8;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A pass waits for this many new shrinks, and for one in `MAX_WASTE_FACTOR` of the unwritten failures. The farm lists
 /// the unfinished ones too, so that bounds the bytes that it sends in vain.
-const MIN_NEW_SHRINK_COUNT: u64 = 64;
+pub(super) const MIN_NEW_SHRINK_COUNT: u64 = 64;
 const MAX_WASTE_FACTOR: u64 = 8;
 /// After this time a pass lets the command show its progress.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(2);
