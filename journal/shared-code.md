@@ -3,14 +3,7 @@
 **Problem.** Each node start evaluates the bundle in a new V8 context, and V8's optimized code and object shapes belong to one context. With tens of clients and their restarts, hardly any
 function got hot: 1% to 2% of the time of Yjs, Hocuspocus and RxDB was in optimized code. The same library calls in one warm context were 4 to 5 times cheaper.
 
-**State.** The host and the executor are complete, and sharing is **off**. "What remains" has the reasons. `SYNCSIM_CODE_SHARING` selects it in each new executor:
-
-| Value | Shares code |
-| --- | --- |
-| `never`, or unset | Never |
-| `by_plan` | For a seed with at least 1,000 edits and 4 clients, with fallbacks and audits |
-| `always` | For every seed, with fallbacks and audits |
-| `unchecked` | Also for saved plans and traces, without fallbacks or audits. A fallback shows as `unsupported`, with its cause. |
+**State.** A campaign's spec has the mode, and `CodeSharing::RECOMMENDED` is its default. [The manual](../docs/reference/determinism.md#shared-code) has the modes.
 
 Only a build made with Node 20 shares code, since the addon knows the global object of that V8 alone.
 
@@ -34,16 +27,31 @@ An earlier prototype rewrote each use of a variable into `state[index]`, which c
 So the next process starts a new context in which that definition and its subclasses are created for each process. This needs no training run. On `quick` seeds the clients of the adapters
 used 1 to 3 contexts, with 0 (TinyBase) to 18 (automerge-repo) private definitions. The host's IndexedDB patches its classes once, as part of the baseline.
 
-### Fallbacks and audits
+### Fallbacks
 
-The executor takes only a pass from a shared execution. After any other outcome it executes the seed again in separate contexts, and returns that. So every failure, and everything that runs a saved plan,
-such as `replay` and the shrinker, has the plain path's result, and the host falls back by failing. It does that if
+The executor takes only a pass or a failure from a shared execution. After any other outcome it executes the seed again in separate contexts, so the host falls back by failing. It does that if
 
 - a change cannot be reverted, such as `Object.freeze` of a shared class that several processes already use;
 - a process reads `RegExp.$1` or the like after another one has run;
 - the stack has grown by 128 KiB. The depth of an overflow depends on what is optimized, and an engine may catch it, so the addon checks marks in the unused stack after each handler.
 
-One in 32 passing seeds is executed on both paths. If two results differ, the seed is a `nondeterminism` error, so the campaign cannot succeed. After three fallbacks in a row, an executor stops trying.
+After three fallbacks in a row, an executor stops trying.
+
+### Audits
+
+Each result has its path, as one bit in the store. One row of the verdict function does the rest: results that all shared code are no verdict if they are a failure, if the seed is a multiple of 32, or after a failed audit.
+The scheduler then leases one execution in separate contexts.
+
+| Question | Chosen | What lost |
+| --- | --- | --- |
+| Where is an audit compared? | In the store. The audit is the seed's second execution, on another machine, so it costs only that execution's gain. | In the executor, as before. That adds an execution, and cannot compare a shared failure with a later result, or two campaigns. |
+| How does a failure get by with two executions? | Once a campaign has a shared failure, a second execution waits for the first result, if 8 executions of that seed fit into the remaining time. | Always waiting doubles the longest seed. Never waiting costs three executions for each failure, because both leases start together. |
+| What does a failed audit remove? | Only shared results that a result from separate contexts contradicts. The command that saves the mismatch ends the sharing, and a cursor makes the other shared passes pending, 16 blocks for each command. Each needs one further execution. | Discarding all shared results, like a machine's, costs two for each pass, and loses a mismatch between two shared results. |
+
+In a campaign of 48 seeds on 4 jobs, 15 of the 20 failures took two executions, and 5 took three. The number for a full night was not measured.
+
+**A cost of this rule.** If an engine is nondeterministic, and its rare result happens to be the shared one of an audited pair, sharing gets the blame. The outputs name that seed, and the campaign repeats its passes, but the seed is not `nondeterminism`.
+A campaign without a multiple of 32 and without a failure has no audit.
 
 ### Known differences
 
@@ -65,6 +73,42 @@ An audit finds these only in the seeds that it samples.
 
 ## Measurements
 
+### The default against 2cd748d4
+
+`scripts/benchmark-typescript` with `SHARES_CODE=1`, on a quiet machine of 32 cores: mean CPU seconds of one execution of the `release` seeds 8301 to 8304, as the median and range of three alternating runs. No seed was used for tuning.
+The new side is f4b38df8, which also has the [new transport](javascript-transport.md), so the gain is not that of sharing alone. A seed above 85 s in 2cd748d4 ends at the same event in all runs.
+
+| Stack | Whole seeds | 2cd748d4 | f4b38df8 | Gain | Of whole seeds | Mean peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Template | 4 | 8.6 (7.9 to 8.8) | 7.9 (7.1 to 8.1) | 1.10 | 1.10 | 228, 216 |
+| Yjs | 4 | 28.8 (24.5 to 29.0) | 18.7 (17.0 to 21.3) | 1.54 | 1.54 | 264, 253 |
+| Hocuspocus | 3 | 73 (62 to 77) | 52 (45 to 55) | 1.42 | 1.39 | 411, 372 |
+| TinyBase | 2 | 81 (68 to 87) | 67 (59 to 69) | 1.21 | 1.24 | 460, 413 |
+| RxDB | 0 | 85 (75 to 91) | 63 (59 to 68) | 1.35 | | 660, 582 |
+| automerge-repo | 0 | 85 (71 to 90) | 74 (62 to 77) | 1.15 | | 451, 454 |
+| Evolu | 0 | 85 (75 to 97) | 64 (56 to 67) | 1.34 | | 430, **523** |
+
+**The geometric mean is 1.29, or 1.33 without the template, against a target of 1.5. Evolu needs 22% more memory, against a limit of 10%.** Whether sharing or the changes for WebAssembly cause that was not measured.
+The ranges of the template, TinyBase and automerge-repo overlap. All trace hashes were equal, so no seed would have fallen back. The figures omit audits, which take the gain of sharing from 1 in 64 executions of passes, and from one execution of each failure. PouchDB was not measured.
+
+The same runs had 12 `quick` seeds from 8301, which share no code. Their geometric mean was 1.24, from 1.02 (Hocuspocus) to 1.47 (Yjs), with wide ranges. The template, Yjs, automerge-repo and Evolu needed 10% to 13% more memory.
+
+### Where sharing starts to gain
+
+The `release` preset with fixed counts, at 6c178437 on that machine. Each cell is the CPU time in separate contexts divided by that with shared code, summed over up to six seeds with one run each. A seed above 25 s on either path is omitted.
+The 328 pairs had equal trace hashes.
+
+| Edits | Clients | Template | Yjs | Hocuspocus | TinyBase | RxDB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 250 | 2, 3, 8, 32 | 1.16, 1.12, 1.04, 1.04 | 1.09, 1.09, 0.92, 0.94 | 0.99, 0.93, 1.08, 1.05 | 1.14, 1.04, 0.92, 1.14 | 1.05, 1.22, 0.94, 1.08 |
+| 500 | 2, 3, 8, 32 | 1.11, 0.94, 1.09, 0.99 | 1.14, 0.81, 1.04, 1.10 | 1.17, 0.98, 1.06, 1.21 | 1.04, 0.87, 1.10, 1.05 | 1.02, 0.88, 0.98, 0.99 |
+| 1,000 | 2, 3, 8, 32 | 1.17, 1.01, 1.17, 1.10 | 1.04, 1.03, 1.15, 1.14 | 1.09, 1.21, 1.12, none | 0.90, 1.04, 1.01, 0.98 | 1.00, 1.02, 0.95, 1.05 |
+| 5,000 | 2, 3 | 1.12, 1.11 | 1.12, 1.12 | 1.05, 0.99 | none, 0.95 | 1.38, 1.05 |
+
+Below 1,000 edits a cell loses up to 19%, so that threshold stays. **Wrong guess:** with fewer than 4 clients, each context was expected to get hot by itself. Those plans gain about as much as others, so that condition is gone, which adds about 15% of the `release` seeds.
+
+### Sharing alone
+
 CPU seconds of one execution of each `release` seed from 7101, summed, on a quiet machine with one job on each of its 32 cores. Each figure is the median and the range of three alternating runs.
 No seed was used for tuning. 13 of the 32 seeds exceeded 40 s in 2cd748d4, and end at the same event in all runs. The shared path ran `unchecked`, so audits add about 4%, and each failing seed one execution.
 "Separate" is the default path with the guard, the valid array protector and the fork server.
@@ -81,7 +125,7 @@ No seed was used for tuning. 13 of the 32 seeds exceeded 40 s in 2cd748d4, and e
 
 **The geometric mean is 1.13 with shared code and 1.01 without, against a target of 1.5.** The most expensive seeds gain most: the two largest of Yjs gained 1.46 and 1.52.
 The 40 s cut omits most of the largest seeds, so the gain weighted by a whole campaign's time is probably higher; that was not measured. Seed 7102 of automerge-repo is slower on both paths than in 2cd748d4
-(46 s and 48 s against 40 s). The addon has under 2% of its samples, and the cause is unknown.
+(46 s and 48 s against 40 s). The addon has under 2% of its samples, and the likely cause is that [forks never optimized WebAssembly](javascript-transport.md). That seed was not measured again.
 
 Whole seeds on a loaded machine, in single runs with an unoptimized simulator, separate against shared:
 
@@ -90,20 +134,33 @@ Whole seeds on a loaded machine, in single runs with an unoptimized simulator, s
 | `quick`, from 20000 | 5,000: template 2,400, Yjs 2,200, TinyBase 200, Hocuspocus 80, RxDB 60, automerge-repo 30, Evolu 20, PouchDB 10 | 0 | 0.65 (Yjs) to 0.91, so `by_plan` excludes them |
 | `release`, from 7101 | 103: template 64, Yjs 31, Hocuspocus 4, RxDB 2, TinyBase 2. Five more exceeded 150 s and were not compared. | 0 | 1.17, 1.32, 1.33, 1.14, 1.09 |
 
-The thresholds of `by_plan` only separate these two presets. The point at which sharing starts to gain was not measured.
-
-**What stands in the way.** In the shared profile of Yjs 9003 and Hocuspocus 9000, no function of the engine has over 3% of the samples. The write to the runner's pipe has 14% to 18% (25% for the template), the rest of the host about 20%, and the guard's scans 3% to 5%.
+**What stands in the way.** In the shared profile of Yjs 9003 and Hocuspocus 9000, no function of the engine has over 3% of the samples. The host has about 20%, the pipes had about 9% before they were [replaced](javascript-transport.md), and the guard's scans 3% to 5%.
 automerge-repo and Evolu spend much of their time in WebAssembly, whose code all nodes shared already. RxDB's Dexie is a CommonJS module.
 
 **Wrong guess.** Sharing was expected to help `quick` too, since it creates fewer contexts. Compiling the variant, guarding a context and optimizing earlier cost more than that saves.
 
+## Triage keeps separate contexts
+
+A campaign of the template with `bug=ack_before_sync`, 48 seeds of 1,000 edits, 20 failures and a baseline used these CPU seconds, in one run on a loaded machine with an unoptimized simulator. Samples weigh more in so small a campaign than in a night.
+
+| Work | Seconds | May it share code? |
+| --- | --- | --- |
+| Both executions | 164 | It does. |
+| Baseline | 244 | No. Exit status 0 needs the same failure there, and a leak can cause a failure. Confirming it in separate contexts costs more than sharing gains, and no audit covers that build. |
+| Shrinks | 87 | No. Each result steers the search, so one wrong result changes the shrunk plan, and nothing audits it. Small candidates would be slower. |
+| Search for masked failures | 553 | Its passes could, since the campaign audits that build. **Not built.** |
+| Rest of the gate | 10 | No. |
+
+At gains of 1.1 to 1.5, sharing in the search for masked failures would save at most 5% to 17% of this total (calculated), less a repetition of each plan that fails. A judgement would have to record its path,
+also for its helpers, and a failed audit would have to repeat it. Without that, a conclusion could rest on refuted results.
+
+## CommonJS modules stay private
+
+In a profile of RxDB's `release` seeds, Dexie's functions have 17% of the samples, and a third of those are in optimized code already. So even halving the rest would gain 6% for one stack. And Dexie has no class to share:
+it is ES5 inside a UMD factory, whose constructors get their methods by assignment, which makes a definition private. Sharing them needs a rewrite of nested scopes, with their variables switched too. Not built.
+
 ## What remains
 
-1. **The farm must execute a campaign's passes again after a failed audit.** Today that seed is an error, and the user runs the campaign again. The design:
-   - The campaign's spec has the mode, in place of the environment variable, so that all workers agree.
-   - Each result records whether it shared code. A failed audit is reported as a result of its own kind, with the plain result.
-   - One Raft command then turns sharing off for that campaign and discards its passes that shared code, as the discard of a machine does for that machine's results.
-   - A campaign is not complete before the audits of its sampled seeds are.
-2. **A failing seed costs three or four executions instead of two.** Once results record the path, the shared failure can count as the first execution, and only the second needs separate contexts.
-3. **An independent test** must search both paths for leaks.
-4. Classes inside CommonJS modules are not shared, which leaves Dexie, and so much of RxDB, to each process.
+- An independent search for leaks on both paths.
+- Shared passes in the search for masked failures, as above.
+- The target. In profiles of the first 2,500 to 50,000 events of `release` seeds, the optimizing compiler has 7% to 28% of the samples, and the host 17% to 25%.
