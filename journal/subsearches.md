@@ -95,4 +95,6 @@ The gate's variants and remainders are unchanged. Its shrinks of extra plans use
 ## The analysis
 
 The final analysis took 5 to 9 s after the tail, with an idle fleet. The client now gathers the evidence of the samples once at most one failure in 200 waits for its triage, and the analysis finds it in a cache.
-The key is the plan and the excluded lines, so a sample that the last failures displace is only wasted. Its gain at full size was not measured.
+The key is the plan and the excluded lines, so a sample that the last failures displace is only wasted.
+**No gain has been shown yet.** With 222 failures on five loaded workers of a debug build, the tasks started 20 s before the end, but the analysis still ended about 4 s after the export, as it did without them.
+It was not measured at full size.

@@ -37,4 +37,4 @@ pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 12;
+pub const GATE_VERSION: u32 = 13;
