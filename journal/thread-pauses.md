@@ -51,3 +51,6 @@ But an execution cost 2.4 s of CPU time instead of 0.22 s; one campaign each, on
 for each instruction, because it decodes outside the signal handler; one trap would still leave a factor of about 5. So `relock_pause_count` is 0 unless a scenario sets it.
 
 With about 4 such pauses in each plan, the Python, Node, Swift and Kotlin clients each passed 6 seeds, executed twice.
+
+With `relock_pause_count = { uniform = [2, 6] }` added to `quick`, `window=none` passed all of the seeds 4,000 to 4,299, at 3.0 s each. Both campaigns together thus found it in 2 of 486 seeds, which is about
+15 CPU minutes for one failure. A plan that arms the pause at the right edit finds it at once. Breakpoints are the next thing to try.
