@@ -37,3 +37,19 @@ Three clients of the reference engine, with 30 ordinary edits and one step of cr
 | 37,500 | 1.21, 1.22 |
 | 75,000 | 2.62, 2.42 |
 | 150,000 | 5.01, 4.95 |
+
+## Results
+
+Test builds, one campaign each, with every passing seed executed once.
+
+| Engine | Seeds | Result |
+| --- | --- | --- |
+| Reference | 50 `bulk`, from 0 | All pass, with 2.4 million edits. |
+| Reference with `subscriptions` and `bandwidth` | 50, from 1,000 | All pass. |
+| The design `rebase`, with `filters_reads` and `bandwidth` | 50, from 0 | All pass, after three scans of the outbox were removed from it. Before that, none ended in 2 minutes. |
+| The 29 designs that do not poll fast, with `filters_reads` | 16 each, with 1,200 or 3,000 creations | All pass. |
+| `partial_replication` with `bandwidth` | 50, from 0 | One seed ended in 140 s on two cores. The record designs scan a table for each pull, so they were not run at full size. |
+| `large_outbox_never_uploads` | 12, from 5,000 | All fail, and shrink to 1 to 3 steps, of 1,000 to 1,002 expanded. |
+| `large_snapshot_fails_insert` | 12, from 1,000 | 3 fail. The one that was shrunk has 1 step, of 144,512 expanded, and the campaign took over 4 minutes. |
+| The TypeScript template | Seed 3, with 150,000 creations | It failed with `RangeError` at `push(...edits)`, the bug of the public report, and passes with a loop. An execution took 53 to 111 s of CPU time. |
+| `adapters/yjs` | 8, from 0, of which 5 ended in 4 minutes | Those of up to 2,500 edits pass. Both of 70,000 are `handler_timeout`; the one that was inspected is in `Y.mergeUpdates` of the whole outbox. |

@@ -131,6 +131,25 @@ fn invalid_bulk_steps_are_refused_before_their_expansion() {
 }
 
 #[test]
+fn sum_of_the_bulk_counts_is_limited() {
+    let steps = (0..3).map(|index| {
+        create_step(
+            index * MAX_BULK_EDIT_COUNT,
+            1,
+            create_bulk_edit(MAX_BULK_EDIT_COUNT, 0),
+        )
+    });
+    let mut plan = create_plan(steps.collect());
+    let message = plan.validate().unwrap_err().to_string();
+    assert!(
+        message.contains("3000000 edits; the limit is 2000000"),
+        "{message}"
+    );
+    plan.steps.pop();
+    assert_eq!(plan.validate(), Ok(()));
+}
+
+#[test]
 fn execution_refuses_a_bulk_step_that_is_not_expanded() {
     let plan = create_plan(vec![create_step(1, 1, create_bulk_edit(2, 0))]);
     let engine = ReferenceEngine::default();

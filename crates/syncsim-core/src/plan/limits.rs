@@ -11,6 +11,8 @@ pub const MAX_STEP_COUNT: u32 = 1 << 24;
 pub const MAX_GENERATED_STEP_COUNT: u32 = 4_000_000;
 /// The limit of the edits of one bulk step.
 pub const MAX_BULK_EDIT_COUNT: u32 = 1_000_000;
+/// The limit of the edits of all bulk steps of a plan, which bounds the memory of its expansion.
+pub const MAX_PLAN_BULK_EDIT_COUNT: u64 = 2 * MAX_BULK_EDIT_COUNT as u64;
 /// The limit of the sum of all clients' notebook counts.
 pub const MAX_MEMBERSHIP_COUNT: u64 = 1_000_000;
 /// The limit of the barrier and of every duration: 3,650 days.

@@ -1,7 +1,8 @@
 //! Checking a plan that did not come from the generator.
 
 use super::limits::{
-    LimitError, MAX_CLIENT_COUNT, MAX_EVENT_LIMIT, MAX_MEMBERSHIP_COUNT, check_duration, check_id,
+    LimitError, MAX_CLIENT_COUNT, MAX_EVENT_LIMIT, MAX_MEMBERSHIP_COUNT, MAX_PLAN_BULK_EDIT_COUNT,
+    check_duration, check_id,
 };
 use super::step::Step;
 use super::topology::TopologyError;
@@ -33,6 +34,8 @@ pub enum PlanDefect {
     NotebookOrder(ClientId),
     #[error("there are {0} memberships; the limit is {MAX_MEMBERSHIP_COUNT}")]
     MembershipCount(u64),
+    #[error("the bulk steps have {0} edits; the limit is {MAX_PLAN_BULK_EDIT_COUNT}")]
+    BulkEditCount(u64),
     #[error("a plan of version 1 has no topology")]
     TopologyVersion,
     #[error("in `topology`: {0}")]
@@ -118,10 +121,16 @@ impl Plan {
 
     fn check_steps(&self) -> Result<(), PlanDefect> {
         // The count of a bulk step has its own limit, which is the more useful error.
+        let mut bulk_edit_count = 0;
         for step in self.steps.iter().filter(|step| step.count_ids() != 1) {
+            bulk_edit_count += u64::from(step.count_ids());
             let result = step.action.check_limits();
             result.map_err(|error| PlanDefect::StepLimit(step.id, error))?;
         }
+        require(
+            bulk_edit_count <= MAX_PLAN_BULK_EDIT_COUNT,
+            PlanDefect::BulkEditCount(bulk_edit_count),
+        )?;
         let ids = self.steps.iter();
         let ids = ids.map(|step| step.id.0.saturating_add(step.count_ids() - 1));
         let highest_id = ids.max().unwrap_or_default();

@@ -360,7 +360,11 @@ impl RecordClient for LogClient {
             .uses_hybrid_clock
             .then(|| self.read_hybrid_clock(context, id));
         let deletion = self.deletion;
-        let base_version = self.get_notebook(id).replica.get_version(item, deletion);
+        // A new item has no version, and looking for one would scan the outbox for each edit of a bulk step.
+        let base_version = match change {
+            Change::Create(_) => None,
+            _ => self.get_notebook(id).replica.get_version(item, deletion),
+        };
         let redundant_operations = if self.options.coalesces_outbox {
             self.notebooks[&id].list_redundant_operations(item, &change)
         } else {

@@ -78,6 +78,9 @@ impl Replica {
                     view.apply_operation(operation, deletion);
                 }
                 self.outbox.extend(operation.clone());
+                if removed_edits.is_empty() {
+                    return Vec::new();
+                }
                 self.outbox
                     .extract_if(.., |pending| removed_edits.contains(&pending.edit))
                     .collect()
@@ -98,13 +101,12 @@ impl Replica {
                 {
                     self.confirmed.apply_operation(operation, deletion);
                 }
+                let logged_edits = page.operations.iter().map(|operation| operation.edit);
+                let logged_edits: BTreeSet<_> = logged_edits.collect();
                 let is_decided = |edit| {
                     page.accepted_edits.contains(&edit)
                         || page.refused_edits.contains(&edit)
-                        || page
-                            .operations
-                            .iter()
-                            .any(|operation| operation.edit == edit)
+                        || logged_edits.contains(&edit)
                 };
                 // Only a prefix leaves: a rebased operation must not overwrite a later one of its author.
                 let decided_count = self
