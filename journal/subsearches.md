@@ -72,6 +72,7 @@ The 56 costliest known seeds, on which the changes were chosen:
 | Twice the budget for the first series; a series before the fine stage; no explicit faults from 500 steps on | 55 W | 18, 70 W | 2 |
 
 The changes of a row were not measured apart. The number of large plans is mostly chance: a hard seed has one failing sample in 100 to 400 W.
+After an unrelated change of the passes, 9100781 shrank to 8 steps. 9014488 still keeps 5,860.
 
 Other seeds, run once after the choice. The 14 are the costliest under the old search of 12,000 further seeds, which favors any other search.
 

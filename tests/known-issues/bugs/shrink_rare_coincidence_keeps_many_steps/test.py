@@ -1,5 +1,5 @@
-"""A failure that needs both a narrow race and a chain of dependent edits can keep
-thousands of steps, after its shrink has used the whole budget."""
+"""A failure that rests on a coincidence which no random sample repeats can keep thousands of
+steps, after its shrink has used the whole budget."""
 
 from support.category import Category
 from support.commands import read_json, run_campaign
@@ -12,7 +12,7 @@ MAX_STEP_COUNT = 36
 
 
 def test_behavior(is_control: bool) -> None:
-    seed = 9040945 if is_control else 9100781
+    seed = 9040945 if is_control else 9014488
     run_campaign(
         "--scenario release --engine-option bug=backend_ack_before_write,"
         "compaction_deletes_snapshot,read_error_overwrites",
