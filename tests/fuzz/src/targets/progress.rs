@@ -24,6 +24,7 @@ const MAX_SEED_INPUT_BYTES: usize = 4 << 10;
 const OPTIONS: ShrinkOptions = ShrinkOptions {
     depth: ShrinkDepth::Thorough,
     host: EngineHost::Linked,
+    lacks_bulk_steps: false,
 };
 
 static FAILING_PLAN: LazyLock<Plan> = LazyLock::new(|| {
