@@ -55,10 +55,10 @@ impl Author {
         let left = words[..index].last();
         let mut marks = Marks::new();
         if let (Design::Attributes, Some(left)) = (self.options.design, left) {
-            marks = left.marks.clone();
+            marks = left.copy_marks();
             let is_inside_link = words
                 .get(index)
-                .is_some_and(|right| right.marks.get("link") == marks.get("link"));
+                .is_some_and(|right| right.copy_marks().get("link") == marks.get("link"));
             if !is_inside_link || self.options.has_bug(Bug::InsertionSplitsLink) {
                 marks.remove("link");
             }
@@ -82,7 +82,7 @@ impl Author {
         let runs = words.iter().map(|word| Run {
             left_word: Some(word.id),
             text: word.text.into(),
-            marks: word.marks.clone(),
+            marks: word.copy_marks(),
         });
         self.undo_stack
             .push((id, UndoEntry::Deletion(runs.collect())));
@@ -101,7 +101,7 @@ impl Author {
         let marked_words = words[start..end].iter();
         let old_values = marked_words
             .clone()
-            .map(|word| (word.id, word.marks.get(&name).cloned()));
+            .map(|word| (word.id, word.copy_marks().remove(&name)));
         self.undo_stack
             .push((id, UndoEntry::Mark(name.clone(), old_values.collect())));
         if self.options.design == Design::Attributes {
