@@ -81,6 +81,20 @@ fn each_design_passes_every_edit_kind() {
     }
 }
 
+/// The engine's undo takes the top of its stack, which lacks a rejected edit and keeps that of a rejected undo.
+#[test]
+fn each_design_passes_with_rejected_edits() {
+    for design in Design::VARIANTS {
+        let mut engine = create_engine("design", design);
+        engine.rejects_edits = true;
+        for seed in 0..CORRECT_SEED_COUNT / 2 {
+            let plan = generate_quick_plan(&engine, seed);
+            let result = execute_plan(&engine, &plan, Box::new(NullObserver));
+            assert_eq!(result.outcome, Outcome::Pass, "seed {seed} of {design}");
+        }
+    }
+}
+
 #[test]
 fn each_bug_is_found_and_shrinks_to_a_plan_that_its_design_passes() {
     for &bug in Bug::VARIANTS {

@@ -43,6 +43,8 @@ pub struct Corruption {
 
 pub struct CorruptingEngine {
     engine: RichTextEngine,
+    /// Whether a client rejects every fifth edit instead of applying it.
+    pub rejects_edits: bool,
     /// `None` records and changes nothing.
     pub recording: Option<Rc<RefCell<Recording>>>,
 }
@@ -50,6 +52,7 @@ pub struct CorruptingEngine {
 pub struct CorruptingClient {
     client: <RichTextEngine as Engine>::Client,
     process: usize,
+    rejects_edits: bool,
     recording: Option<Rc<RefCell<Recording>>>,
 }
 
@@ -72,12 +75,16 @@ impl Engine for CorruptingEngine {
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         Ok(Self {
             engine: RichTextEngine::configure(options)?,
+            rejects_edits: false,
             recording: None,
         })
     }
 
     fn get_contract(&self) -> Contract {
-        self.engine.get_contract()
+        Contract {
+            rejects_edits: self.rejects_edits,
+            ..self.engine.get_contract()
+        }
     }
 
     fn start_client(
@@ -92,6 +99,7 @@ impl Engine for CorruptingEngine {
         Ok(CorruptingClient {
             client: self.engine.start_client(context, config)?,
             process,
+            rejects_edits: self.rejects_edits,
             recording: self.recording.clone(),
         })
     }
@@ -127,6 +135,10 @@ impl Client<RichTextModel> for CorruptingClient {
         id: EditId,
         edit: &RichEdit,
     ) -> EngineResult<()> {
+        if self.rejects_edits && id.0.is_multiple_of(5) {
+            context.reject_edit(id);
+            return Ok(());
+        }
         if let Some(recording) = &self.recording {
             let seen = self
                 .client

@@ -3,7 +3,7 @@
 use super::Checkers;
 use super::oracle::view::DISPLAY_TIMEOUT;
 use crate::contract::AcknowledgementLevel;
-use crate::id::EditId;
+use crate::id::{ClientId, EditId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::Model;
@@ -112,6 +112,13 @@ impl Checkers {
             reachable_edit_count: self.activity.count_reachable_edits(replica.process),
             received_edit_count: self.activity.count_received_edits(replica.process),
         }
+    }
+
+    /// Returns the number of its own edits that `client` has rejected.
+    pub(in crate::execution) fn count_own_rejections(&self, client: ClientId) -> usize {
+        let edits = self.activity.author_rejections.keys();
+        let records = edits.filter_map(|&edit| self.ledger.get_record(edit));
+        records.filter(|record| record.client == client).count()
     }
 
     /// Records an acknowledgement by `process`, or without a `level` a rejection.

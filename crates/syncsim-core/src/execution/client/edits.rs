@@ -75,9 +75,12 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
 
     fn find_undo_session(&mut self) -> Option<u64> {
         let reader = self.describe_read();
-        // A client may discard its replica after a revocation, and at an unknown time after a restore.
-        (reader.restore_count == 0)
-            .then(|| u64::from(reader.start_count) << 32 | u64::from(reader.discarded_edit_count))
+        // A client may discard its replica after a revocation, and a rejected edit may or may not be on its undo
+        // stack. Both counts only grow, so their sum changes whenever one does.
+        let rejection_count = self.checkers.count_own_rejections(reader.client) as u64;
+        let reset_count = u64::from(reader.discarded_edit_count) + rejection_count;
+        // After a restore, it may discard its replica at an unknown time.
+        (reader.restore_count == 0).then_some(u64::from(reader.start_count) << 32 | reset_count)
     }
 
     fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
