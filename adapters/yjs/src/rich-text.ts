@@ -55,7 +55,7 @@ export default defineEngine({
   schema: {
     collections: { note: { fields: { body: { type: "text", policy: "marks_may_spread" } } } },
   },
-  contract: { transportMode: "unordered", acknowledgementLevels: ["local"] },
+  contract: { transportMode: "unordered" },
   startBackend: (node) => plainEngine.startBackend?.(node),
   startClient(node) {
     const { storage } = node;
@@ -63,6 +63,8 @@ export default defineEngine({
     let [connection, isConnecting] = [undefined as Connection | undefined, false];
     const createKey = (id: number) => `${id}/${1e9 + node.allocateSerialNumber()}`;
     const getCursor = (id: number) => Number(storage.getText(`cursor/${id}`) ?? 0);
+    /** The edits that wait for the backend, by the last key of the outbox after each. */
+    const pendingEdits = new Map<string, number[]>();
     for (const id of node.notebooks) {
       const { doc } = notebooks[id];
       doc.on("update", (update: Uint8Array, origin: unknown) => {
@@ -83,8 +85,15 @@ export default defineEngine({
       const update = outbox.size ? Y.mergeUpdates([...outbox.values()]) : undefined;
       connection?.send(encodeAny({ id, range: [getCursor(id)], keys: [...outbox.keys()], update }));
     }
+    function confirmEntries(keys: string[]): void {
+      storage.writeBatch(keys.map((key) => [key, null]));
+      for (const key of keys) {
+        for (const edit of pendingEdits.get(key) ?? []) node.acknowledgeEdit(edit, "backend");
+        pendingEdits.delete(key);
+      }
+    }
     function receiveMessage({ id, range, keys, update }: Message): void {
-      if (!update) return storage.writeBatch(keys.map((key) => [key, null]));
+      if (!update) return confirmEntries(keys);
       // The next request fetches an update that follows a gap again.
       if (range[0] > getCursor(id) || range[1] <= getCursor(id)) return;
       storage.put(`update/${createKey(id)}`, update);
@@ -106,6 +115,10 @@ export default defineEngine({
       applyEdit(id, edit) {
         notebooks[id].applyEdit(edit);
         node.acknowledgeEdit(edit.id, "local");
+        // An undo may have nothing left to revert, and then makes no update.
+        const key = [...storage.scanPrefix(`outbox/${id}/`)].at(-1)?.[0];
+        if (key) pendingEdits.set(key, [...(pendingEdits.get(key) ?? []), edit.id]);
+        else node.acknowledgeEdit(edit.id, "backend");
       },
       listItems: (id) => [...notebooks[id].texts.keys()].map(Number),
       readItem(id, note) {
