@@ -62,14 +62,30 @@ An undo of a mark is not a required write. One design writes the old value, and 
 | `undo_drops_marks` | 4 |
 | `undo_uses_stale_range` | 24 |
 
-`undo_drops_marks` is rare because only the rule on sequential edits judges restored text.
+All shrank to 4 to 7 steps. `undo_drops_marks` is rare because only the rule on sequential edits judges restored text.
+
+| Correct engine | Passing seeds |
+| --- | --- |
+| The design `ranges` | 20,000 `quick`, 1,000 `release` and 50 `bulk` |
+| The design `attributes` | 20,000 `quick` |
+| Server order, in the process host | 20 of scenarios/small.toml |
+| Automerge 0.12.0 | 89 `quick`, in a campaign that its timeout ended |
+
+None of them declares tabs, storage errors, subscriptions or restores of the backend, so no campaign has tested the rules under those.
+
+The executable specification agrees with the checker on 250,000 histories for each policy, with 3.2 million final states. The corrupting wrapper of the other models converts each edit to a schema's `Change`, which a mark has none of, so rich text has its own, in
+examples/rich-text/tests. Of 2,498 corruptions in 1,000 seeds, 2,335 failed and its specification allowed 162. The last one was an error of that specification: a revocation ends program order even if its client never learns of it.
+
+The other models' cost is that of a few empty checks. `examples/model_cost`, which runs the models alone, takes 30.39 billion instructions instead of 30.28 under Cachegrind, or 0.4% more. The pinned trace hashes are unchanged.
 
 ## Wrong guesses
 
-- **yjs 13.5.27 passed at first.** It failed the same 1 of 400 `quick` seeds as 13.5.28. We suspected the workload, but the cause was the adapter: the defect needs the peer's deletion of redundant points to reach the author before the undo, and the adapter
-  uploaded that only with its next poll. Once it sent it at once, as the published providers do, 5 of 300 seeds of scenarios/small.toml failed, and none on 13.5.28.
-- **An interval of 0 does not separate undo steps.** Yjs and Loro both compare it with a difference of wall clocks. After a clock was set back, an undo of an insertion also deleted its note: 2 of 100 seeds with Yjs, and about 40 of 400 with Loro.
-- **We expected the libraries' current versions to pass.** yjs 13.6.33 failed 7 of 1,000 `quick` seeds, and Loro 1.17.1 44 of 2,000. Each has one defect of undo, which a program without syncsim confirms. All 30 shrunk failures of Loro have an undo and marks of two authors. We did not widen
+- **yjs 13.5.27 passed at first:** it failed the same 1 of 400 `quick` seeds as 13.5.28. The defect needs a peer's deletion of redundant points to reach the author before the undo, and the adapter uploaded that only
+  with its next poll. We took that for the whole cause, but the same 400 seeds still missed it once the adapter sent it at once. The adapter also acknowledged only `local`, so a wipe excused all edits of its client, and an optional edit ends the
+  sequential ones. With `backend` acknowledgements, 10 of the seeds 1,000 to 1,999 fail on 13.5.27, and 5 on 13.6.33 for another defect. At that rate 400 seeds can also miss it by chance.
+- **An interval of 0 does not separate undo steps.** Yjs and Loro both compare it with a difference of wall clocks. After a clock was set back, an undo of an insertion also deleted its note: 2 of 100 seeds with Yjs, and 6 of the first 8 failures with Loro.
+- **We expected the libraries' current versions to pass.** yjs 13.6.33 fails 5 of 1,000 `quick` seeds, and Loro 1.17.1 44 of 2,000. A program without syncsim confirms a defect of undo in each. All 30 shrunk failures of Loro have an undo and marks of two authors. We did not widen
   a rule for them: no user expects an undo to change another author's formatting of other text.
+- **Rejections.** 20,000 seeds passed with revocations. But an engine that rejects every fifth edit failed in seed 10: the model had popped the entry of a rejected undo, and the engine had not. A rejection now ends the history.
 - **The specification and the checker agreed on 6,000 histories,** but differed in 8 of 250,000. After sequential edits, restored text in the wrong position passed, because the exact rule left wrong text to the rules of plain text, which exempt restored atoms. It now reports that itself.
 - **An undo of an insertion directly after an undo of a deletion** could be made while a slow view still lacked the restored text, which the engine then removes too. Review found that, not a campaign: the reference engine shows its edits at once.

@@ -4,13 +4,13 @@
 //! `CORRUPTION_SEEDS=START..END` replaces the sample of `quick` seeds. With `--no-capture`, the test prints its counts.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use strum::VariantArray;
+use syncsim::AcknowledgementLevel;
 use syncsim::model::rich_text::{RichEdit, Span};
 use syncsim::model::schema::Change;
-use syncsim::{AcknowledgementLevel, EditId};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{Oracle, Outcome};
@@ -37,10 +37,9 @@ enum CorruptionKind {
     ClearMarksInUndo,
 }
 
-/// The edits that the backend has acknowledged.
-struct Acknowledgements(Rc<RefCell<BTreeSet<EditId>>>);
+struct Recorder(Rc<RefCell<Recording>>);
 
-impl Observer for Acknowledgements {
+impl Observer for Recorder {
     fn get_interest(&self) -> Interest {
         Interest {
             trace: true,
@@ -49,12 +48,21 @@ impl Observer for Acknowledgements {
     }
 
     fn record_trace(&mut self, record: &TraceRecord<'_>) {
-        if let TraceEvent::Acknowledged {
-            edit,
-            level: AcknowledgementLevel::Backend,
-        } = record.event
-        {
-            self.0.borrow_mut().insert(edit);
+        match record.event {
+            TraceEvent::Acknowledged {
+                edit,
+                level: AcknowledgementLevel::Backend,
+            } => {
+                self.0.borrow_mut().acknowledged_edits.insert(edit);
+            }
+            TraceEvent::AccessChanged {
+                client,
+                is_member: false,
+                ..
+            } => {
+                self.0.borrow_mut().revoked_clients.push(client.into());
+            }
+            _ => {}
         }
     }
 }
@@ -63,18 +71,15 @@ fn execute_with_corruption(
     engine: &mut CorruptingEngine,
     plan: &Plan,
     corruption: Option<Corruption>,
-) -> (Outcome, Recording, BTreeSet<EditId>) {
+) -> (Outcome, Recording) {
     let recording = engine.recording.insert(Rc::default()).clone();
     recording.borrow_mut().corruption = corruption;
-    let acknowledged_edits = Rc::new(RefCell::default());
+    let mut execution = Execution::new(engine, plan, Box::new(Recorder(recording.clone())));
     // The later stages make further edits, and execute the plan again.
-    let result = Execution::new(
-        engine,
-        plan,
-        Box::new(Acknowledgements(acknowledged_edits.clone())),
+    (
+        execution.run_through(Stage::FinalState).outcome,
+        recording.take(),
     )
-    .run_through(Stage::FinalState);
-    (result.outcome, recording.take(), acknowledged_edits.take())
 }
 
 /// Gives each of `sources` that `atoms` has the value of the mark `name` that `select_value` returns for it.
@@ -153,7 +158,6 @@ fn list_corruptions(
     kind: CorruptionKind,
     plan: &Plan,
     recording: &Recording,
-    acknowledged_edits: &BTreeSet<EditId>,
 ) -> Vec<(Corruption, bool)> {
     let mut corruptions = Vec::new();
     for (&note, correct) in &recording.latest_reads {
@@ -168,7 +172,7 @@ fn list_corruptions(
             > 1;
         let are_required = edits
             .clone()
-            .all(|edit| acknowledged_edits.contains(&edit.id));
+            .all(|edit| recording.acknowledged_edits.contains(&edit.id));
         let Some(correct) = correct.as_ref().filter(|_| are_required && !is_recreated) else {
             continue;
         };
@@ -216,11 +220,10 @@ fn no_forbidden_corruption_of_a_mark_or_an_undo_passes() {
                 intent.size_bytes = intent.size_bytes.min(24);
             }
         }
-        let (outcome, recording, acknowledged_edits) =
-            execute_with_corruption(&mut engine, &plan, None);
+        let (outcome, recording) = execute_with_corruption(&mut engine, &plan, None);
         assert_eq!(outcome, Outcome::Pass, "seed {seed} of {design}");
         for &kind in CorruptionKind::VARIANTS {
-            let corruptions = list_corruptions(kind, &plan, &recording, &acknowledged_edits);
+            let corruptions = list_corruptions(kind, &plan, &recording);
             let index = RandomKey(seed)
                 .derive(kind as u64)
                 .draw_below(corruptions.len().max(1) as u64);

@@ -1,13 +1,13 @@
 //! Wraps the engine, records what its clients read and get, and replaces the final text of one note.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use syncsim::model::rich_text::{RichEdit, RichItem, RichTextModel, Span};
 use syncsim::{
     AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine,
-    EngineOptions, EngineResult, Event, ItemId, Node, NotebookId,
+    EngineOptions, EngineResult, Event, ItemId, Node, NodeId, NotebookId,
 };
 use syncsim_core::time::VirtualTime;
 use syncsim_rich_text_example::RichTextEngine;
@@ -17,8 +17,8 @@ pub type Atoms = Vec<Span>;
 
 pub struct ObservedEdit {
     pub id: EditId,
-    /// The number of starts of any client up to that of its author.
-    pub process: usize,
+    /// It is equal for edits of one client with no restart or change of access between them.
+    pub process: (usize, usize),
     pub edit: RichEdit,
     /// The body as its author read it.
     pub seen: Atoms,
@@ -29,8 +29,12 @@ pub struct Recording {
     pub edits: Vec<ObservedEdit>,
     /// The latest read of each note, on any client.
     pub latest_reads: BTreeMap<ItemId, Option<Atoms>>,
+    /// The edits that the backend has acknowledged.
+    pub acknowledged_edits: BTreeSet<EditId>,
     pub corruption: Option<Corruption>,
-    start_count: usize,
+    /// The client of each revocation so far. It need not learn of a short one.
+    pub revoked_clients: Vec<NodeId>,
+    process_count: usize,
 }
 
 /// After the `barrier` and all `edit_count` edits, of which some may wait beyond it, each client that has the first text of `note` returns the second.
@@ -54,6 +58,13 @@ pub struct CorruptingClient {
     process: usize,
     rejects_edits: bool,
     recording: Option<Rc<RefCell<Recording>>>,
+}
+
+fn allocate_process(recording: Option<&RefCell<Recording>>) -> usize {
+    recording.map_or(0, |recording| {
+        recording.borrow_mut().process_count += 1;
+        recording.borrow().process_count
+    })
 }
 
 fn split_atoms(item: &RichItem) -> Atoms {
@@ -92,13 +103,9 @@ impl Engine for CorruptingEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<CorruptingClient> {
-        let process = self.recording.as_ref().map_or(0, |recording| {
-            recording.borrow_mut().start_count += 1;
-            recording.borrow().start_count
-        });
         Ok(CorruptingClient {
             client: self.engine.start_client(context, config)?,
-            process,
+            process: allocate_process(self.recording.as_deref()),
             rejects_edits: self.rejects_edits,
             recording: self.recording.clone(),
         })
@@ -123,6 +130,8 @@ impl Node for CorruptingClient {
         context: &mut Context<'_>,
         change: AccessChange,
     ) -> EngineResult<()> {
+        // A client may discard its replica when it learns of a revocation.
+        self.process = allocate_process(self.recording.as_deref());
         self.client.handle_access_change(context, change)
     }
 }
@@ -143,9 +152,14 @@ impl Client<RichTextModel> for CorruptingClient {
             let seen = self
                 .client
                 .read_item(context, notebook, edit.get_target().1)?;
-            recording.borrow_mut().edits.push(ObservedEdit {
+            let recording = &mut *recording.borrow_mut();
+            let revocations = recording.revoked_clients.iter();
+            let revocation_count = revocations
+                .filter(|&&node| node == context.get_node_id())
+                .count();
+            recording.edits.push(ObservedEdit {
                 id,
-                process: self.process,
+                process: (self.process, revocation_count),
                 edit: edit.clone(),
                 seen: seen.as_ref().map(split_atoms).unwrap_or_default(),
             });
