@@ -69,7 +69,7 @@ All shrank to 4 to 7 steps. `undo_drops_marks` is rare because only the rule on 
 | The design `ranges` | 20,000 `quick`, 1,000 `release` and 50 `bulk` |
 | The design `attributes` | 20,000 `quick` |
 | Server order, in the process host | 20 of scenarios/small.toml |
-| Automerge 0.12.0 | 89 `quick`, in a campaign that its timeout ended |
+| Automerge 0.12.0 | 600 `quick` |
 
 None of them declares tabs, storage errors, subscriptions or restores of the backend, so no campaign has tested the rules under those.
 
