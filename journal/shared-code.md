@@ -3,7 +3,7 @@
 **Problem.** Each node start evaluates the bundle in a new V8 context, and V8's optimized code and object shapes belong to one context. With tens of clients and their restarts, hardly any
 function got hot: 1% to 2% of the time of Yjs, Hocuspocus and RxDB was in optimized code. The same library calls in one warm context were 4 to 5 times cheaper.
 
-**State.** A campaign's spec has the mode, and `CodeSharing::RECOMMENDED` is its default. [The manual](../docs/reference/determinism.md#shared-code) has the modes.
+**State.** A campaign's spec has the mode, and `CodeSharing::RECOMMENDED` is its default. That is `never`: it was `by_plan` until an independent test found a leak with a false pass, and returns to that once such a test finds none. [The manual](../docs/reference/determinism.md#shared-code) has the modes.
 
 Only a build made with Node 20 shares code, since the addon knows the global object of that V8 alone.
 

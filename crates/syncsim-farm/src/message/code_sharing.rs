@@ -19,8 +19,13 @@ pub enum CodeSharing {
 }
 
 impl CodeSharing {
-    /// The mode of a new campaign, unless its submitter chooses one. See journal/shared-code.md.
-    pub const RECOMMENDED: Self = Self::ByPlan;
+    /// The mode of a new campaign, unless its submitter chooses one.
+    ///
+    /// `ByPlan` makes an execution of a large seed 1.0 to 1.45 times cheaper. It is off because an
+    /// independent test found state that leaked between nodes and caused a false pass, which the audits
+    /// find only in the seeds that they sample. Turn it on once an independent test of the current
+    /// host finds no leak. See journal/shared-code.md.
+    pub const RECOMMENDED: Self = Self::Never;
 
     /// Returns whether a pass of `seed` needs a result from separate contexts.
     pub fn is_audited(seed: Seed) -> bool {
