@@ -1,4 +1,4 @@
-"""Checks output directories and exit statuses against docs/reference/cli.md."""
+"""Checks exit statuses, and output directories against docs/reference/output-directory.md."""
 
 from collections import Counter
 from collections.abc import Iterator
