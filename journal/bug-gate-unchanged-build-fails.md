@@ -9,7 +9,7 @@
 
 **Test.** `same_build_and_seeds_pass_once_the_masked_files_are_committed`.
 
-**Not fixed** after a harmless change of the protocol. In [gate_harmless_change_fails_known_bug](../tests/known-issues/bugs/gate_harmless_change_fails_known_bug), seeds of the known bug are
+**Not fixed** after a harmless change of the protocol. In the test `gate_harmless_change_fails_known_bug` of that time, seeds of the known bug are
 undecided. The last section of [The gate fails closed](gate-fails-closed.md) shows that a rule which accepts them accepts a new bug too, as ours did. Exit status 1 for a symptom that no file covers is the documented rule, and no bug.
 
 We looked again for sound evidence. On an identical build the baseline has every failure, and the gate already concludes that. Each remaining status 1 is a symptom without a file, which executions cannot tell from a second old bug;
