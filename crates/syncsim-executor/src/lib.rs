@@ -16,6 +16,7 @@ mod fixed_address;
 mod inspection;
 mod monitor;
 mod native;
+mod profile;
 mod programs;
 mod resource_limits;
 mod runner_file;
@@ -48,3 +49,7 @@ pub use self::extraction::{
 #[cfg(target_os = "linux")]
 pub use self::monitor::ProcessTable;
 pub use self::monitor::unpin_thread;
+pub use self::profile::{
+    CauseKind, EventClass, EventUsage, FunctionResolver, FunctionUsage, Profile, ProfileResult,
+    ProfiledFunction, ProfiledHost, list_profiled_hosts,
+};

@@ -89,7 +89,10 @@ impl Symbolizer {
         Ok(function)
     }
 
-    fn load_part_tables(&mut self, part_index: Option<usize>) -> Result<&Tables, ExecutorError> {
+    pub fn load_part_tables(
+        &mut self,
+        part_index: Option<usize>,
+    ) -> Result<&Tables, ExecutorError> {
         if !self.tables.contains_key(&part_index) {
             let part_runner =
                 part_index.and_then(|index| self.build.find_file(&get_part_runner_path(index)));

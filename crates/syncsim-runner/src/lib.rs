@@ -11,6 +11,7 @@ pub mod failure;
 pub mod hang;
 pub mod layout;
 pub mod plan_contract;
+pub mod profile;
 pub mod protocol;
 pub mod remote;
 pub mod retry;

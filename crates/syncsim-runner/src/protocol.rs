@@ -20,6 +20,7 @@ use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 
+use super::profile::{ProfileSample, ScriptProfile};
 use super::termination::Termination;
 use super::{ContainmentLevel, ExecutionLimits, MechanismStatus};
 pub use crate::encoding::encode_value;
@@ -136,6 +137,15 @@ pub struct TaskSettings {
     /// Stops the execution, and streams its state. The result is then no verdict.
     #[serde(default)]
     pub inspection: Option<InspectionRequest>,
+    /// Whether the fork server sends a [`TaskMessage::ProfileSample`] each millisecond. Nothing else may be streamed.
+    #[serde(default)]
+    pub streams_samples: bool,
+    /// Whether those samples have backtraces. Every part of the build must be a Rust engine.
+    #[serde(default)]
+    pub samples_stacks: bool,
+    /// Whether each JavaScript child runs Node's profiler, and ends with a [`TaskMessage::ScriptProfile`].
+    #[serde(default)]
+    pub profiles_scripts: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -177,6 +187,8 @@ pub enum TaskMessage<'a> {
     /// The path of a program that an engine's command has started. An execution reports only those that started after `configure`.
     ChildProgram(String),
     Inspection(Cow<'a, InspectionRecord>),
+    ProfileSample(ProfileSample),
+    ScriptProfile(ScriptProfile),
 }
 
 /// What a task yields.

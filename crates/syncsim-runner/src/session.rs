@@ -300,6 +300,10 @@ impl Session {
                     is_withholding = !has_probe_failed;
                     return ControlFlow::Continue(());
                 }
+                // Another task would not repeat these, so they are neither counted nor withheld.
+                if let TaskMessage::ProfileSample(_) | TaskMessage::ScriptProfile(_) = message {
+                    return visit_message(message);
+                }
                 message_count += 1;
                 if is_withholding || message_count <= visited_count {
                     return ControlFlow::Continue(());

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use syncsim::runner::{ChildForkServer, RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
+use syncsim_runner::script_coverage::COVERAGE_FILE_NAME;
 use syncsim_runner::{
     LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY, SHARES_CODE_KEY,
 };
@@ -22,6 +23,9 @@ use crate::protocol::{
 };
 use crate::session::{Session, SharedSession};
 use crate::spawn::spawn_with_raised_data_limit;
+
+/// Tells a JavaScript child to start Node's profiler.
+const PROFILE_VARIABLE: &str = "SYNCSIM_PROFILE";
 
 /// A child that has answered `configure`.
 pub struct ChildSession {
@@ -43,9 +47,15 @@ impl ChildSession {
     ) -> Result<Self, RunnerError> {
         let coverage = CoverageSchedule::new(task, directory);
         let directory = std::path::absolute(directory).unwrap_or_default();
-        let process = spawn_process(task, metadata, &directory, coverage.is_some())?;
+        // Only a JavaScript build has that file.
+        let is_profiled =
+            task.should_profile_scripts() && directory.join(COVERAGE_FILE_NAME).exists();
+        let measurement_variable = (coverage.as_ref().map(|_| COVERAGE_VARIABLE))
+            .or(is_profiled.then_some(PROFILE_VARIABLE));
+        let process = spawn_process(task, metadata, &directory, measurement_variable)?;
         let mut session = Session::new(process, directory.clone());
         session.coverage = coverage;
+        session.is_profiled = is_profiled;
         let shares_code = task.should_share_code() && metadata.contains_key(SHARES_CODE_KEY);
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
@@ -151,6 +161,7 @@ impl Drop for ChildSession {
     fn drop(&mut self) {
         if let Ok(mut session) = self.session.try_borrow_mut() {
             session.report_coverage();
+            session.report_profile();
             session.end_processes();
         }
     }
@@ -188,7 +199,7 @@ fn spawn_process(
     task: &Task,
     metadata: &BTreeMap<String, String>,
     directory: &Path,
-    measures_coverage: bool,
+    measurement_variable: Option<&str>,
 ) -> Result<ChildProcess, RunnerError> {
     let Some(mut command) = create_command(metadata, directory) else {
         return Err(RunnerError::InvalidInput(
@@ -196,11 +207,12 @@ fn spawn_process(
         ));
     };
     let program = command.get_program().to_owned();
-    if measures_coverage {
-        command.env(COVERAGE_VARIABLE, "1");
+    if let Some(variable) = measurement_variable {
+        command.env(variable, "1");
     }
-    // Coverage is measured only in code that is compiled after the measurement has begun.
-    let server = ChildForkServer::find(directory).filter(|_| !measures_coverage);
+    // Coverage is measured only in code that is compiled after the measurement has begun, and a fork
+    // would lack the profiler's thread.
+    let server = ChildForkServer::find(directory).filter(|_| measurement_variable.is_none());
     let result = spawn_with_raised_data_limit(|| ChildProcess::spawn(command, server, task));
     result.map_err(|error| {
         RunnerError::IncompatibleHost(format!(

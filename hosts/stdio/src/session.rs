@@ -54,6 +54,8 @@ pub struct Session {
     pub transport_timeout: Duration,
     /// `None` unless coverage is measured, and after the child has failed.
     pub coverage: Option<CoverageSchedule>,
+    /// Whether the child runs Node's profiler.
+    pub is_profiled: bool,
 }
 
 impl Session {
@@ -71,6 +73,7 @@ impl Session {
             reports_state: false,
             transport_timeout: Duration::MAX,
             coverage: None,
+            is_profiled: false,
         }
     }
 
@@ -110,23 +113,38 @@ impl Session {
         self.exchange_line()
     }
 
-    /// Reports the lines that have run since the previous call. The IDs of other requests stay as they are.
+    /// Reports the lines that have run since the previous call.
     pub fn report_coverage(&mut self) {
         let Some(schedule) = self.coverage.take().filter(|_| self.is_between_requests) else {
             return;
         };
-        let envelope = Envelope {
-            id: self.request_id,
-            request: &Request::TakeCoverage,
-            frame: None,
-        };
-        if let Ok(line_indexes) = self
-            .send_message(&envelope)
-            .and_then(parse_result::<Vec<u32>>)
-        {
+        if let Ok(line_indexes) = self.request_measurement::<Vec<u32>>(&Request::TakeCoverage) {
             schedule.report_lines(&line_indexes);
             self.coverage = Some(schedule);
         }
+    }
+
+    /// Reports the samples of Node's profiler. A child that has failed has none.
+    pub fn report_profile(&mut self) {
+        if self.is_profiled
+            && self.is_between_requests
+            && let Ok(profile) = self.request_measurement(&Request::TakeProfile)
+        {
+            syncsim::runner::report_script_profile(profile);
+        }
+    }
+
+    /// The IDs of other requests stay as they are.
+    fn request_measurement<T: DeserializeOwned>(
+        &mut self,
+        request: &Request<'_>,
+    ) -> EngineResult<T> {
+        let envelope = Envelope {
+            id: self.request_id,
+            request,
+            frame: None,
+        };
+        self.send_message(&envelope).and_then(parse_result)
     }
 
     /// Sends a request that is addressed to no node, and returns its result.

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
-use syncsim_farm::limits::MAX_JOB_COUNT;
+use syncsim_core::id::Seed;
+use syncsim_farm::limits::{MAX_JOB_COUNT, MAX_SEED_COUNT};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::CargoOptions;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 
-use super::value::{parse_duration, parse_engine_option};
+use super::value::{parse_duration, parse_engine_option, parse_seed};
 use crate::error::{CliError, CliResult};
 use crate::input::load_scenario;
 use crate::local_farm::count_cores;
@@ -189,6 +190,28 @@ pub struct CheckArguments {
     #[command(flatten)]
     pub scenario: ScenarioArgument,
     /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub jobs: JobArgument,
+    #[command(flatten)]
+    pub engine: EngineArguments,
+}
+
+#[derive(Args)]
+pub struct ProfileArguments {
+    #[command(flatten)]
+    pub scenario: ScenarioArgument,
+    /// The number of consecutive seeds
+    #[arg(long, value_name = "COUNT", default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=MAX_SEED_COUNT))]
+    pub seed_count: u64,
+    /// The lowest seed
+    #[arg(long, value_name = "SEED", default_value = "0", value_parser = parse_seed)]
+    pub first_seed: Seed,
+    /// Stop after this time and exit with status 4
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+    /// Print the profile as JSON, with all rows
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]

@@ -71,6 +71,11 @@ pub enum Command {
     /// Validate an engine and a scenario, and estimate the cost of a campaign
     #[command(after_help = "Example:\n  syncsim check --engine . --scenario scenario.toml")]
     Check(CheckArguments),
+    /// Show where an engine's CPU time goes: by node, cause, function and seed
+    #[command(
+        after_help = "Examples:\n  syncsim profile --engine . --scenario scenario.toml\n  syncsim profile --engine . --first-seed 17 --seed-count 1 --json"
+    )]
+    Profile(ProfileArguments),
     /// Manage the campaigns of a running farm
     #[command(subcommand, after_help = CAMPAIGN_EXAMPLES)]
     Campaign(CampaignCommand),

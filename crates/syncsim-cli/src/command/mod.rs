@@ -14,6 +14,7 @@ mod history;
 mod init;
 mod inspect;
 mod node;
+mod profile;
 mod replay;
 mod run;
 mod shrink;
@@ -37,6 +38,7 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Build(arguments) => build::run_build(&arguments),
         Command::Check(arguments) => check::run_check(&arguments),
+        Command::Profile(arguments) => profile::run_profile(&arguments),
         Command::Campaign(command) => {
             block_on(CLIENT_THREAD_COUNT, campaign::run_campaign_command(command))
         }

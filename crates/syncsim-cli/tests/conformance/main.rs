@@ -28,6 +28,7 @@ mod process_faults;
 mod process_host;
 #[cfg(target_os = "linux")]
 mod process_tree;
+mod profile;
 mod project;
 mod react_native;
 mod rich_text;

@@ -204,7 +204,8 @@ pub const SAMPLE_SIGNAL: c_int = libc::SIGURG;
 /// The task's handler of [`SAMPLE_SIGNAL`].
 fn record_sample() {
     let shared = get_shared_state();
-    if is_stack_requested() && !shared.has_children() {
+    // A sample must not interleave with the backtrace of a crash.
+    if is_stack_requested() && !shared.has_children() && !IS_TERMINATING.load(Relaxed) {
         record_backtrace();
         shared.push_backtrace_address(SAMPLE_END);
         shared.is_stack_requested.store(false, Release);

@@ -17,6 +17,7 @@ mod platform;
 mod polling;
 mod process;
 mod process_tree;
+mod profile_sampler;
 mod remote;
 mod remote_channel;
 mod role;

@@ -15,6 +15,7 @@ use super::child_fork_server::{end_forks, list_server_ids};
 use super::platform;
 use super::polling::{has_exited, poll_descriptors, retry_interrupted};
 use super::process_tree::{kill_session_members, list_process_trees};
+use super::profile_sampler::{ProfileSampler, SAMPLE_INTERVAL_MILLIS};
 use super::shared::get_shared_state;
 use super::stack_sampling::locate_hang;
 
@@ -65,11 +66,16 @@ impl RunningTask {
     ) -> io::Result<Option<TerminationCause>> {
         let timeout_millis = settings.limits.handler_timeout_millis;
         let mut watchdog = HandlerWatchdog::new(timeout_millis);
+        let mut sampler = settings
+            .streams_samples
+            .then(|| ProfileSampler::new(self.process_id, settings.samples_stacks));
         loop {
-            // After the end of the stream the process is usually about to exit.
-            let interval_millis = if self.pipe.is_some() {
+            let interval_millis = if sampler.is_some() {
+                SAMPLE_INTERVAL_MILLIS
+            } else if self.pipe.is_some() {
                 (timeout_millis / MIN_CHECK_COUNT).clamp(1, POLL_INTERVAL_MILLIS)
             } else {
+                // After the end of the stream the process is usually about to exit.
                 1
             };
 
@@ -88,6 +94,9 @@ impl RunningTask {
             }
             self.scan_descendants();
             let cpu_micros = self.read_cpu_micros();
+            if let Some(sampler) = sampler.as_mut().filter(|_| self.received_bytes == 0) {
+                sampler.take_sample(cpu_micros, forward_output)?;
+            }
             let activity = Activity::from(&get_shared_state().progress);
             let waited_millis = match has_output {
                 true => 0,

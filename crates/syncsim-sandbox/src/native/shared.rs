@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, AtomicUsize}
 
 use syncsim_core::trace::progress::Progress;
 use syncsim_runner::composition::MAX_PART_COUNT;
+use syncsim_runner::hang::SAMPLE_END;
 use syncsim_runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
 use syncsim_runner::termination::TerminationCause;
 
@@ -175,6 +176,30 @@ impl SharedState {
         if let Some(slot) = self.backtrace.get(length) {
             slot.store(address, Relaxed);
             self.backtrace_length.store(length + 1, Release);
+        }
+    }
+
+    /// Removes and returns the sample that the task has recorded. The backtrace of a crash stays.
+    pub fn take_sampled_backtrace(&self) -> Vec<u64> {
+        let mut addresses = self.get_backtrace();
+        let length = addresses.len();
+        if addresses.pop() != Some(SAMPLE_END) {
+            return Vec::new();
+        }
+        // If the task has begun to append the backtrace of a crash, the supervisor removes the sample.
+        let _ = self
+            .backtrace_length
+            .compare_exchange(length, 0, Release, Relaxed);
+        addresses
+    }
+
+    /// Keeps only the addresses after the last sample. The task must have ended.
+    pub fn remove_sampled_backtraces(&self) {
+        let addresses = self.get_backtrace();
+        self.backtrace_length.store(0, Relaxed);
+        let remainder = addresses.rsplit(|&address| address == SAMPLE_END).next();
+        for &address in remainder.unwrap_or_default() {
+            self.push_backtrace_address(address);
         }
     }
 

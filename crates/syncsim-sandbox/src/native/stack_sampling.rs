@@ -34,7 +34,7 @@ pub fn locate_hang(process_id: libc::pid_t, limit: HandlerLimit) -> io::Result<H
     Ok(hang)
 }
 
-fn send_request(process_id: libc::pid_t) {
+pub fn send_request(process_id: libc::pid_t) {
     get_shared_state().is_stack_requested.store(true, Release);
     // SAFETY: the process has not been reaped, so the ID is still its own.
     unsafe { libc::kill(process_id, SAMPLE_SIGNAL) };

@@ -96,6 +96,10 @@ impl Supervisor {
         let cause = interruption
             .or_else(|| shared.get_cause())
             .unwrap_or_else(|| describe_wait_status(status));
+        if settings.samples_stacks && !matches!(cause, TerminationCause::HandlerTimeout(_)) {
+            // The last sample of a profile may precede the backtrace of a crash.
+            shared.remove_sampled_backtraces();
+        }
         Ok(self.create_termination(cause, usage))
     }
 

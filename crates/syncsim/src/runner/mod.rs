@@ -117,6 +117,12 @@ impl Task {
         self.settings.shares_code && !self.settings.measures_script_coverage
     }
 
+    /// Returns true if a JavaScript child is to run Node's profiler.
+    #[doc(hidden)]
+    pub fn should_profile_scripts(&self) -> bool {
+        self.settings.profiles_scripts
+    }
+
     /// Returns `None` unless a child process is to measure its line coverage, and otherwise the ends of
     /// the nodes' first second and of the settlement.
     #[doc(hidden)]
@@ -266,6 +272,12 @@ pub fn get_virtual_time() -> VirtualTime {
 #[doc(hidden)]
 pub fn report_executed_line(key: u32, time: VirtualTime) {
     write_message(&TaskMessage::Breakpoint { index: key, time });
+}
+
+/// Sends the samples of a JavaScript child to the executor.
+#[doc(hidden)]
+pub fn report_script_profile(profile: syncsim_runner::profile::ScriptProfile) {
+    write_message(&TaskMessage::ScriptProfile(profile));
 }
 
 /// Ends the execution as a failed attempt, which says nothing about the seed and is retried.

@@ -4,6 +4,7 @@ import type { NodeId } from "../node.js";
 import { takeCoverage } from "./coverage.js";
 import { Definition } from "./definition.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
+import { takeProfile } from "./profile.js";
 import type { Envelope } from "./protocol.js";
 import { RunningNode } from "./running-node.js";
 
@@ -20,6 +21,9 @@ export class Execution {
   startHandler(request: Envelope): Handler {
     if (request.type === "take_coverage") {
       return createFinishedHandler({ id: request.id, result: takeCoverage() });
+    }
+    if (request.type === "take_profile") {
+      return createFinishedHandler({ id: request.id, result: takeProfile() });
     }
     if (!("node" in request)) return this.#definition.handleRequest(request.id, request);
     const { node, process: name = "" } = request;

@@ -7,6 +7,7 @@ import { startCoverage } from "./coverage.js";
 import { startWatchdog } from "./hang.js";
 import { catchTickExceptions } from "./microtasks.js";
 import { prepareExecution } from "./preparation.js";
+import { startProfile } from "./profile.js";
 import { INCOMPATIBLE_HOST_STATUS } from "./protocol.js";
 import { runHostCode, serveRequests } from "./request-loop.js";
 import { getActiveRuntime } from "./runtime.js";
@@ -27,6 +28,7 @@ checkNodeVersion(process.argv[2]);
 // Node makes the pipe non-blocking when it creates this stream, which every `pipe` call reads.
 Object.defineProperty(process, "stdout", { value: undefined });
 startCoverage();
+startProfile();
 configureTiering();
 Error.stackTraceLimit = 30;
 // Node also calls it for every context that has none of its own.

@@ -47,6 +47,7 @@ export type Request =
   | { type: "check_invariant"; name: string; system: unknown }
   | { type: "locate_schema" }
   | { type: "take_coverage" }
+  | { type: "take_profile" }
   | ClientRequest;
 
 export type Check =

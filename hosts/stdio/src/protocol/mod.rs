@@ -186,6 +186,7 @@ pub enum Request<'a> {
     },
     LocateSchema,
     TakeCoverage,
+    TakeProfile,
     #[serde(untagged)]
     Client(ClientRequest),
 }

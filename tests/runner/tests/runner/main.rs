@@ -15,6 +15,7 @@ mod hangs;
 mod leaks;
 mod process_tree;
 mod processes;
+mod profile;
 mod remote_engines;
 mod reuse;
 mod spreading;

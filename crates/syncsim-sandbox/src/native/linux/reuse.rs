@@ -174,8 +174,10 @@ impl ProcessReuse {
 /// An observer needs the system's heap.
 fn is_unobserved_execution(task: &TaskBytes<'_>) -> bool {
     let settings = &task.settings;
-    let is_streaming =
-        settings.streams_trace || settings.streams_frames || settings.streams_fired_faults;
+    let is_streaming = settings.streams_trace
+        || settings.streams_frames
+        || settings.streams_fired_faults
+        || settings.streams_samples;
     let is_debugged = settings.shows_output || settings.breakpoint_event_index.is_some();
     task.plan.is_some() && !is_streaming && !is_debugged
 }
