@@ -16,6 +16,9 @@ critical sections. `tests/conformance/process/thread-race` loses an edit in such
   runtime needed it, so it was removed.
 - **No pause begins while the driver serves a request.** An edit has offsets into the state that was read for it. If the driver's thread were paused before it applies the edit, another thread
   could apply a remote change first, and a correct engine would fail. The price is that the thread which applies an edit is paused only after its answer.
+- **An edit during a pause becomes a creation** if another author's edit could arrive first. The rule above was not enough: an independent test's correct text engine failed `misordered_text`. Its edit waited for a
+  logger's lock, which the read had not needed, and the paused thread then applied a download. A writer of SQLite in WAL mode has the same order. Ending the pause early does not change that order, and postponing the edit would hide
+  the races that the fault is for.
 - **A pause ends early** if another thread spins, or after 20,000 steps of the others. A runtime that waits for a thread with `sched_yield` would otherwise make 500,000 calls for each second, and
   reach the limit that reports a hang.
 - **The loader's calls do not count,** because only the first start of a program in an execution makes them.

@@ -78,6 +78,40 @@ fn edit_is_lost_only_if_it_arrives_while_the_thread_is_paused_between_its_critic
     }
 }
 
+#[test]
+fn update_during_a_pause_becomes_a_creation_only_beside_another_author() {
+    let mut executor = start_engine(true);
+    let point = PausePoint {
+        kind: PausePointKind::Output,
+        is_before: false,
+    };
+    for (other_client, millis, expected_count) in [(1, 1_500, 0), (1, 500, 1), (0, 1_500, 1)] {
+        let mut plan = create_plan(&mut executor, point, VirtualDuration::from_millis(millis));
+        let mut earlier_step = plan.steps[1].clone();
+        earlier_step.id = StepId(1_001);
+        earlier_step.at = VirtualDuration::from_millis(100).into();
+        let (Action::Edit(earlier_edit), Action::Edit(last_edit)) =
+            (&mut earlier_step.action, &mut plan.steps[2].action)
+        else {
+            unreachable!("both steps are edits");
+        };
+        earlier_edit.client = ClientId(other_client);
+        last_edit.kind = EditKind::UpdateRow;
+        plan.steps.insert(0, earlier_step);
+        let result = execute_source(&mut executor, PlanSource::Plan(&plan));
+        assert_eq!(
+            (count_pauses(&result), &result.outcome),
+            (1, &Outcome::Pass)
+        );
+        let update_count = result.coverage.edit_counts.get("update_row").copied();
+        assert_eq!(
+            update_count.unwrap_or(0),
+            expected_count,
+            "client {other_client}, {millis} ms"
+        );
+    }
+}
+
 /// With the fix, the paused thread holds the mutex that the second edit needs, for twice the `persistence_delay`.
 #[test]
 fn deadlines_allow_for_a_pause_that_outlasts_the_barrier() {

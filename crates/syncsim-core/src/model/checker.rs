@@ -31,6 +31,7 @@ pub struct Checker<I: Record> {
     /// The item of that edit as its author read it, unless it was absent.
     seen_item: Option<I>,
     undo_stacks: UndoStacks,
+    rejects_edits: bool,
 }
 
 impl<I: Record> Checker<I> {
@@ -93,6 +94,7 @@ impl<I: Record> Model for Checker<I> {
             last_edit: None,
             seen_item: None,
             undo_stacks: UndoStacks::default(),
+            rejects_edits: contract.rejects_edits,
         }
     }
 
@@ -115,6 +117,7 @@ impl<I: Record> Model for Checker<I> {
                 client: intent.client,
                 notebook: intent.notebook,
                 id,
+                may_be_rejected: self.rejects_edits,
             }),
             undo_stacks: &mut self.undo_stacks,
             history: &mut self.history,

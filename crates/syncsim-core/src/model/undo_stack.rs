@@ -14,6 +14,8 @@ pub(super) struct UndoSession {
     pub notebook: NotebookId,
     /// The result of `StateReader::find_undo_session`.
     pub id: u64,
+    /// Whether the contract allows the rejection of an edit.
+    pub may_be_rejected: bool,
 }
 
 /// An insertion, a deletion or a mark in the text at `field_index` of `item`.

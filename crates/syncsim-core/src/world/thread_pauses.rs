@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use super::World;
+use super::scheduler::pending::Input;
 use crate::id::NodeId;
+use crate::index::ProcessIndex;
 use crate::plan::{PausePoint, PausePointKind};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -20,7 +23,8 @@ struct ArmedPause {
 pub(crate) struct ThreadPauses {
     /// No list is empty.
     armed_pauses: BTreeMap<NodeId, Vec<ArmedPause>>,
-    latest_end: VirtualTime,
+    /// The end of the latest pause of each node that has had one.
+    ends: BTreeMap<NodeId, VirtualTime>,
 }
 
 impl ThreadPauses {
@@ -41,7 +45,7 @@ impl ThreadPauses {
 
     /// Returns the time by which every pause that has begun is over.
     pub(crate) fn get_latest_end(&self) -> VirtualTime {
-        self.latest_end
+        self.ends.values().copied().max().unwrap_or_default()
     }
 
     pub(super) fn is_armed(&self, node: NodeId) -> bool {
@@ -88,7 +92,29 @@ impl ThreadPauses {
         if pauses.is_empty() {
             self.armed_pauses.remove(&node);
         }
-        self.latest_end = self.latest_end.max(now + duration?);
+        let end = now + duration?;
+        let latest_end = self.ends.entry(node).or_insert(end);
+        *latest_end = end.max(*latest_end);
         duration
+    }
+}
+
+impl World {
+    /// Returns false if no thread on the device of `process` is paused.
+    #[inline]
+    pub(crate) fn may_have_paused_thread(&self, process: ProcessIndex) -> bool {
+        let pauses = &self.faults.thread_pauses;
+        let Some(&end) = pauses.ends.get(&self.get_node_id(process)) else {
+            return false;
+        };
+        // A timer ends the pause, and a blocked or suspended process handles that later.
+        let has_due_timer = |&process: &ProcessIndex| {
+            let state = &self.processes[process];
+            let held_inputs = state.operation.iter().flat_map(|it| &it.held_inputs);
+            let mut inputs = state.inbox.iter().chain(held_inputs);
+            inputs.any(|(input, _)| matches!(input, Input::Timer(_)))
+        };
+        let processes = self.table.list_device_processes(process);
+        self.now <= end || processes.iter().any(has_due_timer)
     }
 }

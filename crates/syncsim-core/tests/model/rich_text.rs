@@ -229,6 +229,26 @@ fn no_edit_is_made_whose_text_would_depend_on_the_design() {
 }
 
 #[test]
+fn restored_text_is_not_removed_again_if_its_deletion_or_undo_may_be_rejected() {
+    for rejects_edits in [false, true] {
+        let mut contract = create_contract();
+        contract.rejects_edits = rejects_edits;
+        let mut harness = Harness::with_contract(&contract, &[]);
+        prepare_edit(&mut harness, 0, "create(note)", "");
+        prepare_edit(&mut harness, 0, "insert_text(note.body)", "");
+        prepare_edit(&mut harness, 0, "delete_text(note.body)", "1a ");
+        assert_eq!(find_undone_edit(&mut harness, 0, ""), Some(EditId(2)));
+        let edit = json!(prepare_edit(
+            &mut harness,
+            0,
+            "delete_text(note.body)",
+            "1a "
+        ));
+        assert_eq!(edit.get("delete_text").is_some(), !rejects_edits, "{edit}");
+    }
+}
+
+#[test]
 fn only_a_text_with_the_scope_per_field_has_marks() {
     let find_problem = |contract: &Contract| {
         RichTextModel::check_contract(contract)

@@ -11,12 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::continuation::Continuation;
 use super::reader::{ClientReader, CurrentState};
 use crate::boundary::Context;
-use crate::contract::EditKind;
 use crate::contract::schema::{SchemaEditKind, SchemaOperation};
+use crate::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
 use crate::engine::{Client, Engine, EngineResult};
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
+use crate::ledger::EditRecord;
 use crate::model::view::Reader;
 use crate::model::{Model, NotebookState, StateReader};
 use crate::plan::EditIntent;
@@ -133,7 +134,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
         snapshot: Option<&NotebookState<E::Model>>,
     ) -> Result<(), Abort> {
         let (id, planned_intent) = self.get_edit(step_index);
-        let substitute = self.find_substitute_intent(process, &planned_intent);
+        let substitute = self
+            .find_intent_during_pause(process, &planned_intent)
+            .or_else(|| self.find_substitute_intent(process, &planned_intent));
         let intent = substitute.as_ref().unwrap_or(&planned_intent);
         let notebook = intent.notebook;
         // No user can edit a notebook that the app does not show, or shows read-only.
@@ -266,6 +269,42 @@ impl<'a, E: Engine> Simulation<'a, E> {
             let micros = world.get_device(process).clock.get_micros(world.now);
             self.checkers.record_waiting_edit(index, micros);
         }
+    }
+
+    /// Returns a creation if the state that is read for `intent` may change before the engine applies it. The
+    /// edit may wait for a lock of a paused thread, which first commits another author's edit or a rejection.
+    #[inline]
+    fn find_intent_during_pause(
+        &self,
+        process: ProcessIndex,
+        intent: &EditIntent,
+    ) -> Option<EditIntent> {
+        let is_creation = |kind: &EditKind| get_item_effect(kind) == ItemEffect::Create;
+        if !self.world.may_have_paused_thread(process) || is_creation(&intent.kind) {
+            return None;
+        }
+        let contract = self.world.get_contract(process);
+        let start_count = self.world.processes[process].logical_start_count;
+        // A start may have to download the edits of an earlier one.
+        let is_foreign = |record: &EditRecord| {
+            record.notebook == intent.notebook
+                && (record.process, record.start_count) != (process, start_count)
+        };
+        let records = self.checkers.get_ledger().get_records();
+        if !contract.rejects_edits && !records.iter().any(is_foreign) {
+            return None;
+        }
+        let version = self.world.find_previous_version(process);
+        let kind = contract.edit_kinds.iter().find(|kind| {
+            is_creation(kind)
+                && OptionalEditKind::from_edit_kind(kind).is_none()
+                && version.is_none_or(|version| version.has_edit_kind(kind))
+        })?;
+        Some(EditIntent {
+            kind: kind.clone(),
+            target: None,
+            ..intent.clone()
+        })
     }
 
     /// Returns the edit that `process` makes in place of `intent`, if its version lacks that kind.

@@ -105,7 +105,8 @@ impl RichTextHistory {
     }
 
     /// Returns false if an undo of another session has restored some of `elements`. Most engines restore a
-    /// copy, and a read does not tell it from the original, so the result of such a removal is unknown.
+    /// copy, and a read does not tell it from the original, so the result of such a removal is unknown. The same
+    /// holds within a session if the deletion or its undo may still be rejected.
     pub fn may_remove(
         &self,
         mut elements: impl Iterator<Item = ElementIndex>,
@@ -113,7 +114,7 @@ impl RichTextHistory {
     ) -> bool {
         elements.all(|element| {
             let restorer = self.restorers.get(&element);
-            restorer.is_none_or(|&restorer| Some(restorer) == session)
+            restorer.is_none_or(|&restorer| Some(restorer) == session && !restorer.may_be_rejected)
         })
     }
 
