@@ -17,7 +17,7 @@ The processes that run one bundle, as clients or as backends, share a context. F
 | Properties of the shared definitions and of the built-ins | The [guard](shared-object-guard.md) reverts and reapplies them. |
 | Simulated globals, such as `setTimeout` | Accessors forward to the running process. Reflection on the global object sees that process's descriptors. |
 | Workers | They keep contexts of their own, because they run in turn with their page, without a switch. |
-| CommonJS modules, and classes with static fields, or with private names and a superclass | They are created for each process, in the shared context. |
+| CommonJS modules, and the classes that the [enumeration](#the-state-that-a-shared-definition-leads-to) excludes | They are created for each process, in the shared context. |
 | Coverage | An execution that measures it does not share. |
 
 **The variant keeps every function's text, line and column.** So `error.stack`, `Function.prototype.toString` and messages such as "x is not a function" are those of the plain bundle.
@@ -55,11 +55,50 @@ A campaign without a multiple of 32 and without a failure has no audit.
 
 ### Known differences
 
-An audit finds these only in the seeds that it samples.
+[The manual](../docs/reference/determinism.md#shared-code) lists them. An audit finds them only in the seeds that it samples.
 
-- The wrappers of `Object.defineProperty`, `getOwnPropertyDescriptor` and their relatives, and of the accessors of `RegExp`, have another text. `__lookupGetter__` shows the forwarding accessors.
-- A top-level function that assigns to its own name has no name in its text.
-- An exception in the first operation of a top-level `var` statement may have the column of the statement instead of that of its value.
+Only the bits of a NaN depend on what other nodes have done. V8 makes a NaN canonical when a store into an array of doubles misses its inline cache, and optimized code folds `0 / 0` to another sign than
+the processor computes. Both depend on the feedback that sharing exists to share. A wrapper of `DataView.setFloat64` would miss `Float64Array` and `Buffer.writeDoubleBE`, so it was not built, and this is a known issue.
+
+## The state that a shared definition leads to
+
+**The find.** An independent test kept a cache in `this.#method.cache`. The function object of a private method is in the scope of its class, where no property leads to it, so the guard never saw it.
+The cache outlived a crash, and an engine that never read its disk passed six of six seeds. That ended sharing by default.
+
+**Wrong guess.** The rule listed the class members that were known to be unsafe, and took "reachable by properties" for "reachable". Private names were considered only as something to add to other objects.
+The test that marks all reachable objects follows properties too, so it shared the guard's blind spot.
+
+This table goes through the internal slots of a function and a class in the specification, and through the host's tables. The rows in bold were leaks, and only the first two came from that test.
+
+| State | Why no write is missed |
+| --- | --- |
+| Own properties, `[[Prototype]]`, `[[Extensible]]`; `prototype` of a class or a generator; `[[HomeObject]]` | Guarded. A home object is the class or its `prototype`. |
+| **Private methods, also static ones** | The class is shared only if each use of their names is a call or an `in` test. A class is strict, so `caller`, `arguments.callee` and call sites hide the callee. |
+| **`prototype` of a private generator** | Each call exposes it, so the class is not shared. |
+| Private accessors, and the initializer of the fields | No expression yields these functions. |
+| Static fields and blocks, and any future kind of member | Not shared. Only methods and instance fields are permitted. |
+| Private names on other objects | Only a derived class can add them to an existing object, and one with private names is not shared. The names of a class that each process creates are unknown to the others. |
+| **Computed keys** | They must be equal primitives. An object's `toString` ran for the first process only, and all got its key. |
+| **The superclass** | It and its `prototype` must be guarded, and the new class must really inherit from them. The variant reads the expression twice, and a getter could return a class with a closure over one process's state the second time. |
+| `[[Environment]]` | Top-level variables are switched, and a definition's own name is constant. One that uses `arguments`, a variable of a module's initializer or `eval` is not shared. |
+| The function around the bundle | Guarded, since it may be sloppy. No way to reach it was found, so this has no test. |
+| Bound functions, proxies, collections | The result of a call is never a definition. |
+| Template objects | One for each site in the context, but frozen, with a frozen `raw`. |
+| Object, array and `RegExp` literals | Each evaluation makes a copy. Their feedback shows in the bits of a NaN. |
+| Keys of an engine's `WeakMap` | The map belongs to one process. |
+| **Keys of the host's `WeakMap`s** | The wrapper of an event listener was cached by the listener, and `getEventListeners` returned it to each process. That cache is now one for each process. The host's other tables are keyed by a process, a realm or an instance, or hold no object that an engine gets. |
+
+Refusing every class with a private method was simpler, but the host's IndexedDB patches such classes once for all processes, and so needs them shared.
+
+**The check.** A temporary hook took V8's heap snapshot at a switch, and listed each object outside both guards to which a guarded object of the context leads by any strong edge but those to code and maps.
+It stopped at the variant's variables and at the host's module scope. Before the fix, it listed the private methods and the superclass's closure of the isolation test. Afterwards, for that test, RxDB and Hocuspocus (1,253 to 2,652 guarded objects), it listed:
+
+- private methods that are only called, private accessors and initializers of fields;
+- the `arguments` of the bundle's functions, which only unshared closures use;
+- the handlers of three proxies, the targets of eight bound functions, and the variables of the host's replacements of built-ins.
+
+No expression of an engine yields the last group. An engine that replaces `Function.prototype.call`, or adds a proxy trap to the host's `Object.prototype`, could get some of them as `this` and write to them; that was not tested, and is not prevented.
+The snapshot does not cover the host's module scope, whose tables were reviewed by hand.
 
 ## Options that lost
 
@@ -161,6 +200,6 @@ it is ES5 inside a UMD factory, whose constructors get their methods by assignme
 
 ## What remains
 
-- An independent search for leaks on both paths.
+- A second independent search for leaks, before sharing is the default again.
 - Shared passes in the search for masked failures, as above.
 - The target. In profiles of the first 2,500 to 50,000 events of `release` seeds, the optimizing compiler has 7% to 28% of the samples, and the host 17% to 25%.

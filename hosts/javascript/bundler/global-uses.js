@@ -7,13 +7,7 @@ import { analyze } from "eslint-scope";
 
 import { MemberAliases } from "./member-aliases.js";
 import { MISSING_NAME_PATTERNS } from "./missing-names.js";
-
-/** @param {unknown} node @param {(node: import("acorn").AnyNode) => void} visitNode */
-function walkTree(node, visitNode) {
-  if (typeof node !== "object" || node === null) return;
-  visitNode(/** @type {import("acorn").AnyNode} */ (node));
-  for (const child of Object.values(node)) walkTree(child, visitNode);
-}
+import { walkTree } from "./syntax-tree.js";
 
 /**
  * Adds the offset of a property such as `name` in `{ name }`, and that of an operand that need not exist.

@@ -12,6 +12,8 @@ import { parentPort, workerData } from "node:worker_threads";
 import { parse } from "acorn";
 import { analyze } from "eslint-scope";
 
+import { walkTree } from "./syntax-tree.js";
+
 /**
  * @typedef {import("estree").Node & { start: number, end: number }} Node
  * @typedef {import("estree").Function & { body: import("estree").BlockStatement }} ModuleFunction
@@ -81,16 +83,44 @@ function isPlainReference(node) {
 }
 
 /**
- * Returns the expressions that the evaluation of `value` reads, if that only creates a function or a class.
+ * Returns true if code can get the function object of a private method of `body`, or the `prototype` of a private
+ * generator. No property leads to those, so the guard would miss a write to them. A call does not expose its callee,
+ * because a class is strict code, which `arguments.callee`, `caller` and call sites hide.
+ * @param {import("estree").ClassBody} body
+ */
+function exposesPrivateMethod(body) {
+  const methodNames = new Set();
+  for (const member of body.body) {
+    if (member.type !== "MethodDefinition" || member.key.type !== "PrivateIdentifier") continue;
+    if (member.value.generator) return true;
+    if (member.kind === "method") methodNames.add(member.key.name);
+  }
+  if (methodNames.size === 0) return false;
+  const callees = new Set();
+  let isExposed = false;
+  // Only the code within `body` can use its private names. An equal name of a nested class counts too.
+  walkTree(body, (node) => {
+    if (node.type === "CallExpression") callees.add(node.callee);
+    if (node.type === "MemberExpression" && node.property.type === "PrivateIdentifier")
+      isExposed ||= methodNames.has(node.property.name) && !callees.has(node);
+  });
+  return isExposed;
+}
+
+/**
+ * Returns the expressions that the evaluation of `value` reads, if all mutable objects that it creates are
+ * reachable by properties from its result. journal/shared-code.md lists the state of a function and of a class.
+ * The first expression of a class is its superclass, if it has one, and the others are its computed keys.
  * @param {import("estree").Node} value @returns {import("estree").Node[] | undefined}
  */
 function listDependencies(value) {
   if (value.type === "FunctionExpression" || value.type === "ArrowFunctionExpression") return [];
   if (value.type !== "ClassExpression") return undefined;
+  if (exposesPrivateMethod(value.body)) return undefined;
   const dependencies = value.superClass ? [value.superClass] : [];
   for (const member of value.body.body) {
-    if (member.type === "StaticBlock") return undefined;
-    if (member.type === "PropertyDefinition" && member.static) return undefined;
+    const isInstanceField = member.type === "PropertyDefinition" && !member.static;
+    if (!isInstanceField && member.type !== "MethodDefinition") return undefined;
     // A derived class can add its private names to any object, where no scan would see them.
     if (member.key.type === "PrivateIdentifier" && value.superClass) return undefined;
     if (member.computed) dependencies.push(/** @type {import("estree").Expression} */ (member.key));
@@ -313,7 +343,9 @@ class VariantWriter {
     if (this.#capturesEvaluation(value)) return;
     if (!this.#hasEvaluatedCode) entry.kind = "definition";
     const name = this.#getText(target);
-    const parameters = [entry.index, ...dependencies.map((node) => this.#getText(node))];
+    const texts = dependencies.map((node) => this.#getText(node));
+    if (value.type !== "ClassExpression" || !value.superClass) texts.unshift("void 0");
+    const parameters = [entry.index, ...texts];
     this.#insert(previousEnd, `;if (!(${name} = ${SHARING}.findDefinition(${parameters.join()})))`);
     this.#insert(getEnd(statement), `;${SHARING}.addDefinition(${entry.index}, ${name});`);
   }

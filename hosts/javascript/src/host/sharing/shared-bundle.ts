@@ -25,10 +25,12 @@ type Variant = [
   variables: [name: string, kind: VariableKind][],
 ];
 
+/** The superclass of a definition, the `prototype` of that, and its computed keys. */
+type Dependencies = [superclass: unknown, prototype: unknown, ...keys: unknown[]];
+
 interface Definition {
   readonly value: object;
-  /** Its superclass, the prototype of that, and its computed keys. */
-  readonly dependencies: unknown[];
+  readonly dependencies: Dependencies;
 }
 
 /** Copies between the variables and the values of a process. */
@@ -69,7 +71,7 @@ export class SharedBundle {
   readonly #unsharedIndexes: ReadonlySet<number>;
   readonly #privateIndexes: Set<number>;
   /** Those of the running `findDefinition`. */
-  #dependencies: unknown[] = [];
+  #dependencies: Dependencies = [undefined, undefined];
   #state: BundleState | undefined;
 
   /** `privateIndexes` has the definitions that each process needs for itself. It gets those that turn out to. */
@@ -79,6 +81,8 @@ export class SharedBundle {
     this.#unsharedIndexes = new Set(privateIndexes);
     const createVariant = script.runInContext(global) as (bundle: SharedBundle) => Variant;
     const [evaluateInScope, evaluate, variables] = createVariant(this);
+    // It may be sloppy, and V8 hands out the function of such a frame.
+    guard.addGraph(evaluate, "the function of the bundle");
     this.#evaluate = evaluate;
     this.#variables = variables;
     const createGroup = (...kinds: VariableKind[]): VariableGroup => {
@@ -150,10 +154,10 @@ export class SharedBundle {
   }
 
   /** The bundle calls it before it evaluates the definition of the variable `index`, which it then skips. */
-  findDefinition(index: number, ...dependencies: unknown[]): object | undefined {
-    const [superclass] = dependencies;
-    if (typeof superclass === "function" && this.#isGuarded(superclass))
-      dependencies.push(superclass.prototype);
+  findDefinition(index: number, superclass?: unknown, ...keys: unknown[]): object | undefined {
+    const hasPrototype = typeof superclass === "function" && this.#isGuarded(superclass);
+    const prototype: unknown = hasPrototype ? superclass.prototype : undefined;
+    const dependencies: Dependencies = [superclass, prototype, ...keys];
     this.#dependencies = dependencies;
     const definition = this.#definitions[index];
     const isEqual = (value: unknown, position: number) => value === dependencies[position];
@@ -164,7 +168,7 @@ export class SharedBundle {
   addDefinition(index: number, value: object): void {
     if (this.#unsharedIndexes.has(index)) return this.#recordValue(index, value);
     const dependencies = this.#dependencies;
-    if (!this.#definitions[index] && dependencies.every((each) => this.#isGuarded(each))) {
+    if (!this.#definitions[index] && this.#canShare(value, dependencies)) {
       this.#definitions[index] = { value, dependencies };
       this.#definitionOrder.push(index);
       this.#indexesByValue.set(value, index);
@@ -186,6 +190,19 @@ export class SharedBundle {
   #getVariable(index: number): [name: string, kind: VariableKind] {
     const [name, kind] = this.#variables[index] as Variant[2][number];
     return [name, kind !== "mutable" && this.#unsharedIndexes.has(index) ? "constant" : kind];
+  }
+
+  /** Returns true if the new definition `value` refers to no unguarded object of the running process. */
+  #canShare(value: object, [superclass, prototype, ...keys]: Dependencies): boolean {
+    // The conversion of an object to a key runs code, whose result may differ between processes.
+    if (keys.some((key) => Object(key) === key)) return false;
+    const parent = Reflect.getPrototypeOf(value);
+    if (superclass === undefined) return this.#isGuarded(parent);
+    // The class has read its superclass again, and a getter may have returned another one.
+    const hasExpectedParents =
+      parent === superclass &&
+      Reflect.getPrototypeOf(Reflect.get(value, "prototype") as object) === prototype;
+    return hasExpectedParents && this.#isGuarded(superclass) && this.#isGuarded(prototype);
   }
 
   #isGuarded(value: unknown): boolean {

@@ -4,7 +4,7 @@
  */
 
 import { runMicrotasks } from "../microtasks.js";
-import { getActiveRuntime } from "../runtime.js";
+import { getActiveRuntime, type Runtime } from "../runtime.js";
 
 export type Listener<Event = object> =
   ((event: Event) => unknown) | { handleEvent(event: Event): unknown };
@@ -60,11 +60,15 @@ export function callListener<Event>(listener: Listener<Event>, target: unknown, 
   }
 }
 
-const wrappers = new WeakMap<object, Listener>();
+/** Several processes may pass one function, and `getEventListeners` gives each of them its unguarded wrapper. */
+const wrappersByRuntime = new WeakMap<Runtime, WeakMap<object, Listener>>();
 
 function getWrapper(listener: unknown): unknown {
   if (Object(listener) !== listener) return listener;
   const original = listener as Listener;
+  const runtime = getActiveRuntime();
+  let wrappers = wrappersByRuntime.get(runtime);
+  if (!wrappers) wrappersByRuntime.set(runtime, (wrappers = new WeakMap()));
   let wrapper = wrappers.get(original);
   if (wrapper) return wrapper;
   wrapper = function (this: unknown, event: object): unknown {

@@ -7,6 +7,7 @@ import path from "node:path";
 import stream from "node:stream";
 import { inherits, inspect } from "node:util";
 
+import { HIDDEN_STATE_SIGNALS } from "./hidden-state.js";
 import sloppy from "./sloppy.cjs";
 
 // A bundle can share only top-level definitions, so each signal that changes one has its own.
@@ -139,6 +140,7 @@ function getHandlePrototype(instance) {
 const getHostErrorPrototype = () => DOMException.prototype.__proto__;
 
 export const REVERSIBLE_SIGNALS = {
+  ...HIDDEN_STATE_SIGNALS,
   module_variable: [() => variable > 0, () => variable++],
   class_property: markProperty(() => WithProperty),
   function_property: markProperty(() => withProperty),
