@@ -5,7 +5,6 @@
 
 use syncsim_core::plan::Plan;
 use syncsim_core::result::Outcome;
-use syncsim_runner::composition::Composition;
 use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::session::{PlanSource, Session};
 use syncsim_runner::{Attempt, SHARES_CODE_KEY};
@@ -20,12 +19,7 @@ const MAX_FALLBACK_COUNT: u32 = 3;
 
 /// Returns whether any part of `build` accepts `shares_code`.
 pub fn can_share_code(build: &Build) -> bool {
-    let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
-    let parts = composition.unwrap_or_default().parts;
-    let part_metadata = parts.iter().map(|part| &part.metadata);
-    part_metadata
-        .chain([build.get_metadata()])
-        .any(|metadata| metadata.contains_key(SHARES_CODE_KEY))
+    build.has_part_with_key(SHARES_CODE_KEY)
 }
 
 /// Returns whether an execution of `plan` is expected to be cheaper with shared code.

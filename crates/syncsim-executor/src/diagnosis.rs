@@ -149,6 +149,12 @@ impl Executor {
         })
     }
 
+    /// Returns whether any part of the build can stop in Node's inspector.
+    pub fn has_inspector(&self) -> bool {
+        self.build
+            .has_part_with_key(syncsim_runner::HAS_INSPECTOR_KEY)
+    }
+
     /// Writes the runner and its input to `directory`, and returns the command line that executes
     /// `source` without a fork and raises `SIGTRAP` before the handler `event_index`.
     pub fn prepare_debugging(

@@ -9,7 +9,8 @@ use std::process::Command;
 use include_dir::{Dir, include_dir};
 use syncsim_runner::composition::Composition;
 use syncsim_runner::{
-    LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY, SHARES_CODE_KEY,
+    HAS_INSPECTOR_KEY, LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY,
+    SHARES_CODE_KEY,
 };
 
 use super::command::{create_stdio_build, run_tool};
@@ -69,7 +70,7 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
     let node_files = list_node_files()?;
     let mut command = Vec::from(NODE_COMMAND.map(String::from));
-    let mut metadata = BTreeMap::new();
+    let mut metadata = BTreeMap::from([(HAS_INSPECTOR_KEY.into(), String::new())]);
     if node_files.is_some() {
         command[0] = format!("./{NODE_PROGRAM_PATH}");
         // The default is a file of the machine that made this Node, or of the one that runs it.

@@ -234,3 +234,10 @@ pub const LIBRARY_DIRECTORY_KEY: &str = "library_directory";
 
 /// A build's metadata has this key if its child process accepts `shares_code` in its configuration.
 pub const SHARES_CODE_KEY: &str = "shares_code";
+/// A build's metadata has this key if its child process answers `open_inspector` and `wait_for_debugger`.
+pub const HAS_INSPECTOR_KEY: &str = "has_inspector";
+/// With this variable, the runner's mode `debug` stops in a child's inspector instead of raising `SIGTRAP`.
+/// Its value is the absolute path of the directory to which the child's source maps are relative.
+pub const INSPECTOR_VARIABLE: &str = "SYNCSIM_INSPECTOR_SOURCE_ROOT";
+/// The runner creates this file beside its input when it has opened an inspector.
+pub const INSPECTOR_FILE_NAME: &str = ".syncsim-inspector";

@@ -1,9 +1,9 @@
 /**
  * Bundles a project for `syncsim build`: `node bundle.js PROJECT_DIRECTORY OUTPUT_DIRECTORY`.
  *
- * It writes `host.cjs` (the child process), `watchdog.cjs` (which locates a hang), each bundle with its
- * source map and line table, the assets, and an index of both. The output does not depend on the
- * project's location.
+ * It writes `host.cjs` (the child process), `watchdog.cjs` (which locates a hang), `debugger-maps.cjs`, each
+ * bundle with its source map, sources and line table, the assets, and an index of both. The output does
+ * not depend on the project's location.
  */
 
 import { readFileSync, writeFileSync } from "node:fs";
@@ -43,6 +43,7 @@ import {
 
 const NODE_TARGET = "node20";
 const BACKEND_BUNDLE = "backend.js";
+const DEPENDENCY_PATTERN = /(^|\/)(node_modules|\.syncsim)\/|\.wasm$/;
 /** The lookup in esbuild's helper for `require("./" + name)`, which knows no default extension. */
 const GLOB_LOOKUP_PATTERN = /(?<=^var __glob = .*\n {2}var \w+ = )(\w+)\[(\w+)\]/m;
 const GLOB_LOOKUP = '["", ".js", ".json", "/index.js"].map((end) => $1[$2 + end]).find(Boolean)';
@@ -61,6 +62,17 @@ function createLineTable(code, sourceMap) {
     return [sourceIndex, entry.originalLine + 1, entry.originalColumn + 1];
   });
   return new Uint32Array(entries);
+}
+
+/**
+ * Returns the text of each of `sources` for a debugger, or `null` for a dependency or for generated code.
+ * @param {Project} project @param {string[]} sources
+ */
+function readOwnSources(project, sources) {
+  return sources.map((source) => {
+    const file = path.resolve(project.directory, source);
+    return DEPENDENCY_PATTERN.test(source) || !isFile(file) ? null : readFileSync(file, "utf8");
+  });
 }
 
 /**
@@ -152,6 +164,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     project.assets.resolveLocations(checkedCode, new Set(Object.keys(metafile.inputs))),
   );
   writeFileSync(`${file}.map`, JSON.stringify(splitSourceMap(payload)));
+  writeFileSync(`${file}.sources`, JSON.stringify(readOwnSources(project, payload.sources)));
   writeFileSync(`${file}.lines`, createLineTable(code, positions));
   return { platform, entryPath: path.posix.resolve("/", entry), sources: payload.sources };
 }
@@ -215,7 +228,11 @@ async function bundleProject(directory, outputDirectory, settings) {
 async function bundleHost(outputDirectory) {
   await esbuild.build({
     absWorkingDir: SDK_DIRECTORY,
-    entryPoints: { host: "src/host/main.ts", watchdog: "src/host/watchdog.ts" },
+    entryPoints: {
+      host: "src/host/main.ts",
+      watchdog: "src/host/watchdog.ts",
+      "debugger-maps": "src/host/debugger-maps.ts",
+    },
     outdir: outputDirectory,
     outExtension: { ".js": ".cjs" },
     bundle: true,

@@ -11,7 +11,8 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
 use syncsim_runner::script_coverage::COVERAGE_FILE_NAME;
 use syncsim_runner::{
-    LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY, SHARES_CODE_KEY,
+    HAS_INSPECTOR_KEY, LIBRARY_DIRECTORY_KEY, PRELOAD_LIBRARY_KEY, SERVES_FORKS_KEY,
+    SHARES_CODE_KEY,
 };
 
 use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
@@ -56,6 +57,7 @@ impl ChildSession {
         let mut session = Session::new(process, directory.clone());
         session.coverage = coverage;
         session.is_profiled = is_profiled;
+        session.has_inspector = metadata.contains_key(HAS_INSPECTOR_KEY);
         let shares_code = task.should_share_code() && metadata.contains_key(SHARES_CODE_KEY);
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,

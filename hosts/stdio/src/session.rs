@@ -10,10 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use syncsim::runner::{
-    abandon_execution, report_child_memory_limit, report_child_stack, report_unsupported_call,
+    abandon_execution, exit_if_inspector_stop_is_pending, report_child_memory_limit,
+    report_child_stack, report_unsupported_call, take_inspector_stop,
 };
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
+use syncsim_runner::INSPECTOR_FILE_NAME;
 use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
@@ -50,6 +52,8 @@ pub struct Session {
     pub reads_storage_by_calls: bool,
     /// Whether the child answers `report_state`.
     pub reports_state: bool,
+    /// From the build's metadata.
+    pub has_inspector: bool,
     /// From the contract.
     pub transport_timeout: Duration,
     /// `None` unless coverage is measured, and after the child has failed.
@@ -71,6 +75,7 @@ impl Session {
             exit_status: None,
             reads_storage_by_calls: false,
             reports_state: false,
+            has_inspector: false,
             transport_timeout: Duration::MAX,
             coverage: None,
             is_profiled: false,
@@ -96,6 +101,13 @@ impl Session {
         }
         self.request_id += 1;
         let id = self.request_id;
+        if frame.is_some() {
+            if !self.has_inspector {
+                exit_if_inspector_stop_is_pending();
+            } else if take_inspector_stop() {
+                self.stop_in_inspector()?;
+            }
+        }
         let envelope = Envelope { id, request, frame };
         let Some(frame) = frame.filter(|_| self.process.uses_binary_messages) else {
             return self.send_message(&envelope);
@@ -118,7 +130,7 @@ impl Session {
         let Some(schedule) = self.coverage.take().filter(|_| self.is_between_requests) else {
             return;
         };
-        if let Ok(line_indexes) = self.request_measurement::<Vec<u32>>(&Request::TakeCoverage) {
+        if let Ok(line_indexes) = self.send_unnumbered_query::<Vec<u32>>(&Request::TakeCoverage) {
             schedule.report_lines(&line_indexes);
             self.coverage = Some(schedule);
         }
@@ -128,14 +140,26 @@ impl Session {
     pub fn report_profile(&mut self) {
         if self.is_profiled
             && self.is_between_requests
-            && let Ok(profile) = self.request_measurement(&Request::TakeProfile)
+            && let Ok(profile) = self.send_unnumbered_query(&Request::TakeProfile)
         {
             syncsim::runner::report_script_profile(profile);
         }
     }
 
-    /// The IDs of other requests stay as they are.
-    fn request_measurement<T: DeserializeOwned>(
+    /// Returns when a debugger has attached to the child's inspector and has resumed it.
+    #[cold]
+    fn stop_in_inspector(&mut self) -> EngineResult<()> {
+        let url: String = self.send_unnumbered_query(&Request::OpenInspector)?;
+        std::fs::write(INSPECTOR_FILE_NAME, &url)?;
+        eprintln!(
+            "syncsim: waiting for a debugger on {url}\n\
+             syncsim: attach Chrome DevTools (chrome://inspect) or VS Code, set breakpoints, and resume"
+        );
+        self.send_unnumbered_query(&Request::WaitForDebugger)
+    }
+
+    /// Sends `request` with the current ID, because the child's optimizations follow the IDs.
+    fn send_unnumbered_query<T: DeserializeOwned>(
         &mut self,
         request: &Request<'_>,
     ) -> EngineResult<T> {

@@ -114,7 +114,7 @@ pub struct InspectArguments {
 pub struct ReplayArguments {
     #[command(flatten)]
     pub variant: PlanVariantArguments,
-    /// Print a debugger command that stops at this event index, instead of replaying
+    /// Stop before this event: in Node's inspector for JavaScript, or else by a printed gdb command
     #[arg(long, value_name = "INDEX", conflicts_with_all = ["json", "farm"])]
     pub debug_event: Option<u64>,
     /// Print the result as JSON

@@ -17,7 +17,7 @@ use crate::output::{
     CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, SavedResults,
 };
 use crate::replay::{
-    Replay, ReplayJson, ReplaySubject, StatusRule, SubjectLoader, format_replay, format_replay_line,
+    Replay, ReplayJson, StatusRule, SubjectLoader, debug_event, format_replay, format_replay_line,
 };
 use crate::terminal::{
     print_diagnostic, print_error, print_line, print_result, print_warning, quote_path,
@@ -55,7 +55,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
 }
 
 fn replay_plans(arguments: &ReplayArguments, rule: StatusRule) -> CliResult<ExitStatus> {
-    let _watchdog = Watchdog::start_with_status(
+    let watchdog = Watchdog::start_with_status(
         arguments.plan.timeout,
         Duration::ZERO,
         "the replay is incomplete",
@@ -73,39 +73,13 @@ fn replay_plans(arguments: &ReplayArguments, rule: StatusRule) -> CliResult<Exit
     subject.apply_plan_changes(&arguments.variant)?;
     subject.select_failing_variant()?;
     if let Some(event_index) = arguments.debug_event {
-        return print_debugger_commands(&subject, event_index);
+        return debug_event(&subject, event_index, watchdog);
     }
     let replay = Replay::execute(&subject, true)?;
     print_result(arguments.json, &ReplayJson::from(&replay), || {
         format_replay(&replay)
     })?;
     Ok(rule.get_replay_status(&replay))
-}
-
-fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResult<ExitStatus> {
-    let directory = tempfile::Builder::new().prefix("syncsim-debug-").tempdir();
-    let directory = directory.map_err(CliError::from_io(
-        "create a directory in",
-        &std::env::temp_dir(),
-    ))?;
-    let executor = &subject.engine.get_local_engine()?.executor;
-    let command = executor.lock_executor().prepare_debugging(
-        subject.get_plan_source(),
-        event_index,
-        directory.path(),
-    )?;
-    let command: Vec<String> = command
-        .iter()
-        .map(|argument| {
-            syncsim_report::text::quote_argument(&argument.to_string_lossy()).into_owned()
-        })
-        .collect();
-    print_diagnostic(format_args!(
-        "This command stops at event {event_index}; for lldb, write `lldb --` instead of `gdb --args`. Delete {} afterwards.",
-        quote_path(&directory.keep())
-    ));
-    print_line(format_args!("gdb --args {}", command.join(" ")))?;
-    Ok(ExitStatus::Success)
 }
 
 fn replay_directory(

@@ -1,6 +1,7 @@
 //! Executes one plan, for `replay`, `shrink`, `trace`, `check` and the report.
 
 mod bisection;
+mod debugger;
 mod engine;
 mod filter;
 mod shrink_progress;
@@ -19,6 +20,7 @@ use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_task::TaskQueue;
 
 pub use self::bisection::StatusRule;
+pub use self::debugger::debug_event;
 pub use self::filter::TraceFilter;
 pub use self::shrink_progress::{Pause, ShrinkProgress, open_state_file};
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};

@@ -41,6 +41,7 @@ mod typescript;
 mod typescript_browser_defects;
 mod typescript_code_sharing;
 mod typescript_coverage;
+mod typescript_debugger;
 mod typescript_fork_server;
 mod typescript_isolation;
 mod typescript_missing_apis;

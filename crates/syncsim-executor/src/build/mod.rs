@@ -23,6 +23,7 @@ use syncsim_blob::{
 };
 use syncsim_core::engine::EngineOptions;
 use syncsim_runner::BuildDigest;
+use syncsim_runner::composition::Composition;
 use syncsim_runner::protocol::EngineConfiguration;
 
 pub use self::file_content::FileContent;
@@ -232,6 +233,16 @@ impl Build {
 
     pub fn get_metadata(&self) -> &BTreeMap<String, String> {
         &self.get_configuration().metadata
+    }
+
+    /// Returns whether the metadata of the build, or of any of its parts, has `key`.
+    pub(crate) fn has_part_with_key(&self, key: &str) -> bool {
+        let composition = Composition::from_metadata(self.get_metadata()).and_then(Result::ok);
+        let parts = composition.unwrap_or_default().parts;
+        let part_metadata = parts.iter().map(|part| &part.metadata);
+        part_metadata
+            .chain([self.get_metadata()])
+            .any(|metadata| metadata.contains_key(key))
     }
 
     /// Returns the root, and then the blobs that it lists.

@@ -4,10 +4,10 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::{TaskRequest, decode_value};
+use syncsim_runner::{ContainmentLevel, INSPECTOR_VARIABLE};
 
-use super::role::IS_DEBUGGING;
+use super::role::{IS_DEBUGGING, USES_INSPECTOR};
 use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};
 
@@ -24,6 +24,11 @@ pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()
         true => ContainmentLevel::Sdk,
         false => ContainmentLevel::Reduced,
     };
+    if std::env::var_os(INSPECTOR_VARIABLE).is_some() {
+        USES_INSPECTOR.store(true, Relaxed);
+        // Otherwise the inspector would keep listening after `syncsim` has been killed.
+        platform::exit_with_parent(std::os::unix::process::parent_id() as libc::pid_t)?;
+    }
     std::env::set_current_dir(std::path::absolute(path)?.with_file_name("."))?;
     server::fix_environment(level)?;
     platform::configure_server()?;

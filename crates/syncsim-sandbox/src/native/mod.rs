@@ -50,7 +50,8 @@ pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::process_tree::{list_process_trees, read_reaped_peak_bytes};
 pub use self::remote_channel::{RemoteChannel, find_remote_channel};
 pub use self::role::{
-    exit_if_debugging, raise_debugger_trap, set_breakpoint_handler, stop_in_debugger,
+    exit_if_debugging, exit_if_inspector_stop_is_pending, raise_debugger_trap,
+    set_breakpoint_handler, stop_in_debugger, take_inspector_stop,
 };
 pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};

@@ -28,6 +28,10 @@ pub fn set_region_address(address: usize) {
 
 pub(super) static IS_DEBUGGING: AtomicBool = AtomicBool::new(false);
 
+/// Whether the debugger is the inspector of a JavaScript child, and not one that controls this process.
+pub(super) static USES_INSPECTOR: AtomicBool = AtomicBool::new(false);
+static IS_INSPECTOR_STOP_PENDING: AtomicBool = AtomicBool::new(false);
+
 static BREAKPOINT_HANDLER: OnceLock<fn()> = OnceLock::new();
 
 /// Makes [`stop_in_debugger`] call `handler` instead of stopping, for an engine in other processes.
@@ -38,9 +42,29 @@ pub fn set_breakpoint_handler(handler: fn()) {
 /// Prints `reason` and stops in the attached debugger, which can continue from there.
 pub fn stop_in_debugger(reason: std::fmt::Arguments<'_>) {
     eprintln!("syncsim: {reason}");
+    if USES_INSPECTOR.load(Relaxed) {
+        IS_INSPECTOR_STOP_PENDING.store(true, Relaxed);
+        return;
+    }
     BREAKPOINT_HANDLER
         .get()
         .map_or_else(raise_debugger_trap, |handler| handler());
+}
+
+/// Returns true once after [`stop_in_debugger`], if the caller's child is to stop in its inspector.
+#[inline]
+pub fn take_inspector_stop() -> bool {
+    IS_INSPECTOR_STOP_PENDING.load(Relaxed) && IS_INSPECTOR_STOP_PENDING.swap(false, Relaxed)
+}
+
+/// Call it before running code that has no inspector. If the stop was meant for that code, the runner exits,
+/// and its parent offers gdb. Continuing could take forever, since this mode has no handler timeout.
+#[inline]
+pub fn exit_if_inspector_stop_is_pending() {
+    if take_inspector_stop() {
+        // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers.
+        unsafe { libc::_exit(0) }
+    }
 }
 
 /// Stops in the debugger of this process, if it has one.

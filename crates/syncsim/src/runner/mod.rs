@@ -23,7 +23,8 @@ use syncsim_runner::termination::TerminationCause;
 #[cfg(unix)]
 #[doc(hidden)]
 pub use syncsim_sandbox::{
-    ChildForkServer, ForkStatus, list_process_trees, read_reaped_peak_bytes,
+    ChildForkServer, ForkStatus, exit_if_inspector_stop_is_pending, list_process_trees,
+    read_reaped_peak_bytes, take_inspector_stop,
 };
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};

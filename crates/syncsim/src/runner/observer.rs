@@ -50,6 +50,9 @@ impl TaskObserver {
 
     #[cold]
     fn inspect_frame(&mut self, frame: &HandlerFrame) {
+        // The previous event may have run no code of the engine.
+        #[cfg(unix)]
+        syncsim_sandbox::exit_if_inspector_stop_is_pending();
         while self.checkpoint_count < Checkpoints::COUNT && frame.time >= self.get_checkpoint_time()
         {
             self.progress

@@ -23,6 +23,7 @@ impl Transport {
     /// that has ended without one.
     #[inline(always)]
     pub fn exchange_bytes(&mut self, input: &[u8]) -> Result<&[u8], i32> {
+        syncsim::runner::exit_if_inspector_stop_is_pending();
         match self {
             Self::Embedded(runner) => Ok(runner.exchange_bytes(input)),
             Self::Child(child) => child.exchange_bytes(input),

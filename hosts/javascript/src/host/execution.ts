@@ -4,6 +4,8 @@ import type { NodeId } from "../node.js";
 import { takeCoverage } from "./coverage.js";
 import { Definition } from "./definition.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
+import { openInspector, waitForDebugger } from "./inspector.js";
+import { changeHostObjects } from "./isolation/host-objects.js";
 import { takeProfile } from "./profile.js";
 import type { Envelope } from "./protocol.js";
 import { RunningNode } from "./running-node.js";
@@ -24,6 +26,13 @@ export class Execution {
     }
     if (request.type === "take_profile") {
       return createFinishedHandler({ id: request.id, result: takeProfile() });
+    }
+    if (request.type === "open_inspector") {
+      return createFinishedHandler({ id: request.id, result: changeHostObjects(openInspector) });
+    }
+    if (request.type === "wait_for_debugger") {
+      changeHostObjects(waitForDebugger);
+      return createFinishedHandler({ id: request.id });
     }
     if (!("node" in request)) return this.#definition.handleRequest(request.id, request);
     const { node, process: name = "" } = request;

@@ -48,6 +48,8 @@ export type Request =
   | { type: "locate_schema" }
   | { type: "take_coverage" }
   | { type: "take_profile" }
+  | { type: "open_inspector" }
+  | { type: "wait_for_debugger" }
   | ClientRequest;
 
 export type Check =

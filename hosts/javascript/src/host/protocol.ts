@@ -16,7 +16,10 @@ export type EditRequest = RequestOf<"apply_edit">;
 export type ReadRequest = RequestOf<"list_items" | "read_item" | "read_notebook">;
 export type ConfigureRequest = RequestOf<"configure">;
 export type CheckRequest = RequestOf<"check" | "check_invariant" | "locate_schema">;
-type QueryRequest = ConfigureRequest | CheckRequest | RequestOf<"take_coverage" | "take_profile">;
+type QueryRequest =
+  | ConfigureRequest
+  | CheckRequest
+  | RequestOf<"take_coverage" | "take_profile" | "open_inspector" | "wait_for_debugger">;
 export type NodeRequest = Messages.Frame & Exclude<Messages.Request, QueryRequest>;
 
 /** One line from the runner. */

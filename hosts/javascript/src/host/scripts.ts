@@ -4,12 +4,16 @@ import { existsSync, readFileSync } from "node:fs";
 import { setFlagsFromString } from "node:v8";
 import { Script } from "node:vm";
 
+import { createSourceMapComment } from "./inspector.js";
+
 const scripts = new Map<string, Script>();
 
 export function getScript(fileName: string): Script {
   let script = scripts.get(fileName);
   if (!script) {
-    script = new Script(readFileSync(fileName, "utf8"), { filename: fileName });
+    script = new Script(readFileSync(fileName, "utf8") + createSourceMapComment(fileName), {
+      filename: fileName,
+    });
     scripts.set(fileName, script);
   }
   return script;

@@ -187,6 +187,8 @@ pub enum Request<'a> {
     LocateSchema,
     TakeCoverage,
     TakeProfile,
+    OpenInspector,
+    WaitForDebugger,
     #[serde(untagged)]
     Client(ClientRequest),
 }

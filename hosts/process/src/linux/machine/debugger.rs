@@ -34,6 +34,7 @@ pub(super) fn request_stop() {
 /// Call it before the guest continues at `address`.
 #[inline]
 pub(super) fn stop_if_requested(memory: &AddressSpace, address: u64) {
+    syncsim_sandbox::exit_if_inspector_stop_is_pending();
     if IS_STOP_REQUESTED.load(Relaxed) {
         IS_STOP_REQUESTED.store(false, Relaxed);
         wait_for_debugger(memory, address);
